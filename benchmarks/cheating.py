@@ -4,12 +4,12 @@ import argparse
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.history import WEEK_DAYS
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.history import WEEK_DAYS
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.limits.settings import RECENT
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
-from lowmere.limits.settings import RECENT
 from tests.secagg.cheating_replicas import CheatingReplicas, Read
 
 

@@ -15,25 +15,25 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
-from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.config import write_config
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import driver_of, read_farm_config
 from lowmere.farm.database import FarmDatabase
-from lowmere.files import raise_open_file_limit
-from lowmere.grid.site import DAY
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.lab.cluster.processes import LOWMERE, ProcessGroup, ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
-from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.tables import time_of
-from lowmere.secagg.keepers import draw_keepers
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from lowmere.runtime.config import write_config
+from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.feeder_log import persist, read_evidence
 from tests.deployment.coop import store_of

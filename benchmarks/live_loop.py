@@ -26,11 +26,12 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.regulator import Regulator
+from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
-from lowmere.feedback.regulator import Regulator
-from lowmere.grid.samples import DeviceSample
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
-from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.folder import HISTORY, Fleet, read_fleet, with_connections
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
@@ -53,7 +54,6 @@ from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.summary import Summary
 from lowmere.lab.study.farms import FarmBatch, StudyFarm
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.protocol.farm.machine import Clocks
 
 CHANCES = Chances(late=0.04, reconnect=0.04, duplicate=0.05, stale_base=0.02)
 CHEAP_HOUR = 20

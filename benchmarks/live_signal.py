@@ -24,26 +24,26 @@ from msgspec.structs import replace
 from benchmarks.arguments import parser_for
 from benchmarks.signal_farms import Counts, run_farms
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.placement import WorkerId
-from lowmere.etcd.status import SupervisorClient
-from lowmere.feedback.regulator import PERIOD_S
-from lowmere.files import raise_open_file_limit
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.meter.config import read_meter_config
-from lowmere.protocol.codec import decode
-from lowmere.protocol.settings import Settings, Timings
-from lowmere.protocol.signal import RESYNC_S
 from lowmere.provision.folders import write_farm, write_meter
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client, Get, StoreUnavailable
+from lowmere.store.etcd.status import SupervisorClient
 from lowmere.store.feeder_log import persist, read_evidence
 from lowmere.store.layout import FeederKeys
 

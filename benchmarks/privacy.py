@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.lab.report.baselines import planning_alone

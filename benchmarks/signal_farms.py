@@ -13,11 +13,11 @@ import numpy as np
 import psutil
 import uvloop
 
-from lowmere.clock import WallClock
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.messages import FromFarm, Pong, Signal, ToFarm
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
+from lowmere.runtime.clock import WallClock
 
 History = tuple[int, np.ndarray, np.ndarray]  # the first interval, demand and solar
 # From Linux's struct tcp_info: bytes acknowledged and received, and segments sent and received.

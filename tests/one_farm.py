@@ -5,16 +5,16 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.control.step import NO_SIGNAL, step
-from lowmere.control.tracking import ControlSample, new_states
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
+from lowmere.core.control.step import NO_SIGNAL, step
+from lowmere.core.control.tracking import ControlSample, new_states
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.envelope import Allowances, DesignEvent
+from lowmere.core.limits.worst_case import read_check_vector
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.farm.local import StandaloneFarm
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy, sum_layout
 from lowmere.lab.plant.site import SimulatedSite
-from lowmere.limits.envelope import Allowances, DesignEvent
-from lowmere.limits.worst_case import read_check_vector
-from lowmere.protocol.farm import local
-from lowmere.protocol.farm.local import StandaloneFarm
-from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 
 
 class Farm(StandaloneFarm):

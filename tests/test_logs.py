@@ -10,14 +10,14 @@ import threading
 
 import uvloop
 
-from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
-from lowmere.logs import log_to_stderr
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.logs import log_to_stderr
 from tests.deployment.coop import SITES, Coop
 
 PROGRAM = """
 import logging
-from lowmere.logs import log_to_stderr
+from lowmere.runtime.logs import log_to_stderr
 log_to_stderr("a/0")
 logging.info("round %d:\\nrefused", 7, extra={"feeder": "north", "round": 7})
 try:

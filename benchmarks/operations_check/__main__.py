@@ -15,8 +15,8 @@ from benchmarks.operations_check.deployment import ENGINEER, SHARE_KW, Deploymen
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.faults import Faults
 from benchmarks.operations_check.workload import RACED_FARMS, READS, Workload
-from lowmere.clock import INTERVAL_S
 from lowmere.lab.checker.invariants import judged_with
+from lowmere.runtime.clock import INTERVAL_S
 from tests.operations_check.checker import RECORDED, check
 from tests.operations_check.record import Event, Record, is_in_doubt
 

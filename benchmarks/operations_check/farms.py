@@ -15,17 +15,17 @@ import numpy as np
 import uvloop
 
 from lowmere.client.connection import Connection, dialler
-from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol import messages
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.outcome import Outcome
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.files import raise_open_file_limit
-from lowmere.grid.arrays import unpack
-from lowmere.grid.site import DAY
-from lowmere.grid.tariff import RoundInputs
 from lowmere.lab.run.history import watched
-from lowmere.protocol import messages
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.outcome import Outcome
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from lowmere.runtime.files import raise_open_file_limit
 from tests.operations_check.record import Recorder
 
 LOOK_S = 1.0

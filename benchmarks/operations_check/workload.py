@@ -18,13 +18,13 @@ from msgspec.structs import replace
 
 from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.joining import Token
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.joining import join
-from lowmere.grid.site import DAY
-from lowmere.grid.time import time_at
-from lowmere.protocol.joining import Token
 from lowmere.provision.operator import Inviter
+from lowmere.runtime.clock import INTERVAL_S
 from tests.operations_check.farm_claims import PROMPT_S
 from tests.operations_check.record import FEEDER, UNKNOWN, Event
 

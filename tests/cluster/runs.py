@@ -8,13 +8,13 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.records import Evidence
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Faults, read_faults
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import stored_evidence
-from lowmere.protocol.records import Evidence
 
 
 @dataclass

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.grid.site import stored_after
+from lowmere.core.grid.site import stored_after
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import LOWMERE

@@ -8,15 +8,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.signal import LIFE_S
 from lowmere.errors import UserError
-from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.unmasking import noise_of_group
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.protocol.signal import LIFE_S
 from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import Run, congested, simulate
 
@@ -58,7 +58,7 @@ def give_studies_the_noise_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None
     monkeypatch.setattr("lowmere.lab.checker.totals.noise_of_group", recorded)
     verify_run(run.path, run.fleet, 2)
     monkeypatch.undo()
-    monkeypatch.setattr("lowmere.secagg.keeper.group_noise", replayed)
+    monkeypatch.setattr("lowmere.core.secagg.keeper.group_noise", replayed)
 
 
 def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, monkeypatch):

@@ -6,7 +6,9 @@ from dataclasses import replace as changed
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.limits.scales import CLOSED
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.cluster.processes import LOWMERE
@@ -14,8 +16,6 @@ from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.folder import read_fleet, with_connections, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATOR
-from lowmere.limits.fleet_bounds import OVER_LISTING
-from lowmere.limits.scales import CLOSED
 from tests.cluster.runs import Run
 from tests.deployment.coop import eventually
 

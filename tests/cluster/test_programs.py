@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 
 from lowmere.cli.farm import import_history
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.settings import Timings
 from lowmere.farm.state_file import StateFile
-from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.protocol.codec import decode
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.settings import Timings
 from lowmere.provision.tables import time_of
 from tests.deployment.coop import Coop, eventually, running_coop
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.secagg.keepers import draw_keepers
 from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import simulate
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.fleet.folder import Fleet

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from lowmere.control.planner import BatteryParams, PlanInputs, marginal_values, targets_at
-from lowmere.grid.site import DAY
+from lowmere.core.control.planner import BatteryParams, PlanInputs, marginal_values, targets_at
+from lowmere.core.grid.site import DAY
 
 BATTERY = BatteryParams(kwh=500.0, kw=200.0, efficiency=0.96, wear_per_kwh=0.04)
 IS_NIGHT = np.arange(DAY) >= DAY // 2

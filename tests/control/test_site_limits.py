@@ -7,9 +7,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.grid.site import DAY, Battery, stored_after
-from lowmere.protocol.farm.local import ActiveLimits
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.site import DAY, Battery, stored_after
+from lowmere.core.protocol.farm.local import ActiveLimits
+from lowmere.core.protocol.policy import STARTING_POLICY
 from tests.one_farm import checked, flat_policy
 from tests.protocol.test_local import CHEAP_FIRST, NOW, SITE, WEEK, limit, metered, outlook
 

@@ -7,11 +7,11 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
-from lowmere.control.planner import BatteryParams
-from lowmere.control.step import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
-from lowmere.control.tracking import STEADY_S, ControlSample, interval_means, new_states, track
+from lowmere.core.control.planner import BatteryParams
+from lowmere.core.control.step import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
+from lowmere.core.control.tracking import STEADY_S, ControlSample, interval_means, new_states, track
+from lowmere.core.grid.site import Battery, stored_after
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
-from lowmere.grid.site import Battery, stored_after
 from tests.open_bugs import still_open
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)

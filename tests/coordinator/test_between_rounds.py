@@ -5,16 +5,16 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.status_records.live_draw import DrawRecorder
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY
-from lowmere.grid.time import OPEN_WAIT_S
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Clocks, SiteReading
-from lowmere.protocol.messages import HealthReport, NewRoundInputs, Open, Signal
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.settings import Prices, TemporaryCap
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import OPEN_WAIT_S
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import Clocks, SiteReading
+from lowmere.core.protocol.messages import HealthReport, NewRoundInputs, Open, Signal
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
 from lowmere.store.recovery_marker import RecoveryMarker

@@ -6,12 +6,12 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.monitoring.health import clock_problem, excuse_those_without_farms
-from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.coordinator.owner import Owner, read_clocks
-from lowmere.coordinator.status_records.progress import FeederProgress, ProgressRecorder
-from lowmere.protocol.codec import encode
-from lowmere.secagg.keepers import MIN_SUM
+from lowmere.core.protocol.codec import encode
+from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
+from lowmere.replica.coordinator.owner import Owner, read_clocks
+from lowmere.replica.coordinator.status_records.progress import FeederProgress, ProgressRecorder
+from lowmere.replica.monitoring.health import clock_problem, excuse_those_without_farms
 from lowmere.store import layout
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor
@@ -30,8 +30,8 @@ async def held(scene, monkeypatch):
     def beside_the_others(feeders, held):
         return excuse_those_without_farms([*feeders, *scene.others], held)
 
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.excuse_those_without_farms", beside_the_others)
-    monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0.001)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.excuse_those_without_farms", beside_the_others)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0.001)
     scene.tasks[-1].cancel()
     scene.clock.set(QUICK.start_of(10))
     scene.owner = await guarded_owner(scene, ROSTER.feeder_id)

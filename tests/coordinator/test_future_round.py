@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.coordinator.owner import Owner, read_clocks
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.overrides import Overrides
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
+from lowmere.replica.coordinator.owner import Owner, read_clocks
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker

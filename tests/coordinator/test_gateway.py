@@ -10,17 +10,17 @@ from pathlib import Path
 import pytest
 import uvloop
 
-from lowmere.coordinator import gateway
-from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, MAX_UNPROVEN, UNPROVEN_PER_NAME
-from lowmere.coordinator.config import read_replica_config
-from lowmere.etcd import server
-from lowmere.etcd.connections import MAX_ANONYMOUS
-from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.farm.config import read_farm_config
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.pki.authority import new_key, write_key
-from lowmere.pki.checks import key_fingerprint
-from lowmere.pki.tls import TlsFiles
+from lowmere.replica.coordinator import gateway
+from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, MAX_UNPROVEN, UNPROVEN_PER_NAME
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.pki.authority import new_key, write_key
+from lowmere.runtime.pki.checks import key_fingerprint
+from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.store.etcd import server
+from lowmere.store.etcd.connections import MAX_ANONYMOUS
+from lowmere.store.etcd.status import Status, SupervisorClient
 from tests.deployment.coop import SITES, Coop
 from tests.hostile.test_ports import UPGRADE
 

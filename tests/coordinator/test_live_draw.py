@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from lowmere.admin.api.rounds import _round
-from lowmere.admin.monitoring.metrics import exposition
 from lowmere.cli.status import _feeder_lines
-from lowmere.coordinator.status_records.live_draw import DrawRecorder
-from lowmere.feedback.interface import RoundChecked
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.limits.for_feedback import feedback_inputs
-from lowmere.limits.state import CheckState
-from lowmere.protocol.codec import encode
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.for_feedback import feedback_inputs
+from lowmere.core.limits.state import CheckState
+from lowmere.core.live.interface import RoundChecked
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.rounds import _round
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
+from lowmere.replica.monitoring.metrics import exposition
 from lowmere.store import layout
 from lowmere.store.client import Delete
 from lowmere.store.credentials import MeterEnrolment
@@ -103,7 +103,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
 ):
     async def now_after(written_s):
         owners = SimpleNamespace(time=lambda: time.time() + owners_error_s - written_s)
-        monkeypatch.setattr("lowmere.coordinator.status_records.live_draw.time", owners)
+        monkeypatch.setattr("lowmere.replica.coordinator.status_records.live_draw.time", owners)
         await station.run(5, one=0.9)
         station.scene.store.beat(WORKER_IDS[0], owners_error_s)
         return (await station.live()).now

@@ -8,30 +8,35 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.monitoring.health import find_alarms
-from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.cli.status import _feeder_lines
-from lowmere.clock import INTERVAL_S
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import FailureDetector, Heartbeat
-from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.placement import WorkerId
-from lowmere.coordinator.signing import Signer, read_credentials
-from lowmere.coordinator.status_records.farm_reports import SOFTWARE, Report, count_reports, read_reports
-from lowmere.coordinator.status_records.progress import ProgressRecorder
-from lowmere.etcd.status import Status, SupervisorClient
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import HealthReport
+from lowmere.core.protocol.settings import Prices, Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import HealthReport
-from lowmere.protocol.settings import Prices, Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.heartbeat import FailureDetector, Heartbeat
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.coordinator.signing import Signer, read_credentials
+from lowmere.replica.coordinator.status_records.farm_reports import (
+    SOFTWARE,
+    Report,
+    count_reports,
+    read_reports,
+)
+from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
+from lowmere.replica.monitoring.health import find_alarms
+from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, Put, StoreUnavailable
+from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.votes import read_head
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
@@ -107,8 +112,8 @@ async def scene(monkeypatch, tmp_path, roster):
         return {"a": Status("a", "", "voting")}
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", lambda *_: store)
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", -1)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.FRESH_S", -1)
     await found(store, founding)
     store.beat(WORKER_IDS[0])
     scene = Scene(store, read_replica_config(path))
@@ -142,14 +147,14 @@ async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
 async def test_a_feeder_whose_owner_decides_nothing_is_not_running(scene, monkeypatch):
     assert (await scene.monitor.health()).running
     later = SimpleNamespace(time=lambda: time.time() + 2 * QUICK.round_s + 200, monotonic=time.monotonic)
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.time", later)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.time", later)
     health = await scene.monitor.health()
     assert not health.running and "rounds are not being decided" in health.problems[0]
 
 
 async def test_an_outcome_that_every_replica_refused_to_sign_is_an_alarm(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.protocol.signer._doubt", lambda *_: "it will not")
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.VOTE_S", 0)
+    monkeypatch.setattr("lowmere.core.protocol.signer._doubt", lambda *_: "it will not")
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.VOTE_S", 0)
     await scene.decide(2)
     health = await scene.monitor.health()
     assert not health.running and [each.kind for each in health.alarms] == ["round_unsigned"]
@@ -160,7 +165,7 @@ async def test_a_round_whose_signatures_were_lost_is_not_called_unsigned(scene, 
     async def given_up(*arguments):
         return (await read_head(*arguments))._replace(is_signed=False, is_given_up=True)
 
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.read_head", given_up)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.read_head", given_up)
     scene.store.put(layout.FeederKeys(ROSTER.feeder_id).unsigned(1), mark)
     (line,) = [each for each in _feeder_lines(await scene.feeder(), False) if "round 1 was" in each]
     assert words in line
@@ -172,7 +177,7 @@ async def test_large_records_are_read_once_and_callers_share_a_look(scene, monke
     await scene.feeder()
     kinds = {each.key.split("/")[2] for each in scene.store.operations}
     assert kinds and not kinds & {"evidence", "head", "roster", "roll", "tariff"}
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", 600)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.FRESH_S", 600)
     scene.store.operations.clear()
     await asyncio.gather(scene.feeder(), scene.feeder())
     assert not scene.store.operations
@@ -250,8 +255,8 @@ async def test_a_reader_tells_a_slow_clock_from_a_wrong_one_and_from_death(
             store.beat(worker, error_s * (worker == doubtful))
 
     clock = SimpleNamespace(time=time.time, monotonic=lambda: sum(waits))
-    monkeypatch.setattr("lowmere.coordinator.heartbeat.time", clock)
-    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.time", clock)
+    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
     for worker in WORKER_IDS:
         store.beat(worker, error_s * (worker == doubtful))
     detector = FailureDetector()
@@ -267,7 +272,7 @@ async def test_a_reader_tells_a_slow_clock_from_a_wrong_one_and_from_death(
 
 @pytest.fixture
 def prompt(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.coordinator.status_records.farm_reports.WRITE_EVERY_S", 0)
+    monkeypatch.setattr("lowmere.replica.coordinator.status_records.farm_reports.WRITE_EVERY_S", 0)
     return scene
 
 
@@ -321,7 +326,7 @@ async def test_a_revoked_farms_report_is_dropped(prompt):
 
 
 async def test_a_farm_that_keeps_changing_its_report_causes_no_more_writes(prompt, monkeypatch):
-    monkeypatch.setattr("lowmere.coordinator.status_records.farm_reports.WRITE_EVERY_S", 600)
+    monkeypatch.setattr("lowmere.replica.coordinator.status_records.farm_reports.WRITE_EVERY_S", 600)
     for number in range(50):
         await faults_after(prompt, {FARMS[0]: HealthReport(str(number), ())})
     assert sum(isinstance(each, Put) and "/reports/" in each.key for each in prompt.store.operations) == 1

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.worker import Worker
+from lowmere.core.protocol.settings import Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
-from lowmere.protocol.settings import Timings
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.worker import Worker
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, StoreUnavailable
 from tests.coordinator.test_takeover import ROSTER
@@ -54,12 +54,12 @@ def play(monkeypatch, tmp_path):
 
     async def run(configs, story):
         loop_time = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
-        monkeypatch.setattr("lowmere.coordinator.worker.time", loop_time)
-        monkeypatch.setattr("lowmere.coordinator.gateway.serve", lambda *_: asyncio.Event().wait())
+        monkeypatch.setattr("lowmere.replica.coordinator.worker.time", loop_time)
+        monkeypatch.setattr("lowmere.replica.coordinator.gateway.serve", lambda *_: asyncio.Event().wait())
         await found(scene.etcd, founding)
         for server, path in configs.items():
             member = scene.members[server.name]
-            monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_, member=member: member)
+            monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_, member=member: member)
             config = read_replica_config(path)
             scene.workers[server.name] = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s))
         running = [asyncio.create_task(each.run()) for each in scene.workers.values()]

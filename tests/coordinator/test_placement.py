@@ -3,12 +3,12 @@
 from collections import Counter
 from pathlib import Path
 
-from lowmere.coordinator.placement import WorkerId, handover, place, standbys
+from lowmere.core.grid.site import Battery, Site
+from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import read_farm_config
-from lowmere.grid.site import Battery, Site
-from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.placement import WorkerId, handover, place, standbys
 
 WORKER_IDS = [
     WorkerId(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)

@@ -10,25 +10,25 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.monitoring.monitor import Monitor
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.placement import WorkerId
-from lowmere.coordinator.reach import FORGET_S, Reach, is_out_of_reach
-from lowmere.coordinator.resignations import REST_ROUNDS
-from lowmere.coordinator.signing import Signer, read_credentials
-from lowmere.coordinator.worker import Worker
-from lowmere.etcd.status import Status, SupervisorClient
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.messages import Hello
+from lowmere.core.protocol.owner.round import RoundMachine
+from lowmere.core.protocol.records import Opened
+from lowmere.core.protocol.settings import Timings
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
-from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Hello
-from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.records import Opened
-from lowmere.protocol.settings import Timings
 from lowmere.provision.keys import CoopKeys
-from lowmere.secagg.mask_keys import public_key
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.coordinator.reach import FORGET_S, Reach, is_out_of_reach
+from lowmere.replica.coordinator.resignations import REST_ROUNDS
+from lowmere.replica.coordinator.signing import Signer, read_credentials
+from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
+from lowmere.store.etcd.status import Status, SupervisorClient
 from tests.coordinator.test_monitor import Store
 from tests.coordinator.test_takeover import ROSTER, settle
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
@@ -106,11 +106,11 @@ async def three_workers(monkeypatch, tmp_path, feeders=(ROSTER,), broken=""):
         return hook
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", lambda *_: scene)
-    monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: scene)
-    monkeypatch.setattr("lowmere.coordinator.resignations.RETAKE_S", 0)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.Client", lambda *_: scene)
+    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: scene)
+    monkeypatch.setattr("lowmere.replica.coordinator.resignations.RETAKE_S", 0)
     monkeypatch.setattr(
-        "lowmere.coordinator.resignations.time", SimpleNamespace(monotonic=lambda: scene.now_s)
+        "lowmere.replica.coordinator.resignations.time", SimpleNamespace(monotonic=lambda: scene.now_s)
     )
     await found(scene, founding)
     with cluster_folders(tmp_path, CoopKeys.create(), founding, "abc") as paths:

@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.api.backup import take_backup
-from lowmere.admin.api.routes import RequestContext
-from lowmere.protocol.codec import encode
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.backup import take_backup
+from lowmere.replica.api.routes import RequestContext
 from lowmere.store.backup import Backup, awaiting_votes, read_store, unpack
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.restore import restore

@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from lowmere.coordinator.roster_sync import RosterSync
-from lowmere.protocol.messages import Hello, to_farm
+from lowmere.core.protocol.messages import Hello, to_farm
+from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.store.credentials import Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.protocol.world import World

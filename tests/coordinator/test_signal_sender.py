@@ -7,11 +7,11 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.signal_sender import LEASE_S, RENEW_S
-from lowmere.coordinator.signing import Signer
-from lowmere.grid.site import Battery
-from lowmere.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
+from lowmere.core.grid.site import Battery
+from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.signal_sender import LEASE_S, RENEW_S
+from lowmere.replica.coordinator.signing import Signer
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.feeder_log import read_evidence
@@ -119,7 +119,7 @@ class Scene(Etcd):
 
 @pytest.fixture
 def scene(monkeypatch):
-    monkeypatch.setattr("lowmere.coordinator.owner.time", scene := Scene())
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.time", scene := Scene())
     return scene
 
 

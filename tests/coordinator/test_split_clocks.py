@@ -7,11 +7,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.coordinator.heartbeat import FailureDetector, Heartbeat
-from lowmere.coordinator.placement import WorkerId
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Hello
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import Hello
+from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
+from lowmere.replica.coordinator.heartbeat import FailureDetector, Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.client import Item
 from tests.coordinator import test_stored_versions
@@ -69,7 +69,7 @@ class TimedFarm(Farm):
 
 async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
     """They would take their own clocks for wrong and idle, and be given the caps of another time."""
-    monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
 
@@ -92,7 +92,7 @@ async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
 async def test_nor_does_it_give_them_a_new_time_before_the_others_can_have_disputed_it(monkeypatch, tmp_path):
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         slow = SimpleNamespace(time=lambda: time.time() - 600, monotonic=time.monotonic)
-        monkeypatch.setattr("lowmere.coordinator.owner.time", slow)
+        monkeypatch.setattr("lowmere.replica.coordinator.owner.time", slow)
         farm, reached = TimedFarm(FARMS[0], 0), []
         farm.write = lambda framed: reached.append(farm.is_in)
         scene.create_task(scene.workers[scene.owner().replica]._converse(farm))
@@ -107,7 +107,7 @@ def test_the_right_one_owns_though_the_other_is_slow():
 
 @pytest.mark.parametrize(("farms_error_s", "gives_way"), [(0, False), (600, True), (30 * 86400, False)])
 async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_path, farms_error_s, gives_way):
-    monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         name = scene.owner().replica
 
@@ -128,7 +128,7 @@ async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_pat
 
 async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
     """The replicas' clocks may still differ, because the other's is wrong too."""
-    monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
         monkeypatch.setattr(FailureDetector, "clocks_are_split", True)
@@ -141,7 +141,7 @@ async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
         await scene.beats(1)
         assert worker._gives_way
         right = SimpleNamespace(time=lambda: time.time() + 600, monotonic=time.monotonic)
-        monkeypatch.setattr("lowmere.coordinator.owner.time", right)
+        monkeypatch.setattr("lowmere.replica.coordinator.owner.time", right)
         await scene.beats(1)
         assert not worker._gives_way
 
@@ -160,7 +160,7 @@ async def test_rounds_go_on_while_the_only_other_signer_is_slow(cluster, slow_s)
 
 async def test_it_gives_the_feeder_back_however_far_ahead_it_is(monkeypatch, tmp_path):
     """The other gave way to farms whose clocks have since been set right. And they may be set again."""
-    monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
         other = next(each for each in scene.workers.values() if each is not worker)

@@ -10,20 +10,20 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.api.clock import check_clock_against_rounds
-from lowmere.admin.api.overrides import EarlierVersion, FeederSelection, go_back, pause, resume
-from lowmere.admin.api.replicas import refuse_to_lose_a_version
-from lowmere.admin.api.rounds import explain_round, list_rounds
-from lowmere.admin.api.routes import Conflict, NotFound, RequestContext
-from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.signing import Signer, SigningRecord
-from lowmere.coordinator.status_records.progress import ProgressRecorder
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.records import Head
-from lowmere.protocol.replica_list import sign_list
-from lowmere.protocol.signer import Vote
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import sign_list
+from lowmere.core.protocol.signer import Vote
+from lowmere.replica.api.clock import check_clock_against_rounds
+from lowmere.replica.api.overrides import EarlierVersion, FeederSelection, go_back, pause, resume
+from lowmere.replica.api.replicas import refuse_to_lose_a_version
+from lowmere.replica.api.rounds import explain_round, list_rounds
+from lowmere.replica.api.routes import Conflict, NotFound, RequestContext
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.signing import Signer, SigningRecord
+from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
 from lowmere.store import layout
 from lowmere.store.backup import WORKING
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
@@ -138,10 +138,12 @@ class Cluster(Scene):
 @pytest.fixture
 def cluster(monkeypatch):
     cluster = Cluster()
-    monkeypatch.setattr("lowmere.coordinator.owner.time", cluster)
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.time", cluster)
     monkeypatch.setattr("lowmere.store.votes.time", cluster, raising=False)
-    monkeypatch.setattr("lowmere.admin.api.rounds.time", cluster, raising=False)
-    monkeypatch.setattr("lowmere.coordinator.signing.LOOK_S", 5.0)  # Hours pass. A new outcome wakes it.
+    monkeypatch.setattr("lowmere.replica.api.rounds.time", cluster, raising=False)
+    monkeypatch.setattr(
+        "lowmere.replica.coordinator.signing.LOOK_S", 5.0
+    )  # Hours pass. A new outcome wakes it.
     monkeypatch.setattr("lowmere.store.votes.LONGEST_WAIT_S", 5.0)
     return cluster
 

@@ -7,18 +7,18 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
-from lowmere.coordinator.placement import WorkerId
-from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import Hello, Redirect, Welcome, to_farm
+from lowmere.core.protocol.settings import Timings
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Hello, Redirect, Welcome, to_farm
-from lowmere.protocol.settings import Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.secagg.mask_keys import public_key
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.coordinator.worker import DESERTED_AFTER_BEATS, Worker
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
@@ -89,7 +89,7 @@ async def scene(monkeypatch, tmp_path):
         write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
     )
     config = replace(config, enrolment_key=public_key(workload.ENROLMENT).hex())
-    monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: scene)
+    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: scene)
     await found(scene, founding)
     scene.put(OWNER_KEY, encode(OWNER))
     scene.worker = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s))
@@ -146,7 +146,7 @@ async def test_a_rebooted_farm_is_welcomed_only_once_the_owner_has_seen_that_it_
 
 
 async def test_farms_do_not_wait_for_ever_for_a_feeder_that_does_not_load(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.coordinator.owner.Owner.run", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr("lowmere.replica.coordinator.owner.Owner.run", lambda _: asyncio.Event().wait())
     assert await scene.beats(DEAD_AFTER_BEATS, THIRD) == "a"
     scene.worker._timings = Timings(beat_s=0.01)
     farm = Farm(ROSTER.sites[0].site_id)

@@ -14,15 +14,15 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.grid.site import Battery, Feeder, Site
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
-from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.provision.tables import time_of
+from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client
 from lowmere.store.credentials import new_operator

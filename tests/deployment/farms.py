@@ -9,14 +9,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import DAY
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.lab.plant.farm_faults import Spoiler
-from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Clocks
+from lowmere.runtime.clock import INTERVAL_S, WallClock
 from tests.deployment.coop import FEEDER, Coop, in_background
 
 # As a farm's program does before it connects. Compiling in mid-round would silence all these farms at once.

@@ -7,8 +7,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.protocol.outcome import policy_sha256
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.protocol.outcome import policy_sha256
 from lowmere.store.backup import pack, unpack
 from tests.deployment.coop import CommandLine, Coop, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms

@@ -5,8 +5,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S
-from lowmere.protocol.farm.machine import SiteReading
+from lowmere.core.protocol.farm.machine import SiteReading
+from lowmere.runtime.clock import INTERVAL_S
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, QUICK, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms

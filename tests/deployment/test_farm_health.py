@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from lowmere.cli.remote import ask
-from lowmere.protocol.messages import HealthReport
+from lowmere.core.protocol.messages import HealthReport
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.devices.mqtt import Broker, MqttFarm

@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from lowmere.protocol.messages import Update
-from lowmere.secagg.masked_sum import OUT_OF_RANGE
+from lowmere.core.protocol.messages import Update
+from lowmere.core.secagg.masked_sum import OUT_OF_RANGE
 from tests.deployment.coop import FEEDER, SITES, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms, spoiling
 

@@ -13,7 +13,7 @@ IMPORT_EVERYTHING = """
 import importlib, pkgutil, lowmere
 for module in pkgutil.walk_packages(lowmere.__path__, "lowmere."):
     importlib.import_module(module.name)
-from lowmere.grid.added_later import double
+from lowmere.core.grid.added_later import double
 print(double(21), len(double.signatures))
 """
 
@@ -23,7 +23,7 @@ def python(tmp_path):
     """Runs Python on a copy of the package. A file is in each cache folder's place, to stop root too."""
     package = tmp_path / "install/lowmere"
     shutil.copytree(ROOT / "src/lowmere", package, ignore=shutil.ignore_patterns("__pycache__"))
-    (package / "grid/added_later.py").write_text(
+    (package / "core/grid/added_later.py").write_text(
         "import numba\n@numba.njit(cache=True)\ndef double(number): return 2 * number\n"
     )
     for module in list(package.rglob("__init__.py")):
@@ -52,7 +52,7 @@ def test_every_module_loads_and_functions_compile_with_nothing_written(python, t
 @pytest.mark.parametrize("variable", ["HOME", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME"])
 def test_a_folder_that_can_be_written_is_used_and_numba_is_not_loaded_early(python, tmp_path, variable):
     script = "import sys, lowmere; assert 'numba' not in sys.modules\n"
-    script += "from lowmere.grid.added_later import double; double(21)"
+    script += "from lowmere.core.grid.added_later import double; double(21)"
     done = python("-c", script, **{variable: tmp_path / "own"})
     assert done.returncode == 0, done.stderr
     assert list((tmp_path / "own").rglob("added_later.double*.nbi"))

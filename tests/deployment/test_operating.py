@@ -7,11 +7,11 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from lowmere.admin.api.server import ROUTES
-from lowmere.grid.arrays import unpack
-from lowmere.protocol.codec import encode
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.records import Decided
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.records import Decided
+from lowmere.replica.api.server import ROUTES
 from lowmere.store.client import Put
 from lowmere.store.feeder_log import FeederLog, Fenced
 from lowmere.store.layout import FeederKeys

@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import ReplicaProcess
-from lowmere.pki.checks import expiry_s
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.checks import expiry_s
 from tests.deployment.coop import SITES, Coop, eventually, running_coop, until
 from tests.deployment.farms import connected, running_farms
 from tests.store.test_damage import flip

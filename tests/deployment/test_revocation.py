@@ -12,17 +12,17 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import WallClock
-from lowmere.coordinator.config import ReplicaConfig, read_replica_config
-from lowmere.etcd.config import Peer
-from lowmere.etcd.status import SupervisorClient
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
-from lowmere.pki.websocket import keep_asking_for_lists, open_websocket
 from lowmere.provision.folders import write_meter
+from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.websocket import keep_asking_for_lists, open_websocket
 from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.etcd.config import Peer
+from lowmere.store.etcd.status import SupervisorClient
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.deployment.test_replicas import await_a_version, refused, settled, start

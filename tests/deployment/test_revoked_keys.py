@@ -13,17 +13,17 @@ from msgspec.structs import replace
 from lowmere.cli.remote import ask
 from lowmere.cli.revoked_keys import known_replicas
 from lowmere.client.joining import apply_to
-from lowmere.coordinator.config import read_replica_config
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.joining import METER_JOIN_PATH, KnownReplicas, MeterToken
+from lowmere.core.protocol.replica_list import sign_list
+from lowmere.core.protocol.settings import Settings
 from lowmere.errors import Unavailable
-from lowmere.grid.site import Feeder
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.pki.replica_list_cache import HEADER, list_as_text
-from lowmere.protocol.joining import METER_JOIN_PATH, KnownReplicas, MeterToken
-from lowmere.protocol.replica_list import sign_list
-from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_coop
 from lowmere.provision.operator import read_operator_config, trusted_der
 from lowmere.provision.replicas import CoopFolder
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.pki.replica_list_cache import HEADER, list_as_text
 
 
 @contextlib.contextmanager

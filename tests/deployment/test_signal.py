@@ -17,22 +17,22 @@ from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coordinator.signal_sender import LEASE_S
+from lowmere.core.grid.site import DAY
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Pong, Signal
+from lowmere.core.protocol.meter_messages import FeederReading
+from lowmere.core.protocol.settings import Timings
+from lowmere.core.protocol.signal import LIFE_S, sign_signal
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.farm.round_client import RoundClient
-from lowmere.feedback.regulator import PERIOD_S
-from lowmere.grid.site import DAY
 from lowmere.meter.config import read_meter_config
-from lowmere.pki.websocket import open_websocket, receive_bytes
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Pong, Signal
-from lowmere.protocol.meter_messages import FeederReading
-from lowmere.protocol.settings import Timings
-from lowmere.protocol.signal import LIFE_S, sign_signal
 from lowmere.provision.folders import write_meter
 from lowmere.provision.tables import time_of
+from lowmere.replica.coordinator.signal_sender import LEASE_S
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
 from tests.deployment.coop import FEEDER, METER_IDS, running_coop, until
 from tests.deployment.farms import with_flat_history
 

@@ -9,15 +9,15 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.signing import read_credentials
-from lowmere.grid.arrays import pack, unpack
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import SignedOutcome
-from lowmere.protocol.outcome import sign, signature_of, verify
-from lowmere.protocol.records import Head
-from lowmere.protocol.replica_list import sign_list
-from lowmere.protocol.signer import Digest, signed_by
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import SignedOutcome
+from lowmere.core.protocol.outcome import sign, signature_of, verify
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import sign_list
+from lowmere.core.protocol.signer import Digest, signed_by
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable, under
 from lowmere.store.votes import votes_in

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pytest
 import typer
 
-from lowmere.admin.monitoring.health import FeederDetail, Health
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.cli import status as command
+from lowmere.replica.monitoring.health import FeederDetail, Health
 
 
 @pytest.mark.parametrize(("left", "code"), [({"farm-1": "0.1.0"}, 1), ({}, 0)])

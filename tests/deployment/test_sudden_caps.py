@@ -7,15 +7,15 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
-from lowmere.admin.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap
-from lowmere.admin.api.overrides import FeederSelection, store_orders
-from lowmere.admin.api.routes import Conflict, RequestContext
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.placement import WorkerId
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.codec import encode
-from lowmere.protocol.settings import TemporaryCap
+from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
+from lowmere.replica.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap
+from lowmere.replica.api.overrides import FeederSelection, store_orders
+from lowmere.replica.api.routes import Conflict, RequestContext
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup, read_store

@@ -6,9 +6,9 @@ import pytest
 
 from lowmere.cli.remote import ApiClient, ask
 from lowmere.cli.tariff import load
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
-from lowmere.grid.time import time_at
+from lowmere.runtime.clock import INTERVAL_S
 
 NOW = int(time.time() // 3600) * 3600 // int(INTERVAL_S)
 DAY_AHEAD = [

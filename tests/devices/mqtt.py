@@ -15,7 +15,7 @@ from paho.mqtt.client import Client, MQTTv5
 from paho.mqtt.enums import CallbackAPIVersion
 
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.pki.authority import Authority
+from lowmere.runtime.pki.authority import Authority
 
 USERNAME, PASSWORD = "lowmere", "moo cow"
 

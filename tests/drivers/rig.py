@@ -10,9 +10,9 @@ from pathlib import Path
 
 import uvloop
 
-from lowmere.clock import WallClock
+from lowmere.core.grid.site import Battery, Site
 from lowmere.devices.batteries import DriverContext, open_driver
-from lowmere.grid.site import Battery, Site
+from lowmere.runtime.clock import WallClock
 
 SITE = Site("farm-7", 50.0, Battery(kwh=200.0, kw=100.0, efficiency=0.95, wear_per_kwh=0.02))
 

@@ -12,9 +12,9 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from pytest import approx
 
-from lowmere.config import BadConfig
 from lowmere.devices import batteries
 from lowmere.devices.mqtt import Setpoint, StoredEnergy
+from lowmere.runtime.config import BadConfig
 from tests.drivers.rig import driver_for, opened
 
 DOCS = Path(__file__).parents[2] / "docs"

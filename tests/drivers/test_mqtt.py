@@ -7,7 +7,7 @@ import time
 import pytest
 from pytest import approx
 
-from lowmere.pki.authority import Authority
+from lowmere.runtime.pki.authority import Authority
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.drivers.rig import charging_process, opened, read_until, until
 

@@ -8,14 +8,14 @@ import pytest
 
 from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
-from lowmere.clock import WallClock
-from lowmere.coordinator.config import read_replica_config
+from lowmere.core.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Welcome
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Welcome
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.clock import WallClock
 from tests.deployment.coop import CommandLine, until
 from tests.deployment.farms import connected
 

@@ -9,18 +9,18 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.clock import WallClock
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.farm.machine import SiteReading
+from lowmere.core.protocol.replica_list import sign_list
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.pki.replica_list_cache import list_as_text
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import SiteReading
-from lowmere.protocol.replica_list import sign_list
 from lowmere.provision.replicas import CoopFolder
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.replica_list_cache import list_as_text
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
 from tests import one_farm

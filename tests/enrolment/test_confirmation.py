@@ -10,20 +10,20 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from lowmere.cli.remote import ask
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import Rejected
+from lowmere.core.protocol.overrides import GoBack, Overrides
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.errors import Denied
 from lowmere.farm.config import read_farm_config
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import INITIAL_PARAMETERS
 from lowmere.meter import joining
-from lowmere.pki.authority import fingerprint, load_key
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Rejected
-from lowmere.protocol.overrides import GoBack, Overrides
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.provision.operator import read_operator_config, write_operator
+from lowmere.runtime.pki.authority import fingerprint, load_key
 from lowmere.store import layout
 from lowmere.store.client import Get, Put, StoreUnavailable
 from lowmere.store.credentials import (

@@ -4,11 +4,11 @@ import secrets
 
 import pytest
 
-from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.pki.authority import fingerprint, new_key
-from lowmere.protocol.codec import encode
-from lowmere.protocol.key_changes import sign_key_change
-from lowmere.secagg.mask_keys import Invitation, public_key
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.key_changes import sign_key_change
+from lowmere.core.secagg.mask_keys import Invitation, public_key
+from lowmere.runtime.pki.authority import fingerprint, new_key
 from lowmere.store import layout
 from lowmere.store.after_theft import kept_enrolments
 from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments, read_register

@@ -6,10 +6,10 @@ import time
 
 import pytest
 
-from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import prices
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import DAY
-from lowmere.grid.tariff import prices
+from lowmere.runtime.clock import INTERVAL_S, WallClock
 from tests.deployment.coop import eventually, until
 from tests.enrolment.conftest import coop_of_pairs
 

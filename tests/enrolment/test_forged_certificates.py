@@ -12,9 +12,9 @@ from cryptography.x509.oid import ExtensionOID, NameOID
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
-from lowmere.coordinator.config import read_replica_config
-from lowmere.pki.authority import Authority, key_pem, new_key, write_certificate
-from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.core.protocol.messages import Hello, Rejected, Renew
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.pki.authority import Authority, key_pem, new_key, write_certificate
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["odd", "twin"]

@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.roster_sync import RosterSync, _knows_its_share
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import FarmMachine
-from lowmere.protocol.farm.state import Saved, SiteReading
-from lowmere.protocol.messages import Hello, SiteConfig, from_farm, to_farm
-from lowmere.protocol.owner.round_config import RoundConfig
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import FarmMachine
+from lowmere.core.protocol.farm.state import Saved, SiteReading
+from lowmere.core.protocol.messages import Hello, SiteConfig, from_farm, to_farm
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.replica.coordinator.roster_sync import RosterSync, _knows_its_share
 from lowmere.store.credentials import Enrolment, Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests import one_farm

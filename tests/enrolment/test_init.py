@@ -4,11 +4,11 @@ import sys
 
 import pytest
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.protocol.codec import decode
-from lowmere.protocol.settings import Timings
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.settings import Timings
 from lowmere.provision.folders import Server
 from lowmere.provision.replicas import CoopFolder
+from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 
 HEADER = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"

@@ -13,23 +13,23 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from lowmere.admin.api.server import ROUTES
 from lowmere.client.connection import dialler
 from lowmere.client.renewal import keep_renewed
 from lowmere.client.session import Session
-from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
+from lowmere.core.protocol.joining import Token
+from lowmere.core.protocol.messages import Hello, Ping, Pong, Rejected, Renew
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.settings import Settings
+from lowmere.core.secagg.mask_keys import Invitation
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.state_file import StateFile
-from lowmere.pki.authority import load_key, new_key, public_der, write_certificate
-from lowmere.protocol.joining import Token
-from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
-from lowmere.secagg.mask_keys import Invitation
+from lowmere.replica.api.server import ROUTES
+from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM
+from lowmere.runtime.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.store.credentials import read_register
 from tests.deployment.coop import store_of, until
 

@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from lowmere.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.store.after_theft import kept_gap
 from lowmere.store.credentials import SHARE_RELEASE_S
 from lowmere.store.recovery_marker import RecoveryMarker

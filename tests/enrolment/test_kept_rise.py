@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from lowmere.admin.api.farms import _with_rises_undone
+from lowmere.replica.api.farms import _with_rises_undone
 from lowmere.store.after_theft import kept_enrolments
 from lowmere.store.credentials import Enrolment, Register
 from tests.enrolment.test_earlier_claims import FEEDER

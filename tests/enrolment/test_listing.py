@@ -6,15 +6,15 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.api.farms import FarmChange, change_farm
-from lowmere.admin.api.routes import Conflict, RequestContext
-from lowmere.coordinator.roster_sync import RosterSync
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.farm.state import SiteReading
+from lowmere.core.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
+from lowmere.core.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.devices.batteries.reloading import ReloadingDriver
-from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.farm.state import SiteReading
-from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
-from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
+from lowmere.replica.api.farms import FarmChange, change_farm
+from lowmere.replica.api.routes import Conflict, RequestContext
+from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import SHARE_RELEASE_S, read_register
 from tests import one_farm

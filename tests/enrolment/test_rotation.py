@@ -15,21 +15,21 @@ from msgspec.structs import replace
 from lowmere.cli.farms import _invite
 from lowmere.cli.remote import ApiClient
 from lowmere.client.connection import dialler
-from lowmere.clock import WallClock
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.roster_sync import MAX_ROTATIONS
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.key_changes import sign_key_change
+from lowmere.core.protocol.messages import Check, Hello, Rejected, Renew, Rotate
+from lowmere.core.protocol.records import Evidence
+from lowmere.core.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.farm import keys as key_files
 from lowmere.farm import rotation
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
-from lowmere.pki.authority import fingerprint, load_key
-from lowmere.protocol.codec import decode
-from lowmere.protocol.key_changes import sign_key_change
-from lowmere.protocol.messages import Check, Hello, Rejected, Renew, Rotate
-from lowmere.protocol.records import Evidence
-from lowmere.secagg.mask_keys import Invitation, mask_public_key
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.roster_sync import MAX_ROTATIONS
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.authority import fingerprint, load_key
 from lowmere.store import layout
 from lowmere.store.client import under
 from lowmere.store.credentials import read_register

@@ -3,9 +3,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lowmere.clock import WallClock
+from lowmere.core.protocol.messages import Rejected
 from lowmere.farm.round_client import RoundClient
-from lowmere.protocol.messages import Rejected
+from lowmere.runtime.clock import WallClock
 from tests.deployment.coop import until
 
 pytestmark = pytest.mark.cluster

@@ -14,17 +14,10 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.client.session import Session
-from lowmere.clock import WallClock
-from lowmere.devices.batteries import DeviceSample
-from lowmere.farm import app
-from lowmere.farm.app import FarmApp
-from lowmere.farm.config import read_farm_config
-from lowmere.grid.tariff import RoundInputs
-from lowmere.grid.time import INTERVAL_S
-from lowmere.meter import joining
-from lowmere.pki.authority import load_key, write_certificate
-from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import (
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Ack,
     FallBack,
@@ -41,9 +34,16 @@ from lowmere.protocol.messages import (
     Unmask,
     Welcome,
 )
-from lowmere.protocol.outcome import Outcome, policy_sha256, sign
-from lowmere.protocol.signal import sign_signal
+from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign
+from lowmere.core.protocol.signal import sign_signal
+from lowmere.devices.batteries import DeviceSample
+from lowmere.farm import app
+from lowmere.farm.app import FarmApp
+from lowmere.farm.config import read_farm_config
+from lowmere.meter import joining
 from lowmere.provision.keys import CoopKeys
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.authority import load_key, write_certificate
 from lowmere.store.client import Get
 from lowmere.store.layout import FeederKeys
 from tests.deployment.coop import eventually, in_background, until

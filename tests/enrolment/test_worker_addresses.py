@@ -5,19 +5,19 @@ from types import SimpleNamespace
 import pytest
 from typer.testing import CliRunner
 
-from lowmere.admin.api import enrolment
-from lowmere.admin.api.routes import RequestContext
 from lowmere.cli import replicas
 from lowmere.cli.main import app
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.placement import WorkerId
+from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
-from lowmere.etcd.config import Peer
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.codec import encode
+from lowmere.replica.api import enrolment
+from lowmere.replica.api.routes import RequestContext
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
+from lowmere.store.etcd.config import Peer
 from tests.enrolment.test_init import GOOD, THREE, init
 from tests.protocol.world import SETTINGS
 from tests.schedules.etcd import Etcd

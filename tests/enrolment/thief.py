@@ -10,19 +10,19 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lowmere.coordinator import gateway
-from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.gateway import PeerSocket, frame
-from lowmere.coordinator.signing import read_credentials
-from lowmere.grid.time import INTERVAL_S, Timetable
+from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import Hello, Ping, Pong, Renew, Renewed, SignedOutcome, ToFarm
+from lowmere.core.protocol.outcome import Outcome, sign, signers
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.signer import Digest, signed_by
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.pki.authority import certificate_pem
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Hello, Ping, Pong, Renew, Renewed, SignedOutcome, ToFarm
-from lowmere.protocol.outcome import Outcome, sign, signers
-from lowmere.protocol.records import Head
-from lowmere.protocol.signer import Digest, signed_by
+from lowmere.replica.coordinator import gateway
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.runtime.pki.authority import certificate_pem
+from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, Get, Put, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in

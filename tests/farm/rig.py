@@ -8,19 +8,19 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Site, stored_after
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.protocol.messages import Open
+from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import Settings
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.control_loop import SAMPLE_S
 from lowmere.farm.database import FarmDatabase
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Site, stored_after
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.envelope import SafetyLimits
-from lowmere.protocol.messages import Open
-from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
+from lowmere.core.grid.site import Battery, Site
+from lowmere.core.protocol.messages import Pong
+from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import check_farm, read_farm_config
-from lowmere.grid.site import Battery, Site
-from lowmere.protocol.messages import Pong
-from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from tests.farm.rig import Rig

@@ -18,7 +18,7 @@ class FarmApp:
     async def run(self): print(double(21), "loaded" if double.stats.cache_hits else "compiled")
 
 for name, contents in {
-    "lowmere.protocol.farm.local": {"warm_up": lambda: double(1)},
+    "lowmere.core.protocol.farm.local": {"warm_up": lambda: double(1)},
     "lowmere.farm.app": {"FarmApp": FarmApp},
     "lowmere.farm.config": {
         "driver_of": print,

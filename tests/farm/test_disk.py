@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.config import BadConfig
+from lowmere.core.protocol.farm.machine import Saved
 from lowmere.errors import UserError
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.database import FarmDatabase
@@ -15,7 +15,7 @@ from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import claim
 from lowmere.farm.summary import summarise_farm
-from lowmere.protocol.farm.machine import Saved
+from lowmere.runtime.config import BadConfig
 from tests.farm.rig import farm_toml
 
 SAVED = Saved(keeper_answer=(3, 1, b"set"))
@@ -83,7 +83,7 @@ def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
     StateFile(tmp_path).save(SAVED)
     StateFile(tmp_path).check_format()
     with monkeypatch.context() as patch:
-        patch.setattr("lowmere.protocol.codec.FORMAT", 2)
+        patch.setattr("lowmere.core.protocol.codec.FORMAT", 2)
         StateFile(tmp_path).save(SAVED)
     with pytest.raises(BadConfig, match=r"`data_dir`.*format 2.*upgrade"):
         StateFile(tmp_path).check_format()

@@ -10,17 +10,17 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.control.battery_response import BatteryResponse
-from lowmere.control.gauge import Gauge
+from lowmere.core.control.battery_response import BatteryResponse
+from lowmere.core.control.gauge import Gauge
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.protocol.messages import SUM_FORMAT, Check, FallBack, MaskedShare, SiteConfig
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.summing import outlook_digest
+from lowmere.core.secagg.keepers import GROUPS
+from lowmere.core.secagg.mask_keys import mask_public_key, sign_card
 from lowmere.farm.app import FarmApp
 from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.state_file import StateFile
-from lowmere.grid.samples import DeviceSample
-from lowmere.protocol.messages import SUM_FORMAT, Check, FallBack, MaskedShare, SiteConfig
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.summing import outlook_digest
-from lowmere.secagg.keepers import GROUPS
-from lowmere.secagg.mask_keys import mask_public_key, sign_card
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, KEYS, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 from tests.open_bugs import still_open

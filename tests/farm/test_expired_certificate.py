@@ -8,7 +8,7 @@ import pytest
 
 from lowmere.client.addresses import Addresses
 from lowmere.client.renewal import keep_renewed
-from lowmere.pki.authority import load_key, write_certificate
+from lowmere.runtime.pki.authority import load_key, write_certificate
 from tests.deployment.coop import in_background, until
 from tests.farm.rig import KEYS, SITE, Rig
 

@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from lowmere.clock import WallClock
-from lowmere.control.meter_validator import LAG_S
+from lowmere.core.control.meter_validator import LAG_S
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.messages import FAULTS, HealthReport, from_farm
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.health import FaultFilter
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import FAULTS, HealthReport, from_farm
+from lowmere.runtime.clock import WallClock
 from tests.farm.rig import farm_toml
 
 

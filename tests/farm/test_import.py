@@ -9,11 +9,11 @@ from pytest import approx
 from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm
-from lowmere.control.tracking import Flows, IntervalMean
+from lowmere.core.control.tracking import Flows, IntervalMean
+from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.errors import UserError
 from lowmere.farm import database
 from lowmere.farm.database import FarmDatabase, IntervalRecord, SentMessage
-from lowmere.grid.history import WEEK, MeterHistory
 from tests.farm.rig import farm_toml
 from tests.open_bugs import still_open
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from lowmere.grid.site import DAY
-from lowmere.protocol.messages import SUM_FORMAT, Check
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.summing import outlook_digest
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.messages import SUM_FORMAT, Check
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.summing import outlook_digest
 from tests.farm.rig import NOW, USUAL_KW, Rig
 from tests.farm.test_doubts import KEEPERS
 

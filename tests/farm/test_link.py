@@ -15,10 +15,10 @@ from lowmere.client import session
 from lowmere.client.addresses import MAX_LEARNT, Addresses
 from lowmere.client.renewal import install_renewal
 from lowmere.client.session import Session
-from lowmere.pki.authority import Authority, certificate_pem, load_key, new_key
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
+from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key, new_key
+from lowmere.runtime.pki.tls import TlsFiles
 from tests.schedules.loop import JumpingLoop
 
 PATIENCE_S = 1.0

@@ -10,12 +10,12 @@ from pytest import approx
 
 from lowmere.cli.farm_text import _now, account_text
 from lowmere.client.connection import Connection
+from lowmere.core.limits import settings
+from lowmere.core.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
-from lowmere.limits import settings
-from lowmere.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
 

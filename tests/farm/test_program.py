@@ -13,15 +13,15 @@ from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm, import_history
 from lowmere.client.connection import Connection
-from lowmere.clock import WallClock
-from lowmere.config import BadConfig
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Ping
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
-from lowmere.grid.arrays import unpack
 from lowmere.lab.cluster.processes import LOWMERE
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Ping
 from lowmere.provision.tables import time_of
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.config import BadConfig
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml

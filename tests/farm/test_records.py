@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 from pytest import approx
 
+from lowmere.core.grid.history import MeterHistory
+from lowmere.core.limits.scales import CLOSED
+from lowmere.core.protocol.farm.local import check_vector
 from lowmere.devices.batteries import _Guarded
 from lowmere.farm.summary import summarise_farm
-from lowmere.grid.history import MeterHistory
-from lowmere.limits.scales import CLOSED
-from lowmere.protocol.farm.local import check_vector
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 from tests.one_farm import flat_policy, read_sum

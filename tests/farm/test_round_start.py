@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.clock import WallClock
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import OPEN_WAIT_S
+from lowmere.core.protocol.messages import SiteConfig
 from lowmere.farm import round_client
 from lowmere.farm.control_loop import SAMPLE_S
-from lowmere.grid.site import DAY
-from lowmere.grid.time import OPEN_WAIT_S
-from lowmere.protocol.messages import SiteConfig
+from lowmere.runtime.clock import WallClock
 from tests.farm.rig import CEILING_KW, NOW, SITE, USUAL_KW, Rig, flat
 
 PRICES = np.where(np.arange(DAY) < 12, 0.1 + np.arange(DAY) / 1000, 0.3)

@@ -12,18 +12,18 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.cli.farm_text import account_text
+from lowmere.core.grid.arrays import pack
+from lowmere.core.limits.bids import STEPS, Bids
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.settings import HOLDING_LEVEL
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.farm.state import Clocks
+from lowmere.core.protocol.messages import Ping, Pong, Signal, to_farm
+from lowmere.core.protocol.outcome import sign
+from lowmere.core.protocol.signal import LIFE_S, RESYNC_S, sign_signal
 from lowmere.farm import withheld
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.farm.summary import FarmSummary
-from lowmere.grid.arrays import pack
-from lowmere.limits.bids import STEPS, Bids
-from lowmere.limits.scales import BID_SPAN
-from lowmere.limits.settings import HOLDING_LEVEL
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.state import Clocks
-from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
-from lowmere.protocol.outcome import sign
-from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
 from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 from tests.open_bugs import still_open

@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from lowmere.clock import WallClock
-from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.coordinator.owner import read_clocks
-from lowmere.protocol.settings import Settings
+from lowmere.core.protocol.settings import Settings
+from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
+from lowmere.replica.coordinator.owner import read_clocks
+from lowmere.runtime.clock import WallClock
 from tests.farm.rig import NOW, Rig
 from tests.open_bugs import still_open
 

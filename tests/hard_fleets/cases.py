@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.core.grid.site import DAY, UNSTATED_KW
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
 from lowmere.lab.fleet.folder import HISTORY, CapChange
 

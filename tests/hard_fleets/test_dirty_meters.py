@@ -5,15 +5,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.history import KEPT, WEEK, MeterHistory
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.history import KEPT, WEEK, MeterHistory
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.scales import CLOSED, OPEN
+from lowmere.core.protocol.farm.local import envelope_of
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.update import flaw
-from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.protocol.farm.local import envelope_of
-from lowmere.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY

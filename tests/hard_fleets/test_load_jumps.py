@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.load_jumps import demand_after_jumps, large_load_kw
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.load_jumps import demand_after_jumps, large_load_kw
 from tests.hard_fleets.cases import Case, at
 from tests.hard_fleets.test_hard_fleets import Result
 

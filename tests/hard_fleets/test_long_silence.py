@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
 from lowmere.lab.fleet.synthetic import generate
 from tests.hard_fleets.cases import Case, at
 from tests.hard_fleets.test_hard_fleets import Result

@@ -6,18 +6,18 @@ import json
 import ssl
 import time
 
-from lowmere.admin.api.server import Api
-from lowmere.clock import WallClock
-from lowmere.coordinator.config import read_replica_config
-from lowmere.etcd.status import Status, SupervisorClient
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
+from lowmere.replica.api.server import Api
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.clock import WallClock
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.credentials import new_operator
+from lowmere.store.etcd.status import Status, SupervisorClient
 from tests.deployment.coop import FEEDER, in_background
 from tests.schedules.etcd import Etcd
 
@@ -100,12 +100,12 @@ async def serving(folder, monkeypatch):
     with cluster_folders(folder, keys := CoopKeys.create(), bootstrap, "abc") as configs:
         scene = Scene(folder, configs, keys, token)
         await found(scene.store, bootstrap)
-        monkeypatch.setattr("lowmere.admin.api.server.Client", scene.client)
-        monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", scene.client)
-        monkeypatch.setattr("lowmere.admin.api.server.check_clock", nothing)
-        monkeypatch.setattr("lowmere.admin.api.login.REFRESH_S", 3600)  # Tests count transactions.
+        monkeypatch.setattr("lowmere.replica.api.server.Client", scene.client)
+        monkeypatch.setattr("lowmere.replica.monitoring.monitor.Client", scene.client)
+        monkeypatch.setattr("lowmere.replica.api.server.check_clock", nothing)
+        monkeypatch.setattr("lowmere.replica.api.login.REFRESH_S", 3600)  # Tests count transactions.
         monkeypatch.setattr("lowmere.store.latest_keys.LOOK_S", 3600)
-        monkeypatch.setattr("lowmere.admin.api.connections.gc.freeze", int)
+        monkeypatch.setattr("lowmere.replica.api.connections.gc.freeze", int)
         monkeypatch.setattr(SupervisorClient, "survey", lambda *_: scene.survey())
         async with in_background(Api(scene.config, WallClock()).run()) as (running,):
             while not running.done():

@@ -11,14 +11,14 @@ from pathlib import Path
 import psutil
 import pytest
 
-from lowmere.clock import WallClock
-from lowmere.coordinator.config import read_replica_config
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.records import Evidence
+from lowmere.core.protocol.settings import Timings
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.protocol.records import Evidence
-from lowmere.protocol.settings import Timings
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.clock import WallClock
 from lowmere.store.feeder_log import persist, read_evidence
 from tests.deployment.coop import Coop, store_of
 from tests.deployment.farms import in_a_thread, with_flat_history

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from lowmere.protocol.codec import encode
+from lowmere.core.protocol.codec import encode
 
 SCALE = float(os.environ.get("FUZZ_SCALE", "1"))
 INTEGERS = [0, 1, 2, -1, 95, 96, 2**16, 2**31 - 1, 2**31, 2**32, 2**63 - 1, -(2**63), 2**64 - 1]

@@ -6,14 +6,14 @@ from unittest import mock
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.local import check_vector
-from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
-from lowmere.protocol.records import Evidence
-from lowmere.secagg import masks
-from lowmere.secagg.field import WORD, P
-from lowmere.secagg.keepers import draw_keepers
-from lowmere.secagg.proof import SKETCH_WORDS
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch
+from lowmere.core.protocol.records import Evidence
+from lowmere.core.secagg import masks
+from lowmere.core.secagg.field import WORD, P
+from lowmere.core.secagg.keepers import draw_keepers
+from lowmere.core.secagg.proof import SKETCH_WORDS
 from tests.protocol.world import SETTINGS, World
 
 Change = Callable[[object], object]  # what becomes of a message; None if it is withheld

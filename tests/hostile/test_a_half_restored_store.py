@@ -4,10 +4,10 @@ import contextlib
 import itertools
 import time
 
-from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.alarms import AlarmKind
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import WallClock
+from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.runtime.clock import WallClock
 from lowmere.store.backup import unpack
 from lowmere.store.client import Delete, Get, under
 from lowmere.store.layout import GAP, ROOT

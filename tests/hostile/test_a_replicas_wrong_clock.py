@@ -16,14 +16,20 @@ from msgspec.structs import replace
 
 from lowmere.client.joining import apply_to
 from lowmere.client.meter_session import MeterSession
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.placement import WorkerId
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.joining import (
+    JOIN_PATH,
+    METER_JOIN_PATH,
+    Application,
+    MeterApplication,
+    MeterToken,
+)
+from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.core.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.errors import Unavailable
-from lowmere.pki.authority import Authority, new_key, public_der
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.joining import JOIN_PATH, METER_JOIN_PATH, Application, MeterApplication, MeterToken
-from lowmere.protocol.settings import Settings, Timings
-from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.runtime.pki.authority import Authority, new_key, public_der
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
 from tests.hostile.api import serving
@@ -99,7 +105,7 @@ async def test_a_replica_with_a_wrong_clock_judges_no_token(scene, kind, own_day
 @pytest.mark.parametrize("kind", ["farm", "meter"])
 async def test_a_good_token_works_after_an_outage_and_so_does_its_certificate(scene, kind, monkeypatch):
     """Rounds may be waiting for that farm's clock. And if every replica's is ahead, no harm is done."""
-    monkeypatch.setattr("lowmere.pki.authority.datetime", OwnDates)
+    monkeypatch.setattr("lowmere.runtime.pki.authority.datetime", OwnDates)
     scene.store.put(layout.FeederKeys("feeder").tip, encode(Tip(round=1)))
     join = await invite(scene, kind)
     scene.set_clocks(2 * DAY_S, 2 * DAY_S)
@@ -187,7 +193,7 @@ async def test_neither_a_stopped_replica_nor_a_tie_sends_late_readings_on(scene,
 
 @pytest.mark.parametrize("late_s", [20.3, 25])
 async def test_late_readings_are_answered_at_once_while_the_clocks_agree(scene, post, monkeypatch, late_s):
-    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", None)  # A wait would fail.
+    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", None)  # A wait would fail.
     scene.set_clocks(0, -0.5, beating="abc")  # Each heartbeat is half a second old.
     assert (await post(-late_s))[0] == 200
 
@@ -212,7 +218,7 @@ async def test_it_is_all_the_same_with_a_slow_heartbeat(
         if seconds >= 3:
             beat_all()
 
-    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
     scene.set_clocks(error_s, 0, beating="")
     beat_all()
     assert (await post(-late_s))[0] == status
@@ -253,7 +259,7 @@ async def test_a_certificate_from_a_clock_that_was_ahead_is_not_kept(scene, post
         starts_s.append((certificate := sign(*arguments, **options)).not_valid_before_utc.timestamp())
         return certificate
 
-    monkeypatch.setattr("lowmere.pki.authority.datetime", OwnDates)
+    monkeypatch.setattr("lowmere.runtime.pki.authority.datetime", OwnDates)
     monkeypatch.setattr(Authority, "sign", noting_its_start)
     for error_s in 20 * DAY_S, 0:
         scene.set_clocks(error_s, 0)

@@ -6,8 +6,8 @@ import time
 
 import uvloop
 
-from lowmere.admin.api.connections import MAX_ANONYMOUS, MAX_ANONYMOUS_BYTES, LoginLimiter
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.replica.api.connections import MAX_ANONYMOUS, MAX_ANONYMOUS_BYTES, LoginLimiter
 from tests.deployment.coop import in_background, until
 
 SENT_BYTES = MAX_ANONYMOUS_BYTES // 2
@@ -15,7 +15,7 @@ SENT_BYTES = MAX_ANONYMOUS_BYTES // 2
 
 def test_a_busy_api_reads_little_from_a_stranger_at_a_time(monkeypatch):
     monkeypatch.setattr("gc.freeze", lambda: None)
-    monkeypatch.setattr("lowmere.admin.api.connections.ANONYMOUS_S", 120)
+    monkeypatch.setattr("lowmere.replica.api.connections.ANONYMOUS_S", 120)
     reads = []
 
     class Busy(asyncio.Protocol):

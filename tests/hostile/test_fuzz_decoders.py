@@ -7,15 +7,9 @@ from functools import cache
 
 import pytest
 
-from lowmere.config import BadConfig
-from lowmere.coordinator.config import read_replica_config
-from lowmere.etcd import protobuf, wal
-from lowmere.etcd.wal_records import CHECKSUM, Damaged, encode_records
-from lowmere.farm.config import read_farm_config
-from lowmere.farm.state_file import StateFile
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import Saved
-from lowmere.protocol.messages import (
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.farm.machine import Saved
+from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
@@ -27,11 +21,17 @@ from lowmere.protocol.messages import (
     ToFarm,
     Welcome,
 )
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.records import Entry, Evidence, Head
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.records import Entry, Evidence, Head
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.config import BadConfig
 from lowmere.store.catalogue import Bootstrap
+from lowmere.store.etcd import protobuf, wal
+from lowmere.store.etcd.wal_records import CHECKSUM, Damaged, encode_records
 from tests.hostile.mutate import bytes_mutant, encoded_mutant, tries
 from tests.protocol.world import SETTINGS, World
 

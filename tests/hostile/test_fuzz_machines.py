@@ -6,15 +6,13 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.grid.arrays import unpack
-from lowmere.grid.site import DAY
-from lowmere.learning.rules import rule_names
-from lowmere.learning.update import MAX_STEP, flaw
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.local import check_vector
-from lowmere.protocol.farm.state import SiteReading
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import (
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.protocol.farm.state import SiteReading
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.messages import (
     Check,
     Instruction,
     MaskedShare,
@@ -28,8 +26,10 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
-from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.validation import validate_outcome
+from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.validation import validate_outcome
+from lowmere.learning.rules import rule_names
+from lowmere.learning.update import MAX_STEP, flaw
 from tests import one_farm
 from tests.hostile.mutate import encoded_mutant, mutant, seed_name, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type

@@ -5,12 +5,12 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
-from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
-from lowmere.protocol.records import Attempted, Summed, Verified
-from lowmere.secagg.keepers import draw_keepers
-from lowmere.secagg.mask_keys import sign_card
-from lowmere.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch
+from lowmere.core.protocol.records import Attempted, Summed, Verified
+from lowmere.core.secagg.keepers import draw_keepers
+from lowmere.core.secagg.mask_keys import sign_card
+from lowmere.core.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
 from tests.protocol.world import ENROLMENT, FIRST, of_type
 

@@ -7,9 +7,9 @@ from functools import partial
 
 import pytest
 
-from lowmere.admin.api import turns
 from lowmere.cli import remote
 from lowmere.errors import Unavailable
+from lowmere.replica.api import turns
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change, read_changes
 from lowmere.store.backup import read_store
@@ -30,7 +30,7 @@ async def is_to_share(scene) -> bool:
 
 
 async def test_status_shows_an_order_as_soon_as_it_is_confirmed(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", 600)
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.FRESH_S", 600)
     assert not await is_to_share(scene)
     await scene.must("POST to-share")
     assert await is_to_share(scene)
@@ -79,7 +79,7 @@ async def test_a_request_that_was_given_up_undoes_nothing_wherever_it_was_paused
     """A command's request is shown no sign that it was given up: no time passes, and nobody hangs up."""
     body = {} if path == "resume" else await scene.must("GET backup")
     boot_s = [0.0]
-    monkeypatch.setattr("lowmere.clock.WallClock.uptime_s", lambda _: boot_s[0])
+    monkeypatch.setattr("lowmere.runtime.clock.WallClock.uptime_s", lambda _: boot_s[0])
     for moment in itertools.count():
         await scene.must("POST resume")
         since = f"Lowmere-Since: {scene.store.revision_of(layout.NOTICE)}\r\n" * (how == "is a command")

@@ -11,15 +11,15 @@ import aiohttp
 import psutil
 import pytest
 
-from lowmere.admin.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
 from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
-from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
-from lowmere.coordinator.config import read_replica_config
-from lowmere.files import raise_open_file_limit
+from lowmere.core.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.provision.operator import read_operator_config
+from lowmere.replica.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
+from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.backup import unpack
 from tests.deployment.coop import until
 from tests.enrolment.conftest import InitialisedCoop, coop_of_pairs

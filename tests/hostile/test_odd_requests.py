@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from lowmere.cli.remote import ApiClient
 from lowmere.cli.rounds import why
-from lowmere.clock import WallClock
+from lowmere.core.protocol.records import Decided
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.protocol.records import Decided
+from lowmere.runtime.clock import WallClock
 from lowmere.store.feeder_log import FeederLog
 from tests.hostile.api import serving
 from tests.protocol.world import SETTINGS, World

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Feeder
-from lowmere.limits.inequality import Terms
-from lowmere.limits.scales import CLOSED, DAY_PARTS
-from lowmere.limits.settings import SPREAD_SIGMAS, WORST_DAY_SIGMAS
-from lowmere.protocol.messages import Update
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.secagg.ranges import CONNECTION_SIGMAS, TOP_LEVEL, ValueKind
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.limits.settings import SPREAD_SIGMAS, WORST_DAY_SIGMAS
+from lowmere.core.protocol.messages import Update
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.secagg.ranges import CONNECTION_SIGMAS, TOP_LEVEL, ValueKind
 from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 

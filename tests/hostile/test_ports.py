@@ -15,12 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
-from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
-from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.learning.update import LocalUpdate
-from lowmere.pki.authority import new_key, write_certificate, write_key
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import (
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import (
     Ack,
     Hello,
     MaskedShare,
@@ -35,7 +31,11 @@ from lowmere.protocol.messages import (
     Welcome,
     to_farm,
 )
+from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.learning.update import LocalUpdate
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
+from lowmere.runtime.pki.authority import new_key, write_certificate, write_key
 from tests.hostile.mutate import SCALE, TEXTS, bytes_mutant, encoded_mutant, tries
 
 pytestmark = pytest.mark.cluster

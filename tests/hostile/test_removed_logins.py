@@ -9,8 +9,8 @@ import pytest
 from lowmere.cli import replicas, status
 from lowmere.cli.remote import ApiClient
 from lowmere.client.meter_session import MeterSession
+from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
-from lowmere.protocol.codec import encode
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.store import layout
 from lowmere.store.credentials import new_operator, read_operators
@@ -100,7 +100,7 @@ async def test_a_meter_that_is_revoked_while_its_body_is_held_back_delivers_noth
 
 
 async def test_a_body_that_never_comes_is_not_waited_for(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.admin.api.server.PATIENCE_S", 0.01)
+    monkeypatch.setattr("lowmere.replica.api.server.PATIENCE_S", 0.01)
     async with asyncio.timeout(20):
         status, _ = await scene.ask("POST to-share", length=2)
     assert status == 408

@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
-from lowmere.grid.arrays import unpack
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, MaskedShare, MaskTotal, Sketch, Update
-from lowmere.protocol.owner.secagg_session import FARMS_PER_QUERY
-from lowmere.protocol.records import Attempted, Summed
-from lowmere.secagg.field import P
-from lowmere.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
-from lowmere.secagg.ranges import TOP_LEVEL, GridConnection
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import MAX_FARM_MESSAGE_BYTES, MaskedShare, MaskTotal, Sketch, Update
+from lowmere.core.protocol.owner.secagg_session import FARMS_PER_QUERY
+from lowmere.core.protocol.records import Attempted, Summed
+from lowmere.core.secagg.field import P
+from lowmere.core.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
+from lowmere.core.secagg.ranges import TOP_LEVEL, GridConnection
 from tests.hostile.mutate import tries
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
 from tests.protocol.world import SETTINGS, of_type

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lowmere.protocol.messages import MaskedShare, Update
-from lowmere.protocol.records import Attempted, Opened, Summed
+from lowmere.core.protocol.messages import MaskedShare, Update
+from lowmere.core.protocol.records import Attempted, Opened, Summed
 from tests.protocol.world import SETTINGS, World, of_type
 
 BAD, SILENT = "farm-03", "farm-04"

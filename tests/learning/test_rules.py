@@ -5,12 +5,12 @@ import sys
 import numpy as np
 import pytest
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import Feeder
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.rules import rule_named, rule_names
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.policy import STARTING_POLICY
 from tests.limits.test_check import World
 
 COUNT = len(PARAMETERS)

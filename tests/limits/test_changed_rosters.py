@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.history import WEEK
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.limits.check import CapCheck
-from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.peaks import reported_peaks_kw
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
 from tests.one_farm import Farm
 
 START, CAP_KW = 20_000 * DAY, 4000.0

@@ -4,15 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Battery, Feeder, Site, stored_after
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site, stored_after
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.scales import CLOSED
+from lowmere.core.limits.state import load_state
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, LocalUpdate
-from lowmere.limits.scales import CLOSED
-from lowmere.limits.state import load_state
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm, checked
 
 START = 20_000 * DAY

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
-from lowmere.grid.history import WEEK
-from lowmere.protocol.settings import TemporaryCap
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.history import WEEK
+from lowmere.core.protocol.settings import TemporaryCap
 from tests.limits.test_changed_rosters import FEEDER, Coop, changed
 
 UNINSTALLED, CUT_OFF = range(25, 40), range(4)

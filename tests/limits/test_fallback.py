@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.history import WEEK
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.grid.tariff import UsualPrices, prices
-from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.fallback import is_listed, with_fallback
-from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import CheckState
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.grid.tariff import UsualPrices, prices
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.fallback import is_listed, with_fallback
+from lowmere.core.limits.scales import CLOSED, OPEN
+from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
 from tests.limits.test_check import World
 from tests.one_farm import Farm
 

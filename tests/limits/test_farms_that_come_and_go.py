@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
 from tests.limits.test_known_loads import (
     CAP_KW,
     COLUMNS,

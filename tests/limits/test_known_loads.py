@@ -4,15 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.bids import STEPS, bounded_bids
-from lowmere.limits.check import CapCheck
-from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.scales import BID_SPAN, DAY_PARTS
-from lowmere.protocol.farm.local import envelope_of
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.bids import STEPS, bounded_bids
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.peaks import reported_peaks_kw
+from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
+from lowmere.core.protocol.farm.local import envelope_of
+from lowmere.core.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm
 from tests.open_bugs import still_open
 

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.check import CapCheck
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.protocol.policy import STARTING_POLICY
 
 CAP_KW, NOISE_KW, FARMS = 1000.0, 15.0, 20
 SITES = tuple(Site(f"farm-{i:02}", 50.0, Battery(150, 75, 0.95, 0.03), import_kw=400) for i in range(FARMS))

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits import check, seen, settings
-from lowmere.limits.check import CapCheck
-from lowmere.limits.fleet_bounds import Roster
-from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.worst_case import CheckVector
-from lowmere.protocol.farm.local import envelope_of
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits import check, seen, settings
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.fleet_bounds import Roster
+from lowmere.core.limits.peaks import reported_peaks_kw
+from lowmere.core.limits.worst_case import CheckVector
+from lowmere.core.protocol.farm.local import envelope_of
+from lowmere.core.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm
 
 START, HOURS = 20_000 * DAY, 8

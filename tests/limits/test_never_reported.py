@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.limits import settings
-from lowmere.limits.fleet_bounds import Roster
-from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import Jump
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.limits import settings
+from lowmere.core.limits.fleet_bounds import Roster
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import Jump
 from tests.limits.test_known_loads import AT_NIGHT, HAS_BATTERY, Night, usual_kw
 from tests.open_bugs import still_open
 

@@ -5,12 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.check import CapCheck
-from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import dump_state, load_state
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import dump_state, load_state
 
 NOW, CAP_KW, LOAD_KW, KWH = 20_000 * DAY, 3000.0, 20.0, 400.0
 SITES = tuple(Site(f"{i:02}", 200.0, Battery(KWH, KWH, 0.95, 0), 600, 600) for i in range(14))

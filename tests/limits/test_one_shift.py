@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
 from tests.limits.test_known_loads import CAP_KW, COLUMNS, HAS_BATTERY, HOUR, HOURLY, NOW, Night, usual_kw
 
 HOUR_BEFORE, HOUR_AFTER = 1, 3  # the last round's, which is from 02:00

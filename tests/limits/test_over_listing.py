@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.bids import NO_SALE, ceilings
-from lowmere.limits.check import CapCheck, CheckDecision
-from lowmere.limits.scales import BID_SPAN, CLOSED, DAY_PARTS
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.bids import NO_SALE, ceilings
+from lowmere.core.limits.check import CapCheck, CheckDecision
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS
+from lowmere.core.protocol.policy import STARTING_POLICY
 
 CAP_KW, LOAD_KW, IMPORT_KW, KWH, FARMS = 10_000.0, 10.0, 200.0, 1000.0, 100
 SITES = tuple(Site(f"{i:03}", 100, Battery(KWH, 190, 0.95, 0), IMPORT_KW, 0) for i in range(FARMS))

@@ -5,11 +5,11 @@ import math
 import numpy as np
 import pytest
 
-from lowmere.grid.history import MeterHistory
-from lowmere.grid.site import DAY
-from lowmere.limits.load_jumps import demand_after_jumps
-from lowmere.limits.peaks import MOST_ROUNDED_DOWN, reported_peaks_kw
-from lowmere.protocol.settings import outlook_at
+from lowmere.core.grid.history import MeterHistory
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.load_jumps import demand_after_jumps
+from lowmere.core.limits.peaks import MOST_ROUNDED_DOWN, reported_peaks_kw
+from lowmere.core.protocol.settings import outlook_at
 
 START, CAP_KW = 20_000 * DAY, 1000.0
 NEW_KW = [71, 113, 85, 141, 99, 78, 0, 0, 0]

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY
+from lowmere.core.grid.site import DAY
 from tests.limits.test_known_loads import CAP_KW, COLUMNS, FARMS, HAS_BATTERY, NOW, Night, since, usual_kw
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY
-from lowmere.protocol.policy import sum_layout
-from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, GridConnection, lows_and_steps
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.policy import sum_layout
+from lowmere.core.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, GridConnection, lows_and_steps
 from tests.limits.test_known_loads import (
     CAP_KW,
     COLUMNS,

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.limits.inequality import TERM_WORDS, Terms
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.inequality import TERM_WORDS, Terms
 
 
 def test_every_term_has_words():

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.scales import CLOSED
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.scales import CLOSED
 from tests.limits.test_known_loads import AT_NIGHT, CAP_KW, COLUMNS, NOW, START, since, usual_kw
 from tests.one_farm import Farm, checked, flat_policy
 

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.limits.fallback import within_fallback
-from lowmere.protocol.farm.local import envelope_of
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.limits.fallback import within_fallback
+from lowmere.core.protocol.farm.local import envelope_of
+from lowmere.core.protocol.policy import STARTING_POLICY
 from tests.limits.test_known_loads import (
     AT_NIGHT,
     CAP_KW,

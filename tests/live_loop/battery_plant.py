@@ -8,10 +8,10 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import Feeder, stored_after
+from lowmere.core.live.regulator import PERIOD_S, Regulator
+from lowmere.core.live.response_time import ResponseTimes
 from lowmere.farm.control_loop import SAMPLE_S
-from lowmere.feedback.regulator import PERIOD_S, Regulator
-from lowmere.feedback.response_time import ResponseTimes
-from lowmere.grid.site import Feeder, stored_after
 from tests.farm.rig import SITE, USUAL_KW, Rig
 from tests.farm.test_signal import BOLD_KW, hear, signed, under_a_bold_version
 

@@ -7,16 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
-from lowmere.feedback.controller import FeederController
-from lowmere.feedback.interface import CapsInForce, RoundChecked
-from lowmere.feedback.reconciliation import Reconciliation
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.for_feedback import feedback_inputs
-from lowmere.limits.settings import HOLDING_LEVEL
-from lowmere.limits.state import CheckState
-from lowmere.protocol.signal import LIFE_S
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.for_feedback import feedback_inputs
+from lowmere.core.limits.settings import HOLDING_LEVEL
+from lowmere.core.limits.state import CheckState
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.interface import CapsInForce, RoundChecked
+from lowmere.core.live.reconciliation import Reconciliation
+from lowmere.core.protocol.signal import LIFE_S
 from tests.open_bugs import still_open
 
 CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge

@@ -6,22 +6,22 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, slots_from, unpack
-from lowmere.grid.site import DAY
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack, slots_from, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.bids import NO_SALE, STEPS, Bids, bounded_bids, ceilings
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.fleet_bounds import Roster
+from lowmere.core.limits.for_feedback import feedback_inputs
+from lowmere.core.limits.peaks import reported_peaks_kw
+from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.limits.seen import with_summed
+from lowmere.core.limits.state import CheckState, dump_state, load_state
+from lowmere.core.protocol.farm.local import ActiveLimits, StandaloneFarm, bids_for, check_vector, step_inputs
+from lowmere.core.protocol.messages import Open
+from lowmere.core.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.bids import NO_SALE, STEPS, Bids, bounded_bids, ceilings
-from lowmere.limits.check import CapCheck
-from lowmere.limits.fleet_bounds import Roster
-from lowmere.limits.for_feedback import feedback_inputs
-from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.scales import BID_SPAN, CLOSED
-from lowmere.limits.seen import with_summed
-from lowmere.limits.state import CheckState, dump_state, load_state
-from lowmere.protocol.farm.local import ActiveLimits, StandaloneFarm, bids_for, check_vector, step_inputs
-from lowmere.protocol.messages import Open
-from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from tests.secagg.cheating_replicas import CheatingReplicas
 
 ROUNDS = 6  # in which the firm search finds the cap

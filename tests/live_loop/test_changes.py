@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from lowmere.feedback.controller import Broadcast, FeederController
-from lowmere.feedback.interface import CapsInForce, RoundChecked
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.for_feedback import feedback_inputs
-from lowmere.limits.state import CheckState
-from lowmere.protocol.signal import LIFE_S
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.for_feedback import feedback_inputs
+from lowmere.core.limits.state import CheckState
+from lowmere.core.live.controller import Broadcast, FeederController
+from lowmere.core.live.interface import CapsInForce, RoundChecked
+from lowmere.core.protocol.signal import LIFE_S
 
 CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
 FIRST = 20_000 * DAY

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.live.controller import Broadcast
+from lowmere.core.live.returns import STEADY_S
+from lowmere.core.protocol.signal import LIFE_S
 from lowmere.farm.health import CLEARED_AFTER_S, RAISED_AFTER_S
-from lowmere.feedback.controller import Broadcast
-from lowmere.feedback.returns import STEADY_S
-from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.protocol.signal import LIFE_S
 from tests.live_loop.test_unchecked_load import BOLD_KW, BOTH, CAP_KW, LOAD_KW, Night
 from tests.open_bugs import still_open
 

@@ -4,9 +4,9 @@ import numpy as np
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.grid.tariff import RoundInputs
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY

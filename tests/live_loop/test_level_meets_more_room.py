@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from lowmere.feedback.controller import Broadcast
-from lowmere.feedback.interface import FeedbackInputs, RoundChecked
-from lowmere.grid.site import DAY
-from lowmere.grid.time import MAX_SKEW_S
-from lowmere.protocol.farm.machine import Clocks
-from lowmere.protocol.records import Opened
-from lowmere.protocol.signal import LIFE_S
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.live.controller import Broadcast
+from lowmere.core.live.interface import FeedbackInputs, RoundChecked
+from lowmere.core.protocol.farm.machine import Clocks
+from lowmere.core.protocol.records import Opened
+from lowmere.core.protocol.signal import LIFE_S
 from tests.live_loop.test_unchecked_load import BOLD_KW, BOTH, CAP_KW, FIRM_KW, LOAD_KW, USUAL_KW, Night
 from tests.protocol.world import World, of_type
 

@@ -5,13 +5,13 @@ import math
 import numpy as np
 import pytest
 
-from lowmere.control.planner import BatteryParams
-from lowmere.control.step import NO_SIGNAL, Bounds, bounded_kw
-from lowmere.control.tracking import ControlSample, new_states, track
-from lowmere.feedback.controller import Broadcast
-from lowmere.feedback.interface import FeedbackInputs, RoundChecked
-from lowmere.grid.site import DAY
-from lowmere.protocol.messages import rounded_down
+from lowmere.core.control.planner import BatteryParams
+from lowmere.core.control.step import NO_SIGNAL, Bounds, bounded_kw
+from lowmere.core.control.tracking import ControlSample, new_states, track
+from lowmere.core.grid.site import DAY
+from lowmere.core.live.controller import Broadcast
+from lowmere.core.live.interface import FeedbackInputs, RoundChecked
+from lowmere.core.protocol.messages import rounded_down
 from tests.live_loop import test_unchecked_load
 from tests.live_loop.test_unchecked_load import (
     BOLD_KW,

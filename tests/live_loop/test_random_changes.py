@@ -6,12 +6,12 @@ from collections import deque
 import numpy as np
 import pytest
 
-from lowmere.feedback.controller import Broadcast, FeederController
-from lowmere.feedback.interface import CapsInForce, FeedbackInputs, RoundChecked
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.tariff import RoundInputs
-from lowmere.protocol.signal import LIFE_S
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.live.controller import Broadcast, FeederController
+from lowmere.core.live.interface import CapsInForce, FeedbackInputs, RoundChecked
+from lowmere.core.protocol.signal import LIFE_S
 
 CAP_KW, FIRST = 900.0, 20_000 * DAY
 CHANGES = "outcome", "outcome", "meters", "owner", "silence"

@@ -5,18 +5,18 @@ import pytest
 from pytest import approx
 
 from lowmere.alarms import AlarmKind
-from lowmere.feedback.controller import FeederController
-from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.fleet_bounds import Group, OverListing
+from lowmere.core.limits.for_feedback import farms_draw
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import CheckState, dump_state, load_state
+from lowmere.core.limits.uninstalled import Uninstalled
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.check import CapCheck
-from lowmere.limits.fleet_bounds import Group, OverListing
-from lowmere.limits.for_feedback import farms_draw
-from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import CheckState, dump_state, load_state
-from lowmere.limits.uninstalled import Uninstalled
 from tests.open_bugs import still_open
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lowmere.feedback.regulator import PERIOD_S, Regulator
-from lowmere.limits import settings
+from lowmere.core.limits import settings
+from lowmere.core.live.regulator import PERIOD_S, Regulator
 from tests.live_loop.test_slow_batteries import feeder_of
 
 CAP_KW, SPAN_KW = 1000.0, 500.0

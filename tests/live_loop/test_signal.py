@@ -6,12 +6,12 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.limits.envelope import SafetyLimits
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import Pong, Signal, shortened, to_farm
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.signal import LIFE_S, RESYNC_S, SignalReceiver, sign_signal
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.messages import Pong, Signal, shortened, to_farm
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.signal import LIFE_S, RESYNC_S, SignalReceiver, sign_signal
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 OUTCOME = Outcome("north", 9, 0.0, 3600.0, 8, STARTING_POLICY, SafetyLimits(0, b"", b"", b"", b""))

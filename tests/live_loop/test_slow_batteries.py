@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.cli.farm_text import _now
-from lowmere.feedback.response_time import ResponseTimes
-from lowmere.grid.site import MAX_RESPONSE_S, Feeder
-from lowmere.protocol.messages import SiteConfig
+from lowmere.core.grid.site import MAX_RESPONSE_S, Feeder
+from lowmere.core.live.response_time import ResponseTimes
+from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import SITE
 from tests.farm.test_signal import FIRM_KW, hear, signed, under_a_bold_version
 from tests.live_loop.battery_plant import CAP_KW, FARMS, PhysicalRig, Plant

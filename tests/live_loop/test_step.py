@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
-from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
-from lowmere.control.tracking import ControlSample, new_states
+from lowmere.core.control.planner import BatteryParams, Targets
+from lowmere.core.control.step import NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.core.control.tracking import ControlSample, new_states
 from lowmere.lab.plant.site import run_battery
 
 BATTERY = BatteryParams(400.0, 100.0, 0.95, 0.0)

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
+from lowmere.core.grid.arrays import unpack
 from lowmere.lab.fleet.faults import MeterErrors, MeterEvent
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate

@@ -2,9 +2,9 @@
 
 import pytest
 
-from lowmere.feedback.controller import Broadcast
-from lowmere.limits.settings import SILENT_S
-from lowmere.protocol.signal import LIFE_S
+from lowmere.core.limits.settings import SILENT_S
+from lowmere.core.live.controller import Broadcast
+from lowmere.core.protocol.signal import LIFE_S
 from tests.live_loop.test_unchecked_load import BOLD_KW, BOTH, CAP_KW, FIRM_KW, FIRST, Night
 
 

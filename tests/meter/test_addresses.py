@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from lowmere.config import BadConfig
 from lowmere.devices.config import Host
 from lowmere.meter.config import read_meter_config
+from lowmere.runtime.config import BadConfig
 
 
 def test_a_host_name_that_can_not_be_looked_up():

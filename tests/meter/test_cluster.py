@@ -15,19 +15,19 @@ import pytest
 
 from lowmere.client.connection import dialler
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import WallClock
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Hello, Rejected, Renew
+from lowmere.core.protocol.meter_messages import Directions, FeederReading, MeterRefused, to_meter
 from lowmere.errors import UserError
 from lowmere.meter.config import read_meter_config
 from lowmere.meter.joining import join
-from lowmere.pki.authority import load_key, write_certificate
-from lowmere.pki.checks import expiry_s
-from lowmere.pki.tls import TlsFiles
-from lowmere.pki.websocket import open_websocket, receive_bytes
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Hello, Rejected, Renew
-from lowmere.protocol.meter_messages import Directions, FeederReading, MeterRefused, to_meter
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.authority import load_key, write_certificate
+from lowmere.runtime.pki.checks import expiry_s
+from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
 from lowmere.store.backup import unpack
 from lowmere.store.layout import FeederKeys
 from tests.deployment.coop import eventually, in_background, until

@@ -7,12 +7,12 @@ import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.placement import WorkerId
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.joining import MeterToken
 from lowmere.errors import Unavailable, UserError
 from lowmere.meter.joining import join
-from lowmere.protocol.codec import encode
-from lowmere.protocol.joining import MeterToken
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import layout
 from tests.hostile.api import serving
 

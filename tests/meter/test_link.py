@@ -7,15 +7,15 @@ from types import SimpleNamespace
 import pytest
 
 from lowmere.client.meter_session import MeterSession
-from lowmere.coordinator import gateway
-from lowmere.coordinator import meters as server_module
-from lowmere.coordinator.meters import MeterServer
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
-from lowmere.pki.authority import write_certificate
-from lowmere.pki.tls import TlsFiles
 from lowmere.provision.folders import Server, write_meter
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator import gateway
+from lowmere.replica.coordinator import meters as server_module
+from lowmere.replica.coordinator.meters import MeterServer
+from lowmere.runtime.pki.authority import write_certificate
+from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.credentials import MeterEnrolment, Meters
 from tests.meter.stalling import StallingProxy
 

@@ -1,6 +1,6 @@
 """What the owner says of a meter whose readings it can't use."""
 
-from lowmere.feedback.meter_monitor import FeederMeterMonitor
+from lowmere.core.live.meter_monitor import FeederMeterMonitor
 
 
 def test_readings_that_are_dated_before_the_last_are_late_and_the_meter_is_not_silent():

@@ -9,13 +9,13 @@ from datetime import UTC, datetime
 
 import pytest
 
-from lowmere.clock import WallClock
-from lowmere.config import BadConfig
+from lowmere.core.protocol.meter_messages import MEMORY_S, PostedAges, StampedAges
 from lowmere.devices.meters import samples
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.meter.commissioning import Observed, findings
 from lowmere.meter.config import MeterConfig, open_source
-from lowmere.protocol.meter_messages import MEMORY_S, PostedAges, StampedAges
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.devices.sunspec import METER, SunSpecFarm

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import WallClock
+from lowmere.runtime.clock import WallClock
 
 
 async def test_it_does_not_dial_again(monkeypatch):

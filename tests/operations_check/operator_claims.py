@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Any
 
-from lowmere.clock import INTERVAL_S
 from lowmere.lab.checker.invariants import Invariant
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditKind
 from tests.operations_check.record import Event, Record, is_in_doubt
 from tests.operations_check.values import LATE_S, Values, latest_effect, may_have_worked

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Error, expect
 
-from lowmere.grid.site import Feeder
-from lowmere.protocol.messages import HealthReport
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling

@@ -9,7 +9,7 @@ from datetime import datetime
 import pytest
 from playwright.sync_api import expect
 
-from lowmere.grid.time import time_at
+from lowmere.core.grid.time import time_at
 from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.lab.fleet.folder import read_fleet
 

@@ -7,7 +7,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from lowmere.limits.inequality import TERM_WORDS
+from lowmere.core.limits.inequality import TERM_WORDS
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import eventually, running_coop
 from tests.deployment.farms import running_farms

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.protocol.replica_list import Credentials, ListedReplica, ReplicaList, sign_list
-from lowmere.secagg.mask_keys import public_key
+from lowmere.core.protocol.replica_list import Credentials, ListedReplica, ReplicaList, sign_list
+from lowmere.core.secagg.mask_keys import public_key
 
 
 def credentials(cluster_key: bytes, names: Iterable[str], number: int = 1) -> list[Credentials]:

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.protocol.farm.machine import Saved, SiteReading
-from lowmere.protocol.messages import Ack
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.farm.machine import Saved, SiteReading
+from lowmere.core.protocol.messages import Ack
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.policy import STARTING_POLICY
 from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, World
 

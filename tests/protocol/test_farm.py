@@ -2,10 +2,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Clocks, SiteReading
-from lowmere.protocol.messages import MaskedShare, Query, Unmask
-from lowmere.protocol.outcome import sign
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.machine import Clocks, SiteReading
+from lowmere.core.protocol.messages import MaskedShare, Query, Unmask
+from lowmere.core.protocol.outcome import sign
 from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 

@@ -1,7 +1,7 @@
 """A feeder's first search has only the reported peaks to go by."""
 
-from lowmere.grid.arrays import unpack
-from lowmere.limits.scales import CLOSED
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.scales import CLOSED
 from tests.protocol.world import World
 
 

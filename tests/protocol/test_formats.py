@@ -12,29 +12,29 @@ import msgspec
 import pytest
 from msgspec import inspect
 
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
-from lowmere.coordinator.status_records.progress import FeederProgress, MissingFarms
-from lowmere.etcd.config import Peer
-from lowmere.etcd.recovery import SupervisorCommand
-from lowmere.etcd.status import Status
+from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
+from lowmere.core.protocol.farm.machine import Saved
+from lowmere.core.protocol.joining import MeterToken, Token
+from lowmere.core.protocol.messages import FromFarm, ToFarm
+from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.records import Entry
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.settings import Prices, TemporaryCap, Timings
+from lowmere.core.protocol.signer import Digest, Vote
 from lowmere.farm.keys import NewKeys
-from lowmere.limits.state import CheckState
-from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
-from lowmere.protocol.farm.machine import Saved
-from lowmere.protocol.joining import MeterToken, Token
-from lowmere.protocol.messages import FromFarm, ToFarm
-from lowmere.protocol.meter_messages import FromMeter, ToMeter
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.records import Entry
-from lowmere.protocol.replica_list import ReplicaList
-from lowmere.protocol.settings import Prices, TemporaryCap, Timings
-from lowmere.protocol.signer import Digest, Vote
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
+from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import Enrolment, MeterEnrolment
+from lowmere.store.etcd.config import Peer
+from lowmere.store.etcd.recovery import SupervisorCommand
+from lowmere.store.etcd.status import Status
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
 

@@ -5,13 +5,13 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Clocks
-from lowmere.protocol.messages import Ack, Check, FallBack, MaskTotal, Open, Query, SiteConfig, Unmask
-from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.owner.round_config import RoundConfig
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.machine import Clocks
+from lowmere.core.protocol.messages import Ack, Check, FallBack, MaskTotal, Open, Query, SiteConfig, Unmask
+from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.owner.round_config import RoundConfig
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721

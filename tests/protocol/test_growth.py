@@ -6,14 +6,14 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.signing import Signer, SigningRecord
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import NewerVersion
+from lowmere.core.protocol.outcome import sign
+from lowmere.core.protocol.records import Decided, Head, Opened
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.signer import Digest
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import NewerVersion
-from lowmere.protocol.outcome import sign
-from lowmere.protocol.records import Decided, Head, Opened
-from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.signer import Digest
+from lowmere.replica.coordinator.signing import Signer, SigningRecord
 from lowmere.store.feeder_log import FeederLog
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import count_votes

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.limits.scales import BID_SPAN
-from lowmere.protocol.farm.machine import Clocks, SiteReading
-from lowmere.protocol.messages import FallBack, NewRoundInputs, Open
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.settings import TemporaryCap, outlook_at
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.protocol.farm.machine import Clocks, SiteReading
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Open
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.settings import TemporaryCap, outlook_at
 from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, TARIFF, World, of_type
 

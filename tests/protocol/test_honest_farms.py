@@ -7,15 +7,15 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Site
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.local import StandaloneFarm, local_update
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Unmask, from_farm, to_farm
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.records import Attempted, Verified
 from lowmere.learning.update import flaw
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.local import StandaloneFarm, local_update
-from lowmere.protocol.messages import MaskedShare, MaskTotal, Unmask, from_farm, to_farm
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.records import Attempted, Verified
 from tests.protocol.world import World
 
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.protocol.messages import Receipt, Rejected, Update
-from lowmere.protocol.records import Accepted, Opened
+from lowmere.core.protocol.messages import Receipt, Rejected, Update
+from lowmere.core.protocol.records import Accepted, Opened
 from tests.protocol.world import World, of_type
 
 ONE = "farm-03"

@@ -4,13 +4,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY, Battery, Site, stored_after
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY, Battery, Site, stored_after
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
-from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
-from lowmere.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm, checked, flat_policy
 
 NOW = 20_000 * DAY

@@ -5,11 +5,11 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
-from lowmere.limits.state import load_state
-from lowmere.protocol.messages import NewerVersion, Open, Update
-from lowmere.protocol.outcome import sign
-from lowmere.protocol.records import Summed
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.state import load_state
+from lowmere.core.protocol.messages import NewerVersion, Open, Update
+from lowmere.core.protocol.outcome import sign
+from lowmere.core.protocol.records import Summed
 from tests.protocol.world import SIGNING, World, of_type
 
 ONE = "farm-03"

@@ -2,13 +2,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.feedback.interface import RoundChecked
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY
-from lowmere.limits.scales import OPEN
-from lowmere.protocol.messages import MaskedShare
-from lowmere.protocol.overrides import GoBack, Overrides
-from lowmere.protocol.records import Decided, Proposed
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.scales import OPEN
+from lowmere.core.live.interface import RoundChecked
+from lowmere.core.protocol.messages import MaskedShare
+from lowmere.core.protocol.overrides import GoBack, Overrides
+from lowmere.core.protocol.records import Decided, Proposed
 from tests.one_farm import with_allowance
 from tests.protocol.world import World, of_type
 

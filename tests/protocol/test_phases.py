@@ -2,8 +2,8 @@
 
 import pytest
 
-from lowmere.protocol.owner.round import Phase
-from lowmere.protocol.records import Attempted, Decided, Opened, Proposed, Sealed, Summed, Verified
+from lowmere.core.protocol.owner.round import Phase
+from lowmere.core.protocol.records import Attempted, Decided, Opened, Proposed, Sealed, Summed, Verified
 from tests.protocol.world import World
 
 

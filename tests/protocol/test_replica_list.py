@@ -7,18 +7,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack
+from lowmere.core.grid.arrays import pack
+from lowmere.core.limits.scales import OPEN
+from lowmere.core.limits.state import dump_state, load_state
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.farm.machine import SiteReading
+from lowmere.core.protocol.messages import (
+    Ack,
+    FallBack,
+    NewerVersion,
+    Pong,
+    Signal,
+    SignedOutcome,
+    SiteConfig,
+)
+from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.owner.publisher import signed_alone
+from lowmere.core.protocol.records import Opened
+from lowmere.core.protocol.replica_list import UNTIL_CONFIRMED, sign_list
+from lowmere.core.protocol.signal import sign_signal
 from lowmere.learning.update import INITIAL_PARAMETERS
-from lowmere.limits.scales import OPEN
-from lowmere.limits.state import dump_state, load_state
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm.machine import SiteReading
-from lowmere.protocol.messages import Ack, FallBack, NewerVersion, Pong, Signal, SignedOutcome, SiteConfig
-from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.owner.publisher import signed_alone
-from lowmere.protocol.records import Opened
-from lowmere.protocol.replica_list import UNTIL_CONFIRMED, sign_list
-from lowmere.protocol.signal import sign_signal
 from tests import one_farm
 from tests.protocol.replicas import credentials
 from tests.protocol.world import FIRST, REPLICA, SETTINGS, SIGNING, World, of_type

@@ -1,9 +1,9 @@
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import unpack
-from lowmere.protocol.messages import Receipt, Rejected, Update
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.records import Accepted, Attempted, Proposed
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.messages import Receipt, Rejected, Update
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.records import Accepted, Attempted, Proposed
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE, OTHER = "farm-03", "farm-04"

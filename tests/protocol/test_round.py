@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
-from lowmere.protocol.messages import (
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.messages import (
     Check,
     KeyExchange,
     MaskedShare,
@@ -17,7 +17,16 @@ from lowmere.protocol.messages import (
     Unmask,
     Update,
 )
-from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed, Verified
+from lowmere.core.protocol.records import (
+    Accepted,
+    Attempted,
+    Decided,
+    Opened,
+    Proposed,
+    Sealed,
+    Summed,
+    Verified,
+)
 from tests.protocol.world import World, of_type
 
 ONE = "farm-03"

@@ -1,6 +1,6 @@
-from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.site import DAY
-from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
 
 TODAY = 20_000 * DAY
 TARIFF = [

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.coordinator.gateway import frame
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Pong, Signal, rounded_down, to_farm
-from lowmere.protocol.signal import SignalReceiver, sign_signal
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Pong, Signal, rounded_down, to_farm
+from lowmere.core.protocol.signal import SignalReceiver, sign_signal
+from lowmere.replica.coordinator.gateway import frame
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 OUTCOME = SimpleNamespace(round=2, version=2)

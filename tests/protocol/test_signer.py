@@ -7,15 +7,15 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.signing import Signer, SigningRecord
-from lowmere.grid.arrays import pack, unpack
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import Ack, SignedOutcome
+from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import LoneHistory, sign_list
+from lowmere.core.protocol.signer import Digest, Vote, signed_by
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Ack, SignedOutcome
-from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of
-from lowmere.protocol.records import Head
-from lowmere.protocol.replica_list import LoneHistory, sign_list
-from lowmere.protocol.signer import Digest, Vote, signed_by
+from lowmere.replica.coordinator.signing import Signer, SigningRecord
 from lowmere.store.client import Delete, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in

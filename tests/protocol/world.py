@@ -4,11 +4,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
-from lowmere.protocol.messages import (
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
+from lowmere.core.protocol.messages import (
     Instruction,
     MaskedShare,
     MaskTotal,
@@ -18,13 +18,13 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
-from lowmere.protocol.owner.publisher import signed_alone
-from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.records import Decided, Entry, Evidence, Head
-from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
-from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.core.protocol.owner.publisher import signed_alone
+from lowmere.core.protocol.owner.round import RoundMachine
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.settings import Prices, Settings, Timings, outlook_at
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.lab.fleet.folder import HISTORY, CapChange, Fleet
 from lowmere.lab.fleet.synthetic import FIRST_INTERVAL, generate
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated

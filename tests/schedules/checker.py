@@ -7,19 +7,11 @@ from functools import cache, lru_cache
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY
-from lowmere.lab.checker import unmasking
-from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
-from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
-from lowmere.lab.checker.rules import Rules, is_cut_off
-from lowmere.lab.checker.sums import firm_rises_kw
-from lowmere.lab.checker.updates import is_merge
-from lowmere.lab.checker.versions import is_majority_signed
-from lowmere.learning.update import LocalUpdate
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Saved
-from lowmere.protocol.messages import (
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.farm.machine import Saved
+from lowmere.core.protocol.messages import (
     Ack,
     Check,
     FromFarm,
@@ -35,9 +27,26 @@ from lowmere.protocol.messages import (
     Unmask,
     Update,
 )
-from lowmere.protocol.outcome import Outcome, policy_sha256
-from lowmere.protocol.policy import STARTING_POLICY, Policy
-from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed, Verified
+from lowmere.core.protocol.outcome import Outcome, policy_sha256
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.records import (
+    Accepted,
+    Attempted,
+    Decided,
+    Evidence,
+    Opened,
+    Sealed,
+    Summed,
+    Verified,
+)
+from lowmere.lab.checker import unmasking
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
+from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
+from lowmere.lab.checker.rules import Rules, is_cut_off
+from lowmere.lab.checker.sums import firm_rises_kw
+from lowmere.lab.checker.updates import is_merge
+from lowmere.lab.checker.versions import is_majority_signed
+from lowmere.learning.update import LocalUpdate
 from tests.schedules import history as events
 from tests.schedules import workload
 

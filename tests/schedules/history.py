@@ -2,9 +2,9 @@
 
 from typing import NamedTuple
 
-from lowmere.protocol.farm.machine import Dispatch, Saved
-from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
-from lowmere.protocol.records import Entry
+from lowmere.core.protocol.farm.machine import Dispatch, Saved
+from lowmere.core.protocol.messages import FromFarm, Pong, Signal, ToFarm
+from lowmere.core.protocol.records import Entry
 
 
 class TookOver(NamedTuple):

@@ -5,9 +5,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import Check, FromFarm, MaskTotal, Query, Sketch, ToFarm, Unmask
 from lowmere.lab.plant.farm_faults import Spoiler
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Check, FromFarm, MaskTotal, Query, Sketch, ToFarm, Unmask
 from tests.hostile.mutate import seed_name
 from tests.schedules import workload
 from tests.schedules.history import FarmSaid

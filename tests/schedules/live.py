@@ -11,9 +11,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.farm.machine import Clocks
-from lowmere.protocol.messages import Ping, Pong, Signal, ToFarm
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.farm.machine import Clocks
+from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.store import layout
 from tests.schedules import workload
 from tests.schedules.faults import BLOWS, Faults

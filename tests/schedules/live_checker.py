@@ -3,9 +3,9 @@
 import math
 from collections import defaultdict
 
+from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.signals import LEASE_S
-from lowmere.protocol.messages import Pong, Signal
 from tests.schedules import history as events
 from tests.schedules.checker import Checker
 

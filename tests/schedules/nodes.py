@@ -7,14 +7,10 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from lowmere.clock import Clock
-from lowmere.coordinator.gateway import frame
-from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.signing import Signer, SigningRecord
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import FarmMachine
-from lowmere.protocol.farm.state import Clocks, Saved, SiteReading
-from lowmere.protocol.messages import (
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.farm.machine import FarmMachine
+from lowmere.core.protocol.farm.state import Clocks, Saved, SiteReading
+from lowmere.core.protocol.messages import (
     Check,
     FromFarm,
     Instruction,
@@ -24,8 +20,12 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
-from lowmere.protocol.records import Decided, Entry, Evidence, Head
-from lowmere.protocol.replica_list import Credentials
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.replica.coordinator.gateway import frame
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.signing import Signer, SigningRecord
+from lowmere.runtime.clock import Clock
 from lowmere.store.client import Operation, Put
 from tests import one_farm
 from tests.schedules import workload

@@ -8,23 +8,23 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.signal_sender import Lease
-from lowmere.limits import check
-from lowmere.limits.inequality import Terms
-from lowmere.protocol import signal
-from lowmere.protocol.farm import active_limits
-from lowmere.protocol.farm.active_limits import LimitSelector
-from lowmere.protocol.farm.keeper import FarmKeeper
-from lowmere.protocol.farm.machine import Clocks, FarmMachine, Reaction
-from lowmere.protocol.farm.round import FarmRound
-from lowmere.protocol.farm.trust import Trust
-from lowmere.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
-from lowmere.protocol.owner.round import Phase, RoundMachine
-from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
-from lowmere.protocol.replica_list import ReplicaList
-from lowmere.protocol.signal import SignalReceiver
-from lowmere.secagg import masked_sum, masks
-from lowmere.secagg.keeper import KeeperSession
+from lowmere.core.limits import check
+from lowmere.core.limits.inequality import Terms
+from lowmere.core.protocol import signal
+from lowmere.core.protocol.farm import active_limits
+from lowmere.core.protocol.farm.active_limits import LimitSelector
+from lowmere.core.protocol.farm.keeper import FarmKeeper
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Reaction
+from lowmere.core.protocol.farm.round import FarmRound
+from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
+from lowmere.core.protocol.owner.round import Phase, RoundMachine
+from lowmere.core.protocol.records import Attempted, Decided, Opened, RoundLog
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.signal import SignalReceiver
+from lowmere.core.secagg import masked_sum, masks
+from lowmere.core.secagg.keeper import KeeperSession
+from lowmere.replica.coordinator.signal_sender import Lease
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
 from tests.schedules.schedule import KEYS

@@ -7,8 +7,8 @@ from collections.abc import Callable, Coroutine
 from typing import NamedTuple
 from unittest.mock import patch
 
-from lowmere.protocol.codec import encode
-from lowmere.protocol.settings import Settings
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.settings import Settings
 from lowmere.store import layout
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
@@ -67,8 +67,8 @@ class Schedule:
     def run(self) -> History:
         self._loop.set_exception_handler(lambda loop, context: self._raised(context.get("exception")))
         with (
-            patch("lowmere.coordinator.owner.time", self.clock),
-            patch("lowmere.protocol.farm.trust.Keyring", workload.keyring),
+            patch("lowmere.replica.coordinator.owner.time", self.clock),
+            patch("lowmere.core.protocol.farm.trust.Keyring", workload.keyring),
         ):
             try:
                 self._loop.run_until_complete(self._play())

@@ -9,9 +9,9 @@ from functools import partial
 
 from msgspec import Struct
 
-from lowmere.protocol.messages import Signal
-from lowmere.protocol.records import Decided
-from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.core.protocol.messages import Signal
+from lowmere.core.protocol.records import Decided
+from lowmere.core.secagg.mask_keys import SignedMaskKey
 from tests.schedules.checker import Breach, Checker, check
 from tests.schedules.history import Committed, History, OwnerSaid, Sampled, TookOver
 from tests.schedules.hostile import HostileSchedule

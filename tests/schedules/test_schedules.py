@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from lowmere.core.protocol.messages import Open
 from lowmere.lab.checker.invariants import Events, judged_with
-from lowmere.protocol.messages import Open
 from tests.schedules.checker import RECORDED, Breach, Checker, check
 from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid

@@ -5,21 +5,21 @@ from functools import cache
 
 import numpy as np
 
-from lowmere.control.step import IDLE
-from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.history import MeterHistory, Week
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.grid.time import Timetable
+from lowmere.core.control.step import IDLE
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.history import MeterHistory, Week
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.time import Timetable
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.worst_case import worst_case_draw
+from lowmere.core.protocol.farm.machine import FarmMachine
+from lowmere.core.protocol.farm.state import Identity
+from lowmere.core.protocol.policy import Policy, sum_layout
+from lowmere.core.protocol.settings import Settings, TemporaryCap, Timings
+from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
+from lowmere.core.secagg.masks import Keyring
 from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
-from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.worst_case import worst_case_draw
-from lowmere.protocol.farm.machine import FarmMachine
-from lowmere.protocol.farm.state import Identity
-from lowmere.protocol.policy import Policy, sum_layout
-from lowmere.protocol.settings import Settings, TemporaryCap, Timings
-from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
-from lowmere.secagg.masks import Keyring
 from tests.protocol.replicas import credentials
 
 FEEDER_ID, CAP_KW, PEAK_KW = "feeder", 600.0, 30.0

@@ -11,26 +11,26 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE
-from lowmere.grid.time import INTERVAL_S, Timetable
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE
+from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.limits.envelope import Allowances, DesignEvent
+from lowmere.core.limits.scales import CLOSED
+from lowmere.core.limits.worst_case import check_layout
+from lowmere.core.protocol.farm.machine import FarmMachine
+from lowmere.core.protocol.farm.state import Clocks, Identity, Saved
+from lowmere.core.protocol.messages import SUM_FORMAT, Check, Open, Query, SiteConfig, Unmask
+from lowmere.core.protocol.policy import STARTING_POLICY, sum_layout
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.settings import outlook_at
+from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest, sum_context
+from lowmere.core.protocol.validation import MAX_CANDIDATES
+from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.core.secagg.masked_sum import MaskedSum, Share
+from lowmere.core.secagg.masks import MAX_VALUES
+from lowmere.core.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from lowmere.limits.envelope import Allowances, DesignEvent
-from lowmere.limits.scales import CLOSED
-from lowmere.limits.worst_case import check_layout
-from lowmere.protocol.farm.machine import FarmMachine
-from lowmere.protocol.farm.state import Clocks, Identity, Saved
-from lowmere.protocol.messages import SUM_FORMAT, Check, Open, Query, SiteConfig, Unmask
-from lowmere.protocol.policy import STARTING_POLICY, sum_layout
-from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.settings import outlook_at
-from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_context
-from lowmere.protocol.validation import MAX_CANDIDATES
-from lowmere.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
-from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.secagg.masked_sum import MaskedSum, Share
-from lowmere.secagg.masks import MAX_VALUES
-from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)

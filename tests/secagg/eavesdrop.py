@@ -11,18 +11,18 @@ from pathlib import Path
 
 import numpy as np
 
-from lowmere.grid.arrays import unpack
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
+from lowmere.core.protocol.policy import sum_layout
+from lowmere.core.protocol.summing import sum_context
+from lowmere.core.secagg.field import WORD
+from lowmere.core.secagg.masked_sum import MaskedSum, Share
+from lowmere.core.secagg.proof import add_levels
+from lowmere.core.secagg.ranges import from_total, lows_and_steps
 from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
-from lowmere.protocol.policy import sum_layout
-from lowmere.protocol.summing import sum_context
-from lowmere.secagg.field import WORD
-from lowmere.secagg.masked_sum import MaskedSum, Share
-from lowmere.secagg.proof import add_levels
-from lowmere.secagg.ranges import from_total, lows_and_steps
 
 MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3
 

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from lowmere.grid.history import WEEK_DAYS
-from lowmere.grid.site import DAY
+from lowmere.core.grid.history import WEEK_DAYS
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.bids import STEPS
+from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
+from lowmere.core.limits.worst_case import HALF_HOURS
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from lowmere.limits.bids import STEPS
-from lowmere.limits.scales import BID_SPAN, DAY_PARTS
-from lowmere.limits.worst_case import HALF_HOURS
 from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from lowmere.core.limits import peaks
+from lowmere.core.protocol.farm import round as farm_round
+from lowmere.core.secagg import keeper, masks
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.learning import training
-from lowmere.limits import peaks
-from lowmere.protocol.farm import round as farm_round
-from lowmere.secagg import keeper, masks
 from tests.open_bugs import still_open
 from tests.secagg.eavesdrop import eavesdrop, eavesdrop_quietly
 from tests.secagg.rebuild import Attacker

@@ -6,17 +6,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.history import WEEK, WEEK_DAYS
-from lowmere.grid.site import UNSTATED_KW
+from lowmere.core.grid.history import WEEK, WEEK_DAYS
+from lowmere.core.grid.site import UNSTATED_KW
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.settings import RECENT
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.protocol.messages import Open, SiteConfig
+from lowmere.core.protocol.owner.round_config import RoundConfig, with_noise_floor
+from lowmere.core.protocol.summing import MAX_CHECKS
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.scales import BID_SPAN
-from lowmere.limits.settings import RECENT
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.local import check_vector
-from lowmere.protocol.messages import Open, SiteConfig
-from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
-from lowmere.protocol.summing import MAX_CHECKS
 from tests.one_farm import read_sum
 from tests.protocol.world import SETTINGS, World
 from tests.secagg.cheating_replicas import CheatingReplicas

@@ -7,11 +7,20 @@ import random
 import numpy as np
 import pytest
 
-from lowmere.secagg import proof
-from lowmere.secagg.field import WORD, P, extend, fold, lagrange, stream, times
-from lowmere.secagg.masks import MAX_VALUES
-from lowmere.secagg.proof import BLINDS, COLUMNS, PROOFS, Challenge, Shape, add_levels, holds, weights_for
-from lowmere.secagg.ranges import TOP_LEVEL
+from lowmere.core.secagg import proof
+from lowmere.core.secagg.field import WORD, P, extend, fold, lagrange, stream, times
+from lowmere.core.secagg.masks import MAX_VALUES
+from lowmere.core.secagg.proof import (
+    BLINDS,
+    COLUMNS,
+    PROOFS,
+    Challenge,
+    Shape,
+    add_levels,
+    holds,
+    weights_for,
+)
+from lowmere.core.secagg.ranges import TOP_LEVEL
 
 EDGES = [0, 1, 2, 7, 2**16, 2**30, P - 8, P - 7, P - 1, P]
 WIDE_EDGES = [*EDGES, 2**31, 2 * P - 1, 2 * P, 2**32 - 1]

@@ -8,17 +8,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.secagg import masks
-from lowmere.secagg.field import WORD
-from lowmere.secagg.keeper import KeeperSession
-from lowmere.secagg.keepers import MIN_SUM, draw_keepers
-from lowmere.secagg.layout import SumLayout
-from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.secagg.masked_sum import MaskedSum, Share, agreed_total
-from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
-from lowmere.secagg.noise import group_noise, noise_for
-from lowmere.secagg.proof import SKETCH_WORDS
-from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, UNITS_PER_KW, GridConnection, ValueKind
+from lowmere.core.secagg import masks
+from lowmere.core.secagg.field import WORD
+from lowmere.core.secagg.keeper import KeeperSession
+from lowmere.core.secagg.keepers import MIN_SUM, draw_keepers
+from lowmere.core.secagg.layout import SumLayout
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.core.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
+from lowmere.core.secagg.noise import group_noise, noise_for
+from lowmere.core.secagg.proof import SKETCH_WORDS
+from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, UNITS_PER_KW, GridConnection, ValueKind
 
 ENROLMENT = os.urandom(32)
 LENGTH, CHALLENGE = 500, 123_456_789

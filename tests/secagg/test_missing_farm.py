@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.policy import sum_layout
 from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.policy import sum_layout
 
 
 @pytest.mark.slow

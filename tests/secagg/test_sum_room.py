@@ -6,20 +6,20 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.api.farms import _must_fit
-from lowmere.admin.api.routes import Conflict
-from lowmere.clock import WallClock
-from lowmere.grid.site import DAY, MAX_DESIGN_SHIFT_H, Battery, Feeder, Site
+from lowmere.core.grid.site import DAY, MAX_DESIGN_SHIFT_H, Battery, Feeder, Site
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.worst_case import check_layout
+from lowmere.core.protocol.messages import Check
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import outlook_at
+from lowmere.core.secagg.masks import MAX_VALUES
+from lowmere.core.secagg.ranges import GridConnection, ValueKind
 from lowmere.lab.checker.unmasking import TableLayout
-from lowmere.limits.check import CapCheck
-from lowmere.limits.worst_case import check_layout
-from lowmere.protocol.messages import Check
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.settings import outlook_at
 from lowmere.provision.rosters import SITE_COLUMNS, read_rosters
 from lowmere.provision.tables import BadInput
-from lowmere.secagg.masks import MAX_VALUES
-from lowmere.secagg.ranges import GridConnection, ValueKind
+from lowmere.replica.api.farms import _must_fit
+from lowmere.replica.api.routes import Conflict
+from lowmere.runtime.clock import WallClock
 from lowmere.store.credentials import Register
 from tests.secagg.test_masks import LENGTH, Farms
 

@@ -17,6 +17,8 @@ import numpy as np
 import psutil
 import pytest
 
+from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
+from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.control_messages import Adoption, Channel, SetTime
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
@@ -24,8 +26,6 @@ from lowmere.lab.cluster.ports import BLOCK, blocks_below
 from lowmere.lab.cluster.processes import ProcessGroup
 from lowmere.lab.cluster.runner import on_our_clock
 from lowmere.lab.run.history import History, HistoryRecorder, SignalSeen, Stepped, read_events
-from lowmere.protocol.farm.machine import Dispatch, SiteReading
-from lowmere.protocol.messages import Pong, Signal
 
 
 @pytest.mark.parametrize("ephemeral", [16384, 32768])

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.time import INTERVAL_S
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate

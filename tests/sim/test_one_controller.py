@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.machine import Clocks
+from lowmere.core.protocol.messages import Check
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.plant.site import POWER, SimulatedSite
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Clocks
-from lowmere.protocol.messages import Check
 from tests.protocol.world import FIRST, World
 
 ONE = "farm-00"

@@ -7,14 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.grid.arrays import unpack
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.check import CapCheck
+from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.secagg.masked_sum import OUT_OF_RANGE
+from lowmere.core.secagg.ranges import GridConnection
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent, read_faults
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.check import CapCheck
-from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.provision.tables import BadInput
-from lowmere.secagg.masked_sum import OUT_OF_RANGE
-from lowmere.secagg.ranges import GridConnection
 from tests.sim.test_study import study
 
 FARMS = 40  # A fifth of the cap is then beyond any one farm's connection.
@@ -68,7 +68,9 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
         return check(self, trial, active, outlook, checked, summed_kw, metering)
 
     monkeypatch.setattr(CapCheck, "check", recording)
-    monkeypatch.setattr("lowmere.secagg.noise.FULL_NOISE_KW", 0.1)  # The usual noise is half the connection.
+    monkeypatch.setattr(
+        "lowmere.core.secagg.noise.FULL_NOISE_KW", 0.1
+    )  # The usual noise is half the connection.
     lowest, highest = (spoilt(fleet, tmp_path, how) for how in ("lowest", "highest"))
     for run in lowest, highest:
         assert (column(run, "named"), column(run, "sites_checked")) == ([[]] * 4, [FARMS] * 4)

@@ -1,7 +1,7 @@
 import numpy as np
 
-from lowmere.grid.history import MeterHistory
-from lowmere.grid.site import Battery
+from lowmere.core.grid.history import MeterHistory
+from lowmere.core.grid.site import Battery
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.plant.site import SimulatedSite
 

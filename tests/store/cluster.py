@@ -16,22 +16,22 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import MemberList
-from lowmere.etcd.membership import Admin, Membership, RaftProgress
-from lowmere.etcd.recovery import mark_new_cluster
-from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.lab.cluster.processes import ReplicaProcess
-from lowmere.pki.authority import Authority, write_certificate
-from lowmere.pki.tls import TlsFiles
+from lowmere.runtime.pki.authority import Authority, write_certificate
+from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, StoreUnavailable, under
+from lowmere.store.etcd.config import MemberConfig, Peer
+from lowmere.store.etcd.member_list import MemberList
+from lowmere.store.etcd.membership import Admin, Membership, RaftProgress
+from lowmere.store.etcd.recovery import mark_new_cluster
+from lowmere.store.etcd.status import Status, SupervisorClient
 
 PATIENCE_S = 60
 SPARES = 5  # addresses for replicas that come later
 SUPERVISE = """
 import asyncio, logging, pathlib, sys, msgspec
-from lowmere.etcd.config import MemberConfig
-from lowmere.etcd.supervisor import Supervisor
+from lowmere.store.etcd.config import MemberConfig
+from lowmere.store.etcd.supervisor import Supervisor
 logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 asyncio.run(Supervisor(msgspec.json.decode(pathlib.Path(sys.argv[1]).read_bytes(), type=MemberConfig)).run())
 """

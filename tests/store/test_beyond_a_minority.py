@@ -2,12 +2,12 @@
 
 import pytest
 
-from lowmere.etcd.start_policy import Action
-from lowmere.protocol.codec import encode
+from lowmere.core.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.client import Put
+from lowmere.store.etcd.start_policy import Action
 from lowmere.store.restore import restore
 from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS

@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd import wal
-from lowmere.etcd.config import SetupError
-from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.protobuf import ProtobufMessage, encode
-from lowmere.etcd.recovery import recover
-from lowmere.etcd.wal_records import ENTRY, encode_records, read_records
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable, with_checksum
+from lowmere.store.etcd import wal
+from lowmere.store.etcd.config import SetupError
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.protobuf import ProtobufMessage, encode
+from lowmere.store.etcd.recovery import recover
+from lowmere.store.etcd.wal_records import ENTRY, encode_records, read_records
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster, started_cluster
 from tests.store.test_supervisor import break_etcd, start_all
 

@@ -1,12 +1,12 @@
 """A founder's etcd makes its log while the supervisor looks at the disk."""
 
-from lowmere.coordinator.config import read_replica_config
-from lowmere.etcd import own_member
-from lowmere.etcd.wal_records import encode_records
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
-from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
+from lowmere.store.etcd import own_member
+from lowmere.store.etcd.wal_records import encode_records
 from tests.hostile.api import FEEDER
 from tests.store.test_wal_records import START
 

@@ -5,10 +5,10 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lowmere.etcd.config import Peer
-from lowmere.etcd.member_list import MemberList
-from lowmere.etcd.membership import Member, Membership
-from lowmere.etcd.start_policy import (
+from lowmere.store.etcd.config import Peer
+from lowmere.store.etcd.member_list import MemberList
+from lowmere.store.etcd.membership import Member, Membership
+from lowmere.store.etcd.start_policy import (
     COPYING_PATIENCE_S,
     STUCK_PATIENCE_S,
     Action,
@@ -16,8 +16,8 @@ from lowmere.etcd.start_policy import (
     Observation,
     decide,
 )
-from lowmere.etcd.status import Status
-from lowmere.etcd.wal import Log
+from lowmere.store.etcd.status import Status
+from lowmere.store.etcd.wal import Log
 from tests.open_bugs import still_open
 
 NAMES = "abcde"

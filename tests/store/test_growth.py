@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from lowmere.protocol.codec import encode
+from lowmere.core.protocol.codec import encode
 from lowmere.store import backup, layout, versions
 from lowmere.store.client import Get, Put
 from lowmere.store.restore import plan

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd.supervisor import Supervisor
+from lowmere.store.etcd.supervisor import Supervisor
 from tests.store.cluster import PATIENCE_S, new_cluster
 from tests.store.test_damage import flip
 

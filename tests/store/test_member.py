@@ -7,12 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lowmere.etcd import wal
-from lowmere.etcd.config import SetupError
-from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.status import SupervisorClient
-from lowmere.etcd.supervisor import Supervisor
-from lowmere.pki.authority import Authority
+from lowmere.runtime.pki.authority import Authority
 from lowmere.store.client import (
     BadRequest,
     Client,
@@ -25,6 +20,11 @@ from lowmere.store.client import (
     ValueIs,
     under,
 )
+from lowmere.store.etcd import wal
+from lowmere.store.etcd.config import SetupError
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.status import SupervisorClient
+from lowmere.store.etcd.supervisor import Supervisor
 from tests.store.cluster import PATIENCE_S, new_cluster
 
 pytestmark = pytest.mark.cluster

@@ -7,16 +7,16 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd import protobuf, wal
-from lowmere.etcd.config import Peer
-from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.member_list import MemberList
-from lowmere.etcd.membership import MEMBER_LIST_KEY, Membership
-from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
-from lowmere.etcd.status import Status, SupervisorClient
-from lowmere.etcd.wal_records import ENTRY, append_records
-from lowmere.protocol.codec import encode
+from lowmere.core.protocol.codec import encode
 from lowmere.store.client import with_checksum
+from lowmere.store.etcd import protobuf, wal
+from lowmere.store.etcd.config import Peer
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.member_list import MemberList
+from lowmere.store.etcd.membership import MEMBER_LIST_KEY, Membership
+from lowmere.store.etcd.reconfigure import against_adding, against_removing, against_replacing
+from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.etcd.wal_records import ENTRY, append_records
 from tests.store.cluster import PATIENCE_S, Cluster, answered, started_cluster
 
 pytestmark = pytest.mark.cluster

@@ -4,9 +4,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import MemberList, read_member_list, save_member_list
-from lowmere.pki.tls import TlsFiles
+from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.store.etcd.config import MemberConfig, Peer
+from lowmere.store.etcd.member_list import MemberList, read_member_list, save_member_list
 
 
 def test_a_command_and_a_running_replica_can_save_the_list_at_once(tmp_path: Path, monkeypatch) -> None:

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd.config import SetupError
-from lowmere.etcd.process import find_etcd
+from lowmere.store.etcd.config import SetupError
+from lowmere.store.etcd.process import find_etcd
 
 
 def program_of_version(folder: Path, version: str) -> str:

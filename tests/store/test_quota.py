@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.monitoring.health import _replica_faults
-from lowmere.admin.monitoring.monitor import _replica
+from lowmere.replica.monitoring.health import _replica_faults
+from lowmere.replica.monitoring.monitor import _replica
 from lowmere.store.client import Put, StoreUnavailable
 from tests.store.cluster import PATIENCE_S, Cluster, started_cluster
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from lowmere.errors import Unavailable
-from lowmere.etcd import recovery
-from lowmere.etcd.recovery import _await_members, recover
+from lowmere.store.etcd import recovery
+from lowmere.store.etcd.recovery import _await_members, recover
 from tests.store.cluster import Cluster, new_cluster
 from tests.store.test_damage import stop_writing
 from tests.store.test_supervisor import start_all

@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd import wal
-from lowmere.etcd.disk import MemberDisk
 from lowmere.store.client import Delete, Get, NoneNewer, Put, RevisionIs, ValueIs
+from lowmere.store.etcd import wal
+from lowmere.store.etcd.disk import MemberDisk
 from tests.store.cluster import PATIENCE_S, started_cluster
 
 pytestmark = pytest.mark.cluster

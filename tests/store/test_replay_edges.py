@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.protobuf import encode
-from lowmere.etcd.wal_records import CHECKSUM, ENTRY, METADATA, SNAPSHOT, STATE, encode_records
 from lowmere.store.client import with_checksum
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.protobuf import encode
+from lowmere.store.etcd.wal_records import CHECKSUM, ENTRY, METADATA, SNAPSHOT, STATE, encode_records
 
 KEY, PAGE, MEMBER = b"/k", 4096, 7
 ACTIVATE, DEACTIVATE, NOSPACE = 1, 2, 1

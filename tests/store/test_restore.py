@@ -9,16 +9,16 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.admin.api import enrolment, farms, overrides, routes
-from lowmere.admin.api.routes import Conflict, RequestContext
-from lowmere.coordinator import heartbeat
-from lowmere.coordinator.heartbeat import Heartbeat
-from lowmere.coordinator.placement import WorkerId
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.codec import encode
 from lowmere.errors import UserError
-from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.run.store_records import last_change_revision, read_operations
-from lowmere.protocol.codec import encode
+from lowmere.replica.api import enrolment, farms, overrides, routes
+from lowmere.replica.api.routes import Conflict, RequestContext
+from lowmere.replica.coordinator import heartbeat
+from lowmere.replica.coordinator.heartbeat import Heartbeat
+from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import audit, layout
 from lowmere.store import backup as backing_up
 from lowmere.store import restore as restoring

@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from lowmere.admin.api.enrolment import revoke_farm
+from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.restore import restore
 from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY
-from lowmere.protocol.settings import Prices
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.catalogue import put_tariff
 from lowmere.store.client import Get, value_of

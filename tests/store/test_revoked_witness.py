@@ -6,10 +6,10 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from lowmere.coordinator.config import read_replica_config
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
-from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, Get, StoreUnavailable
 from tests.hostile.api import FEEDER

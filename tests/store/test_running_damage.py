@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd.protobuf import encode
-from lowmere.etcd.reconfigure import against_adding
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable, revision_of
+from lowmere.store.etcd.protobuf import encode
+from lowmere.store.etcd.reconfigure import against_adding
 from lowmere.store.witness import CopiesDiffer
 from tests.store.cluster import PATIENCE_S, SUPERVISE, Cluster, answered, started_cluster
 from tests.store.test_member_list import attempt, waiting_newcomer
@@ -94,7 +94,7 @@ async def test_a_member_that_missed_a_write_is_outvoted_though_its_files_are_sou
 
 
 async def test_a_member_that_diverges_is_found_though_no_hash_is_due(tmp_path: Path, monkeypatch) -> None:
-    as_if_huge = "import lowmere.etcd.upkeep as upkeep; upkeep.HASHED_BYTES_PER_S = 0"
+    as_if_huge = "import lowmere.store.etcd.upkeep as upkeep; upkeep.HASHED_BYTES_PER_S = 0"
     monkeypatch.setattr("tests.store.cluster.SUPERVISE", as_if_huge + SUPERVISE)
     async with started_cluster(tmp_path, 3) as cluster:
         revision = await put_on_disk(cluster)

@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from lowmere.etcd.status import SupervisorClient
-from lowmere.pki.authority import Authority, write_certificate
-from lowmere.pki.replica_list_cache import KeyedResponse
-from lowmere.pki.tls import TlsFiles
+from lowmere.runtime.pki.authority import Authority, write_certificate
+from lowmere.runtime.pki.replica_list_cache import KeyedResponse
+from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.etcd.status import SupervisorClient
 
 DEADLINE_S = 0.2
 

@@ -6,8 +6,8 @@ import random
 
 import pytest
 
-from lowmere.etcd.membership import Syncs
-from lowmere.etcd.slow_leader import LOOKS, SyncComparison
+from lowmere.store.etcd.membership import Syncs
+from lowmere.store.etcd.slow_leader import LOOKS, SyncComparison
 from tests.store.cluster import PATIENCE_S, SUPERVISE, started_cluster
 
 QUICK, SLOW = 0.002, 0.4
@@ -60,7 +60,7 @@ def test_a_voter_that_syncs_nothing_is_not_taken_for_quick():
 # Each sync that etcd counts seems a minute longer, on the member whose id is in a file.
 SEEM_SLOW = """
 import pathlib, sys
-from lowmere.etcd.membership import Admin, Syncs
+from lowmere.store.etcd.membership import Admin, Syncs
 measured, slow = Admin.syncs, pathlib.Path(sys.argv[1]).with_name("slow")
 async def syncs(self, deadline_s):
     found, member = await measured(self, deadline_s), (await self.progress(deadline_s)).header.member_id

@@ -10,10 +10,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.etcd.config import SetupError
-from lowmere.etcd.process import find_etcd
-from lowmere.etcd.recovery import mark_new_cluster, recover
-from lowmere.etcd.supervisor import Supervisor
+from lowmere.store.etcd.config import SetupError
+from lowmere.store.etcd.process import find_etcd
+from lowmere.store.etcd.recovery import mark_new_cluster, recover
+from lowmere.store.etcd.supervisor import Supervisor
 from tests.store.cluster import PATIENCE_S, SUPERVISE, Cluster, new_cluster, started_cluster
 
 pytestmark = pytest.mark.cluster
@@ -199,7 +199,7 @@ async def test_a_replica_that_keeps_failing_to_rejoin_does_not_block_another(tmp
 
 async def test_two_slow_rejoins_do_not_end_each_other_for_ever(tmp_path: Path, monkeypatch) -> None:
     """Each copy takes longer than the other's first patience."""
-    impatient = "import lowmere.etcd.start_policy as policy; policy.COPYING_PATIENCE_S = 1.0"
+    impatient = "import lowmere.store.etcd.start_policy as policy; policy.COPYING_PATIENCE_S = 1.0"
     async with started_cluster(tmp_path, 5) as cluster:
         cluster.kill(3, 4)
         monkeypatch.setattr("tests.store.cluster.SUPERVISE", impatient + SUPERVISE)

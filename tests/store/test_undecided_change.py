@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd import wal
-from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.protobuf import encode
-from lowmere.etcd.wal_records import ENTRY, STATE, append_records
+from lowmere.store.etcd import wal
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.protobuf import encode
+from lowmere.store.etcd.wal_records import ENTRY, STATE, append_records
 from tests.store.cluster import Cluster, started_cluster
 
 pytestmark = pytest.mark.cluster

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.etcd.protobuf import encode
-from lowmere.etcd.wal import read_log
-from lowmere.etcd.wal_records import (
+from lowmere.store.etcd.protobuf import encode
+from lowmere.store.etcd.wal import read_log
+from lowmere.store.etcd.wal_records import (
     CHECKSUM,
     ENTRY,
     METADATA,

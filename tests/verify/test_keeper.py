@@ -2,11 +2,11 @@
 
 import pytest
 
+from lowmere.core.protocol.messages import MaskTotal, Query, Sketch, Unmask
+from lowmere.core.secagg.mask_keys import mask_public_key, sign_card
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.keeper import KeeperCheck
 from lowmere.lab.run.history import OnDisk
-from lowmere.protocol.messages import MaskTotal, Query, Sketch, Unmask
-from lowmere.secagg.mask_keys import mask_public_key, sign_card
 
 CARDS = tuple(sign_card(b"e" * 32, f"farm-{i}", "feeder", mask_public_key(b"s" * 32)) for i in range(9))
 

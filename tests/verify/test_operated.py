@@ -29,7 +29,7 @@ pytestmark = pytest.mark.cluster
 RULE = "default-mean"  # whose parameters move in every round, so that a wrong merge always shows
 NO_CEILING = Bug(
     "",
-    "control/step.py",
+    "core/control/step.py",
     "return verdict",
     "state.setpoint_kw = min(ratings.battery_kw, max(inputs.battery.kwh - stored_kwh, 0) * 4)",
     {Invariant.CEILING, Invariant.NO_BREACH},

@@ -90,14 +90,14 @@ BUGS = {
     ),
     "no de-duplication": Bug(
         "farms",
-        "protocol/owner/round.py",
+        "core/protocol/owner/round.py",
         "if site_id in log.contributions:",
         "site_id += '+' * (site_id in log.contributions or site_id in self._unstored)",
         {Invariant.COUNTED_ONCE},
     ),
     "push before commit": Bug(
         "killed owner",
-        "coordinator/owner.py",
+        "replica/coordinator/owner.py",
         "if self._fault_hook:",
         "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
         {Invariant.ONE_OUTCOME},
@@ -105,14 +105,14 @@ BUGS = {
     ),
     "no reserve": Bug(
         "farms",
-        "limits/check.py",
+        "core/limits/check.py",
         "stale_kw = stale_charging_kw(",
         "terms = Terms(*np.zeros_like(terms))",
         {Invariant.RESERVE},
     ),
     "no reserve for absent farms' charging": Bug(
         "farms",
-        "limits/check.py",
+        "core/limits/check.py",
         "stale_kw = stale_charging_kw(",
         "terms = terms._replace(absent_charging_kw=0 * terms.absent_charging_kw)",
         {Invariant.RESERVE},
@@ -121,24 +121,28 @@ BUGS = {
     ),
     "an allowance is raised, but not its sum": Bug(
         "farms",
-        "limits/inequality.py",
+        "core/limits/inequality.py",
         "passes = spare_kw >= 0",
         "bounds = terms",
         {Invariant.CANDIDATE, Invariant.UPPER_BOUND},
     ),
     "no design event": Bug(
-        "farms", "limits/check.py", "candidates = self._firm_candidates(", "adds_kw *= 0", {Invariant.MARGIN}
+        "farms",
+        "core/limits/check.py",
+        "candidates = self._firm_candidates(",
+        "adds_kw *= 0",
+        {Invariant.MARGIN},
     ),
     "no room for the worst day": Bug(
         "farms",
-        "limits/check.py",
+        "core/limits/check.py",
         "candidates = self._firm_candidates(",
         "seen_kw *= 0",
         {Invariant.EACH_DAY},
     ),
     "no start gate": Bug(
         "old disk",
-        "etcd/start_policy.py",
+        "store/etcd/start_policy.py",
         "step = _decide(seen)",
         "if seen.me.state == 'waiting' and seen.me.log: return NextStep(Action.START, 'Starting.')",
         {Invariant.BASE},
@@ -151,51 +155,65 @@ BUGS = {
         "self._disk.save = lambda saved: None",
         {Invariant.SAVED_FIRST},
     ),
-    "no mask": Bug("farms", "secagg/masks.py", "return masked_share(", "masks *= 0", {Invariant.MASKED}),
-    "no blinds": Bug("farms", "secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}),
+    "no mask": Bug("farms", "core/secagg/masks.py", "return masked_share(", "masks *= 0", {Invariant.MASKED}),
+    "no blinds": Bug(
+        "farms", "core/secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}
+    ),
     "no noise": Bug(
-        "farms", "secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
+        "farms", "core/secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
     ),
     "values are rounded down": Bug(
-        "farms", "secagg/ranges.py", "levels: Integers = np.floor(", "dither = 0 * dither", {Invariant.DRAW}
+        "farms",
+        "core/secagg/ranges.py",
+        "levels: Integers = np.floor(",
+        "dither = 0 * dither",
+        {Invariant.DRAW},
     ),
     "no margin for rounding": Bug(
         "farms",
-        "secagg/ranges.py",
+        "core/secagg/ranges.py",
         "summed: Floats = (total",
         "rounding = 0",
         {Invariant.SUM, Invariant.UPPER_BOUND},
     ),
     "a keeper saves nothing": Bug(
         "farms",
-        "protocol/farm/keeper.py",
+        "core/protocol/farm/keeper.py",
         "return Reaction(save, Sketch(",
         "trust.saved, save = save or trust.saved, None",
         {Invariant.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
         "farms",
-        "protocol/owner/secagg_session.py",
+        "core/protocol/owner/secagg_session.py",
         "return Query(",
         "challenge += self._keepers.index(keeper)",
         {Invariant.ONE_CHALLENGE},
     ),
     "a seventh check": Bug(
-        "farms", "protocol/owner/round.py", "return Attempted(", "log.attempts += 6", {Invariant.FEW_CHECKS}
+        "farms",
+        "core/protocol/owner/round.py",
+        "return Attempted(",
+        "log.attempts += 6",
+        {Invariant.FEW_CHECKS},
     ),
     "proofs are not checked": Bug(
-        "hostile farms", "secagg/masked_sum.py", "passed = is_true", "is_true[:] = True", {Invariant.IN_RANGE}
+        "hostile farms",
+        "core/secagg/masked_sum.py",
+        "passed = is_true",
+        "is_true[:] = True",
+        {Invariant.IN_RANGE},
     ),
     "honest farms are named": Bug(
         "hostile farms",
-        "secagg/masked_sum.py",
+        "core/secagg/masked_sum.py",
         "return ProofVerdict(",
         "faults = dict.fromkeys(range(len(sites)) if faults else (), OUT_OF_RANGE)",
         {Invariant.NAMED},
     ),
     "farms within their listings are named": Bug(
         "hostile farms",
-        "limits/fleet_bounds.py",
+        "core/limits/fleet_bounds.py",
         "return {ids[row]: float(highest_kw[row])",
         "over = np.arange(len(ids))",
         {Invariant.OVER_LISTING},
@@ -209,7 +227,7 @@ BUGS = {
     ),
     "no fallback": Bug(
         "farms",
-        "protocol/farm/active_limits.py",
+        "core/protocol/farm/active_limits.py",
         "return silent_s >= CONTACT_ROUNDS",
         "return False",
         {Invariant.FALLBACK},
@@ -220,7 +238,7 @@ BUGS = {
 # No bug in itself: a woken worker may always hear late that it owns nothing. It settles the race.
 SLOW_NEWS = Bug(
     "paused owner",
-    "coordinator/worker.py",
+    "replica/coordinator/worker.py",
     "self._ownerships.pop(feeder_id)[1].cancel()",
     "return asyncio.get_running_loop().call_later(2, self._ownerships.pop(feeder_id)[1].cancel)",
     set(),
@@ -302,7 +320,7 @@ def test_the_design_event_is_replayed_for_absent_farms(tmp_path, is_planted):
     copy_source("", tmp_path / "source")
     if is_planted:
         line = "load_kw, event_kw, absent.highest_kw = load_kw / 4, 0 * event_kw, 0"
-        plant(Bug("", "limits/reserve.py", "return Terms(", line, set()), tmp_path / "source")
+        plant(Bug("", "core/limits/reserve.py", "return Terms(", line, set()), tmp_path / "source")
     faults = {"events": [{"round": 2, "do": "cut_off", "sites": 0.5, "rounds": 9}]}
     with simulating(tmp_path, fleet, faults, "--rounds 5 --replicas 1 --farms-per-process 20") as run:
         assert run.wait() == 0

@@ -14,8 +14,10 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, Signal, from_farm, to_farm
 from lowmere.errors import UserError
-from lowmere.grid.arrays import pack, unpack
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import Broadcasts
@@ -23,8 +25,6 @@ from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import EVIDENCE, stored_evidence
 from lowmere.lab.run.history import Booted, Dispatched, History, Received, Sent, SignalSeen, read_events
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import MaskedShare, Receipt, Rejected, Signal, from_farm, to_farm
 from tests.cluster.runs import congested, simulate
 from tests.one_farm import with_allowance
 

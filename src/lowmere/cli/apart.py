@@ -53,12 +53,12 @@ def direct(
     insist: Insist = False,
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
+    from lowmere.core.protocol.settings import Timings
     from lowmere.lab.cluster.runner import Pace
     from lowmere.lab.cluster.simulation import RemoteOptions, Simulation, SimulationOptions
     from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.logs import log_to_stderr
-    from lowmere.protocol.settings import Timings
     from lowmere.provision.folders import Server
+    from lowmere.runtime.logs import log_to_stderr
 
     if check_window < grace:
         raise typer.BadParameter("it must be at least --grace", param_hint="--check-window")
@@ -91,7 +91,7 @@ def part(
     import asyncio
 
     from lowmere.lab.cluster.node import Node
-    from lowmere.logs import log_to_stderr
+    from lowmere.runtime.logs import log_to_stderr
 
     log_to_stderr(f"{role} {number}")
     _address(director, "--director")

@@ -11,7 +11,7 @@ import typer
 
 from lowmere.cli.remote import ApiClient, Json, ReplicaToml, show
 from lowmere.errors import Unavailable, UserError
-from lowmere.files import sync_folder, writing
+from lowmere.runtime.files import sync_folder, writing
 
 if TYPE_CHECKING:
     from lowmere.store.backup import Backup
@@ -79,8 +79,8 @@ def restore(
 
 def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
-    from lowmere.coordinator.config import read_replica_config
-    from lowmere.etcd import recovery
+    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.store.etcd import recovery
 
     member = read_replica_config(config).member
     if not yes:
@@ -95,12 +95,12 @@ def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
 
 async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     """Restores through this machine's replica, whose certificate stands in for a login."""
-    from lowmere.coordinator.config import read_replica_config
-    from lowmere.coordinator.heartbeat import check_clock
-    from lowmere.etcd.member_list import current_peers
-    from lowmere.etcd.recovery import found_again
+    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.coordinator.heartbeat import check_clock
     from lowmere.store.after_theft import check_not_unconfirmed
     from lowmere.store.client import Client, StoreUnavailable
+    from lowmere.store.etcd.member_list import current_peers
+    from lowmere.store.etcd.recovery import found_again
     from lowmere.store.restore import check_cluster, restore
 
     member = (config := read_replica_config(path)).member

@@ -51,9 +51,9 @@ def join(
 @farm.command()
 def run(config: FarmToml) -> None:
     """Run the farm's controller, until it is stopped."""
-    from lowmere.clock import WallClock
     from lowmere.farm.config import check_farm, driver_of, read_farm_config
     from lowmere.farm.status import claim
+    from lowmere.runtime.clock import WallClock
 
     settings = read_farm_config(config)
     check_farm(config, settings)
@@ -108,10 +108,10 @@ def import_history(
     from msgspec.structs import asdict
 
     from lowmere.cli.farm_text import moment
-    from lowmere.clock import INTERVAL_S
     from lowmere.farm.config import read_farm_config
     from lowmere.farm.database import FarmDatabase
     from lowmere.farm.meter_file import FileLayout, read_meter_file
+    from lowmere.runtime.clock import INTERVAL_S
 
     settings = read_farm_config(config)
     database, site = FarmDatabase(Path(settings.data_dir)), settings.site

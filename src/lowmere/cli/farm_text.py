@@ -6,10 +6,10 @@ from itertools import groupby
 from statistics import fmean
 from typing import Any
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import UNSTATED_KW
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus
 from lowmere.farm.summary import FarmSummary
-from lowmere.grid.site import UNSTATED_KW
+from lowmere.runtime.clock import INTERVAL_S
 
 IDLE_KW = 0.5
 _STATES = {

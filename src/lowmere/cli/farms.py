@@ -10,7 +10,7 @@ import typer
 from lowmere.cli.inputs import Insist
 from lowmere.cli.remote import UNCHANGED, ApiClient, feeder_path, segment
 from lowmere.errors import Unavailable, UserError
-from lowmere.files import writing
+from lowmere.runtime.files import writing
 
 farms = typer.Typer(
     name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
@@ -174,8 +174,8 @@ def remove(api: ApiClient, site_id: SiteId) -> None:
 
 def _invite(api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
     from lowmere.cli.revoked_keys import known_replicas
+    from lowmere.core.secagg.noise import noise_for
     from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
-    from lowmere.secagg.noise import noise_for
 
     operator = read_operator_config(api.config)
     inviter, tokens = Inviter(keys, operator, known_replicas(api.config, operator)), {}

@@ -166,7 +166,7 @@ def add_meter(
 ) -> None:
     """Print a token for `lowmere meter join`. A feeder's first meter turns its live loop on."""
     from lowmere.cli.revoked_keys import known_replicas
-    from lowmere.protocol.joining import MeterToken
+    from lowmere.core.protocol.joining import MeterToken
     from lowmere.provision.operator import read_operator_config, trusted_der
 
     path = f"{feeder_path(feeder)}/meters"

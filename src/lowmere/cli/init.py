@@ -63,13 +63,13 @@ def init(
     """Make a co-op's keys, a folder for each replica, and the first operator's config."""
     import msgspec
 
-    from lowmere.grid.site import ONE_METER_NOTE, checked_id
+    from lowmere.core.grid.site import ONE_METER_NOTE, checked_id
+    from lowmere.core.protocol.settings import Settings, Timings
+    from lowmere.core.secagg.keepers import MIN_SUM
     from lowmere.learning.rules import rule_named
-    from lowmere.protocol.settings import Settings, Timings
     from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
-    from lowmere.secagg.keepers import MIN_SUM
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)

@@ -51,9 +51,9 @@ def check(
     """Read the meter, send nothing, and judge its sign and scale. Exits 1 if something looks wrong."""
     import uvloop
 
-    from lowmere.clock import WallClock
     from lowmere.meter.commissioning import Observed, findings, observe, summary
     from lowmere.meter.config import open_source, read_meter_config
+    from lowmere.runtime.clock import WallClock
 
     if expect_kw is not None and not (math.isfinite(expect_kw) and expect_kw):
         raise UserError(f"--expect-kw is {expect_kw}, but must be a finite number other than 0")
@@ -80,9 +80,9 @@ def run(config: MeterToml) -> None:
 
     import uvloop
 
-    from lowmere.clock import WallClock
-    from lowmere.logs import log_to_stderr
     from lowmere.meter.app import MeterApp
+    from lowmere.runtime.clock import WallClock
+    from lowmere.runtime.logs import log_to_stderr
 
     async def until_stopped() -> None:
         running = asyncio.create_task(MeterApp(config, WallClock()).run())

@@ -178,7 +178,7 @@ def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
 
 
 def _name_of(connection: http.client.HTTPConnection) -> str:
-    from lowmere.pki.tls import common_name
+    from lowmere.runtime.pki.tls import common_name
 
     connection.connect()
     certificate = connection.sock.getpeercert() if isinstance(connection.sock, ssl.SSLSocket) else None

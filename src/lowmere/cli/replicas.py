@@ -13,10 +13,10 @@ from lowmere.cli.remote import ApiClient, NoQuorum, ReplicaToml, segment
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
-    from lowmere.etcd.config import Peer
-    from lowmere.protocol.messages import SignedReplicaList
-    from lowmere.protocol.replica_list import LoneHistory
+    from lowmere.core.protocol.messages import SignedReplicaList
+    from lowmere.core.protocol.replica_list import LoneHistory
     from lowmere.provision.replicas import CoopFolder
+    from lowmere.store.etcd.config import Peer
 
 replicas = typer.Typer(
     name="replicas", help="Add, replace, remove and upgrade replicas, one at a time.", no_args_is_help=True
@@ -39,11 +39,11 @@ NOT_RECORDED = "The cluster has no quorum or can't be reached, so this is missin
 
 def replica(config: ReplicaToml) -> None:
     """Run one replica: an etcd member, its supervisor, and coordinator workers."""
-    from lowmere.admin.replica import run_replica
-    from lowmere.config import naming
-    from lowmere.coordinator.config import read_replica_config
-    from lowmere.coordinator.preflight import check_replica
-    from lowmere.logs import log_to_stderr
+    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.coordinator.preflight import check_replica
+    from lowmere.replica.launcher import run_replica
+    from lowmere.runtime.config import naming
+    from lowmere.runtime.logs import log_to_stderr
 
     parsed = read_replica_config(config)
     with naming(config):
@@ -88,9 +88,9 @@ def add(
     ] = False,
 ) -> None:
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
-    from lowmere.etcd.reconfigure import MOST_REPLICAS
     from lowmere.provision.folders import Server
     from lowmere.provision.replicas import CoopFolder
+    from lowmere.store.etcd.reconfigure import MOST_REPLICAS
 
     server, coop = Server.parse(replica, workers), CoopFolder(api.config)
     peers = _peers(_catch_up(coop, api))
@@ -184,9 +184,9 @@ def confirm(
     That removes every other login, gives you a new token, and revokes every meter.
     With --json and no --digest, it only shows them.
     """
-    from lowmere.pki.replica_list_cache import list_as_text, list_from_text
     from lowmere.provision.operator import joined_by_another
     from lowmere.provision.replicas import CoopFolder
+    from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
 
     coop, path = CoopFolder(api.config), f"{PATH}/confirmation"
     coop.adopt(list_from_text(api.ask("GET", PATH)["replica_list"]))
@@ -251,8 +251,8 @@ def _listed(api: ApiClient, **choice: Any) -> Any:
 
 def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
     """The cluster's replicas. Its lists are kept, since this copy of the co-op's folder may be an old one."""
-    from lowmere.pki.replica_list_cache import list_from_text
-    from lowmere.protocol.codec import Malformed
+    from lowmere.core.protocol.codec import Malformed
+    from lowmere.runtime.pki.replica_list_cache import list_from_text
 
     listed = _listed(api, shun=shun)
     try:
@@ -265,7 +265,7 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
 
 def _post(coop: "CoopFolder", api: ApiClient, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
     """Makes a change of replicas, keeps the lists that follow from it, and returns the API's sentence."""
-    from lowmere.pki.replica_list_cache import list_as_text
+    from lowmere.runtime.pki.replica_list_cache import list_as_text
 
     body = {"peer": peer, "replica_list": list_as_text(signed)}
     done = api.ask("POST", PATH + path, body, shun=peer.name)
@@ -275,20 +275,20 @@ def _post(coop: "CoopFolder", api: ApiClient, path: str, peer: "Peer", signed: "
 
 
 def _keep_member_list(coop: "CoopFolder", answer: dict[str, Any]) -> None:
-    from lowmere.etcd.member_list import MemberList
+    from lowmere.store.etcd.member_list import MemberList
 
     if "member_list" in answer:  # A replica that has yet to be upgraded doesn't give it.
         coop.adopt_members(msgspec.convert(answer["member_list"], MemberList))
 
 
 def _lone_history(api: ApiClient) -> "LoneHistory":
-    from lowmere.protocol.replica_list import LoneHistory
+    from lowmere.core.protocol.replica_list import LoneHistory
 
     return msgspec.convert(api.ask("GET", f"{PATH}/lone-history"), LoneHistory)
 
 
 def _peers(listed: dict[str, Any]) -> dict[str, "Peer"]:
-    from lowmere.etcd.config import Peer
+    from lowmere.store.etcd.config import Peer
 
     return {peer.name: peer for peer in msgspec.convert(listed["addresses"], list[Peer])}
 

@@ -7,7 +7,7 @@ import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.errors import UserError
-from lowmere.files import writing
+from lowmere.runtime.files import writing
 
 OwnFleet = Annotated[Path | None, typer.Option(help="Its fleet folder.", show_default="the run's own")]
 EXIT_UNJUDGED = 5  # 2 to 4 are in errors.py

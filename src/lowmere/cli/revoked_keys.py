@@ -18,13 +18,13 @@ from pathlib import Path
 
 from cryptography import x509
 
-from lowmere.pki.authority import fingerprint, issuer_of, listed_since, replica_authority_name
-from lowmere.pki.replica_list_cache import HEADER, ReplicaListCache, list_from_text
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.joining import KnownReplicas
-from lowmere.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.joining import KnownReplicas
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.provision.operator import OperatorConfig
-from lowmere.secagg.mask_keys import public_key
+from lowmere.runtime.pki.authority import fingerprint, issuer_of, listed_since, replica_authority_name
+from lowmere.runtime.pki.replica_list_cache import HEADER, ReplicaListCache, list_from_text
 
 MAJORITY_S = 3.0  # the longest wait for most replicas' lists
 REST_S = 0.25  # and then for the rest

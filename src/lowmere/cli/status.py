@@ -10,12 +10,12 @@ import msgspec
 import typer
 
 from lowmere.cli.remote import ApiClient, NoQuorum, feeder_path
-from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.errors import Unavailable, UserError
+from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
 
 if TYPE_CHECKING:
-    from lowmere.admin.monitoring.health import FeederDetail, FeederHealth, Health
-    from lowmere.coordinator.status_records.live_draw import LiveDraw
+    from lowmere.replica.coordinator.status_records.live_draw import LiveDraw
+    from lowmere.replica.monitoring.health import FeederDetail, FeederHealth, Health
 
 OptionalReplicaToml = Annotated[
     Path | None,
@@ -36,7 +36,7 @@ def status(
     Exits with 0 if all is well, 1 for an alarm or a draw over the cap, and 3 if rounds don't run.
     With --feeder, it also exits with 1 while any of its farms runs other software than the replicas.
     """
-    from lowmere.admin.monitoring.health import FeederDetail
+    from lowmere.replica.monitoring.health import FeederDetail
 
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
@@ -54,7 +54,7 @@ def status(
 
 def _ask(api: ApiClient) -> Any:
     """The cluster's `Health`. A replica that is cut off sees no quorum, so its answer is the last resort."""
-    from lowmere.admin.monitoring.health import Health
+    from lowmere.replica.monitoring.health import Health
 
     try:
         return api.ask("GET", "status", into=Health, is_patient=False)
@@ -65,9 +65,9 @@ def _ask(api: ApiClient) -> Any:
 
 
 async def _examine(replica: Path) -> "Health":
-    from lowmere.admin.monitoring.monitor import Monitor
-    from lowmere.clock import WallClock
-    from lowmere.coordinator.config import read_replica_config
+    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.monitoring.monitor import Monitor
+    from lowmere.runtime.clock import WallClock
 
     monitor = Monitor(read_replica_config(replica), WallClock())
     try:
@@ -104,7 +104,7 @@ def _alarm_lines(health: "Health") -> Iterator[str]:
 
 
 def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[str]:
-    from lowmere.secagg.keepers import MIN_SUM
+    from lowmere.core.secagg.keepers import MIN_SUM
 
     back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
     back += " after the pause" * feeder.orders.holds_go_back

@@ -11,9 +11,7 @@ import typer
 
 from lowmere.cli.inputs import Insist, conclude
 from lowmere.cli.remote import ApiClient
-from lowmere.clock import INTERVAL_S
-from lowmere.errors import UserError
-from lowmere.grid.plausibility import (
+from lowmere.core.grid.plausibility import (
     COLUMNS,
     USUAL_PRICE,
     find_all_past,
@@ -21,7 +19,9 @@ from lowmere.grid.plausibility import (
     find_swap,
     find_wrong_unit,
 )
-from lowmere.grid.time import time_at
+from lowmere.core.grid.time import time_at
+from lowmere.errors import UserError
+from lowmere.runtime.clock import INTERVAL_S
 
 tariff = typer.Typer(name="tariff", help="Load and show prices.", no_args_is_help=True)
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.files import write_atomically
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.runtime.files import write_atomically
 
 log = logging.getLogger(__name__)
 

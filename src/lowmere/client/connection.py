@@ -6,10 +6,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import NamedTuple
 
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.pki.websocket import open_websocket, receive_bytes
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
 
 
 class Connection(NamedTuple):

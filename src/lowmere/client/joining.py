@@ -15,12 +15,12 @@ from urllib.parse import urlsplit
 import msgspec
 from cryptography import x509
 
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.joining import Admission, KnownReplicas, MeterAdmission, MeterToken, Token
 from lowmere.errors import Unavailable, UserError
-from lowmere.files import sync_folder, write_atomically
-from lowmere.pki.authority import fingerprint, key_pem, listed_since, load_key, new_key, public_der
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.joining import Admission, KnownReplicas, MeterAdmission, MeterToken, Token
+from lowmere.runtime.files import sync_folder, write_atomically
+from lowmere.runtime.pki.authority import fingerprint, key_pem, listed_since, load_key, new_key, public_der
+from lowmere.runtime.pki.tls import TlsFiles
 
 ANSWER_S = 10.0  # and then the next replica is asked, which is harmless
 T = TypeVar("T")

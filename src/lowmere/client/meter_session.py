@@ -14,12 +14,9 @@ from typing import NoReturn
 
 import aiohttp
 
-from lowmere.clock import Clock
-from lowmere.grid.samples import FeederSample
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.pki.websocket import keep_asking_for_lists, open_websocket, receive_bytes
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.meter_messages import (
+from lowmere.core.grid.samples import FeederSample
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.meter_messages import (
     Directions,
     FromMeter,
     MeterPing,
@@ -30,6 +27,9 @@ from lowmere.protocol.meter_messages import (
     reading_at,
     to_meter,
 )
+from lowmere.runtime.clock import Clock
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.websocket import keep_asking_for_lists, open_websocket, receive_bytes
 
 MAX_MESSAGE_BYTES = 64 * 2**10
 CONNECT_S = 20.0  # A worker shakes hands in turn, and a whole feeder's farms may be ahead of us.

@@ -17,10 +17,10 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from lowmere.client.addresses import Addresses
-from lowmere.files import write_atomically
-from lowmere.pki.authority import CERTIFICATE_LIFE, certificate_pem, new_key
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed
+from lowmere.core.protocol.codec import Malformed
+from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.authority import CERTIFICATE_LIFE, certificate_pem, new_key
+from lowmere.runtime.pki.tls import TlsFiles
 
 log = logging.getLogger(__name__)
 

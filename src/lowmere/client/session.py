@@ -12,11 +12,11 @@ from typing import NoReturn, Protocol
 
 from lowmere.client.addresses import Addresses
 from lowmere.client.connection import Connection, Connector, StandbyConnection
-from lowmere.feedback.regulator import PERIOD_S
-from lowmere.protocol import messages
-from lowmere.protocol.codec import Malformed, NewerFormat
-from lowmere.protocol.signal import LIFE_S
-from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol import messages
+from lowmere.core.protocol.codec import Malformed, NewerFormat
+from lowmere.core.protocol.signal import LIFE_S
+from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from lowmere.config import BadConfig, explain
+from lowmere.runtime.config import BadConfig, explain
 
 Host = Annotated[str, Meta(pattern=r"(?a)^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
 Port = Annotated[int, Meta(ge=1, le=65535)]

@@ -16,8 +16,8 @@ from msgspec import Meta, Struct
 from paho.mqtt import client as paho
 from paho.mqtt.enums import MQTTErrorCode
 
-from lowmere.config import BadConfig
 from lowmere.devices.config import Host, Port, Sign
+from lowmere.runtime.config import BadConfig
 
 TIMEOUT_S = 3.0
 RETRY_S = 1.0

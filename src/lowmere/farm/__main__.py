@@ -12,11 +12,11 @@ import uvloop
 
 from lowmere.compile_cache import has_cache_folder, survive_a_bad_cache
 from lowmere.errors import UserError
-from lowmere.logs import log_to_stderr
+from lowmere.runtime.logs import log_to_stderr
 
 _WARM_UP = """
 from lowmere.compile_cache import survive_a_bad_cache
-from lowmere.protocol.farm.local import warm_up
+from lowmere.core.protocol.farm.local import warm_up
 survive_a_bad_cache({})
 warm_up()
 """
@@ -35,16 +35,16 @@ def _fill_planner_cache() -> None:
             ).returncode:
                 break
     else:
-        from lowmere.protocol.farm.local import warm_up
+        from lowmere.core.protocol.farm.local import warm_up
 
         warm_up()
 
 
 async def _run(path: Path) -> None:
     # Imported only now, so that we were small while the compiler ran.
-    from lowmere.clock import WallClock
     from lowmere.farm.app import FarmApp
     from lowmere.farm.config import driver_of, read_farm_config
+    from lowmere.runtime.clock import WallClock
 
     survive_a_bad_cache()
     config, clock = read_farm_config(path), WallClock()

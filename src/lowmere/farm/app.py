@@ -8,7 +8,10 @@ from pathlib import Path
 
 from lowmere.client.connection import dialler
 from lowmere.client.renewal import expiry_trouble, keep_renewed
-from lowmere.clock import INTERVAL_S, Clock
+from lowmere.core.grid.site import DAY, Site
+from lowmere.core.grid.tariff import prices
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.messages import HealthReport
 from lowmere.devices.batteries import Driver
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
@@ -21,11 +24,8 @@ from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
 from lowmere.farm.withheld import WithheldFile
-from lowmere.grid.site import DAY, Site
-from lowmere.grid.tariff import prices
-from lowmere.pki.websocket import keep_asking_for_lists
-from lowmere.protocol.farm import local
-from lowmere.protocol.messages import HealthReport
+from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
 ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left

@@ -12,13 +12,10 @@ from typing import Any
 import numpy as np
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.clock import Clock
-from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import KEPT, KEPT_BATTERY
-from lowmere.learning.update import PARAMETERS
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import (
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.history import KEPT, KEPT_BATTERY
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
@@ -28,6 +25,9 @@ from lowmere.protocol.messages import (
     Sketch,
     Update,
 )
+from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
+from lowmere.learning.update import PARAMETERS
+from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
 

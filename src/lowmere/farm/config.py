@@ -10,24 +10,24 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
-from lowmere.clock import Clock
-from lowmere.config import BadConfig, Hex, naming, read_config
+from lowmere.core.grid.site import Amount, Battery, Site
+from lowmere.core.grid.time import Timetable
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.farm.state import Identity
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.replica_list import verify_list
+from lowmere.core.protocol.settings import Seconds
+from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key
 from lowmere.devices.batteries import Driver, DriverContext, open_driver
 from lowmere.errors import UserError
 from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import is_claimed
-from lowmere.grid.site import Amount, Battery, Site
-from lowmere.grid.time import Timetable
-from lowmere.pki.checks import check_file, check_folder, check_tls
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm.state import Identity
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import verify_list
-from lowmere.protocol.settings import Seconds
-from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key
+from lowmere.runtime.clock import Clock
+from lowmere.runtime.config import BadConfig, Hex, naming, read_config
+from lowmere.runtime.pki.checks import check_file, check_folder, check_tls
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.tls import TlsFiles
 
 _DISK_FAULTS = errno.EROFS, errno.ENOSPC, errno.EDQUOT, errno.EIO
 

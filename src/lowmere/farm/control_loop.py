@@ -5,16 +5,16 @@ import contextlib
 import logging
 import math
 
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
-from lowmere.control import tracking
+from lowmere.core.control import tracking
+from lowmere.core.grid.site import stored_after
+from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.database import IntervalRecord
 from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.withheld import WRITE_WAIT_S, Withheld, WithheldFile
-from lowmere.grid.site import stored_after
-from lowmere.protocol.farm.battery_controller import BatteryCommand
+from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, Clock
 
 log = logging.getLogger(__name__)
 

@@ -14,12 +14,12 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from lowmere.clock import INTERVAL_S
-from lowmere.control.tracking import Flows, IntervalMean
+from lowmere.core.control.tracking import Flows, IntervalMean
+from lowmere.core.grid.history import EQUAL_KW, STUCK
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.errors import UserError
-from lowmere.files import write_atomically
-from lowmere.grid.history import EQUAL_KW, STUCK
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.files import write_atomically
 
 FORMAT = 1
 ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading

@@ -9,11 +9,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.control.battery_response import Unshown
-from lowmere.control.gauge import Count, Gauge
+from lowmere.core.control.battery_response import Unshown
+from lowmere.core.control.gauge import Count, Gauge
+from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.farm.database import FarmDatabase
-from lowmere.files import write_atomically
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.runtime.files import write_atomically
 
 log = logging.getLogger(__name__)
 

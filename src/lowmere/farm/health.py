@@ -2,7 +2,7 @@
 
 from collections.abc import Set
 
-from lowmere.protocol.messages import FAULTS, Fault
+from lowmere.core.protocol.messages import FAULTS, Fault
 
 # Longer than the meter's check doubts a sudden large load, so that no flag tells when one started.
 RAISED_AFTER_S = 20.0

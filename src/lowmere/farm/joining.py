@@ -8,16 +8,16 @@ from typing import Any
 import msgspec
 
 from lowmere.client.joining import apply_to, install_tls, joining_with, make_private_folders, pending_key
-from lowmere.config import BadConfig, config_bytes, read_config
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.joining import JOIN_PATH, Admission, Application, Token
+from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import INVITATION, JOINED
 from lowmere.farm.state_file import StateFile
-from lowmere.files import write_atomically
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import encode
-from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
-from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
+from lowmere.runtime.config import BadConfig, config_bytes, read_config
+from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.tls import TlsFiles
 
 KEY_FILES = ("secret", "farm.key")
 

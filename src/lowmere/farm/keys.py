@@ -8,11 +8,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.config import BadConfig
-from lowmere.files import sync_folder, write_atomically
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import KeyChange
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import KeyChange
+from lowmere.runtime.config import BadConfig
+from lowmere.runtime.files import sync_folder, write_atomically
+from lowmere.runtime.pki.tls import TlsFiles
 
 INVITATION = "invitation"  # from the farm's token; it signs the card of each new mask key
 JOINED = "joined"  # empty. Release 0.3.0 wrote none, and would refuse a new key in farm.toml.

@@ -13,10 +13,10 @@ from statistics import fmean, median
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.history import MAX_READING_KW
 from lowmere.errors import UserError
 from lowmere.farm.database import ENOUGH_S, Readings
-from lowmere.grid.history import MAX_READING_KW
+from lowmere.runtime.clock import INTERVAL_S
 
 HOUR_S = LONGEST_STEP_S = 3600
 CHANGED_STEP_ROWS = 8  # so many rows, evenly but differently spaced, are a new step and not a run of gaps

@@ -16,16 +16,16 @@ from typing import NoReturn
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from lowmere.client.renewal import checked_certificate
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.key_changes import sign_key_change
+from lowmere.core.protocol.messages import MAX_KEY_CHANGES
+from lowmere.core.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import NewKeys, Rotations
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
-from lowmere.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.key_changes import sign_key_change
-from lowmere.protocol.messages import MAX_KEY_CHANGES
-from lowmere.secagg.mask_keys import Invitation, mask_public_key
+from lowmere.runtime.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
 
 log = logging.getLogger(__name__)
 

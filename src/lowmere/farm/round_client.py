@@ -10,17 +10,12 @@ from pathlib import Path
 
 from lowmere.client.connection import Connector, dialler
 from lowmere.client.session import Session
-from lowmere.clock import MAX_SKEW_S, Clock, WallClock
-from lowmere.farm.config import FarmConfig
-from lowmere.farm.state_file import StateFile
-from lowmere.farm.usual_boot import UsualBoot
-from lowmere.grid.samples import DeviceSample
-from lowmere.grid.time import OPEN_WAIT_S
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.battery_controller import BatteryCommand
-from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity
-from lowmere.protocol.messages import (
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.time import OPEN_WAIT_S
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.battery_controller import BatteryCommand
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
+from lowmere.core.protocol.messages import (
     Check,
     FallBack,
     FromFarm,
@@ -39,8 +34,13 @@ from lowmere.protocol.messages import (
     SiteConfig,
     ToFarm,
 )
-from lowmere.protocol.outcome import Outcome
-from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.state_file import StateFile
+from lowmere.farm.usual_boot import UsualBoot
+from lowmere.runtime.clock import MAX_SKEW_S, Clock, WallClock
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 
 log = logging.getLogger(__name__)
 

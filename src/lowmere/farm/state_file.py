@@ -14,11 +14,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lowmere.config import BadConfig
-from lowmere.files import sync_folder
-from lowmere.grid.site import Site
-from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
-from lowmere.protocol.farm.machine import Saved
+from lowmere.core.grid.site import Site
+from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, encode
+from lowmere.core.protocol.farm.machine import Saved
+from lowmere.runtime.config import BadConfig
+from lowmere.runtime.files import sync_folder
 
 log = logging.getLogger(__name__)
 

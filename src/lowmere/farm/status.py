@@ -13,9 +13,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.errors import UserError
 from lowmere.farm.withheld import Withheld
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
 log = logging.getLogger(__name__)
 

@@ -6,11 +6,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import DAY
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.database import FarmDatabase, SentMessage, Total
 from lowmere.farm.status import RunningStatus, ask, is_claimed
-from lowmere.grid.site import DAY
+from lowmere.runtime.clock import INTERVAL_S
 
 
 class Saving(Struct, frozen=True):

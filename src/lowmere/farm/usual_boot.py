@@ -11,8 +11,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.clock import MAX_SKEW_S
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.runtime.clock import MAX_SKEW_S
 
 log = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.files import write_atomically
-from lowmere.grid.time import INTERVAL_S
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.runtime.files import write_atomically
 
 log = logging.getLogger(__name__)
 

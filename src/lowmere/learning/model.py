@@ -4,11 +4,11 @@ from typing import Protocol
 
 import numpy as np
 
-from lowmere.control.forecast import scenarios
-from lowmere.control.planner import BatteryParams, Plan, PlanInputs, marginal_values
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import WEEK_DAYS, Week
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.core.control.forecast import scenarios
+from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, marginal_values
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.history import WEEK_DAYS, Week
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.learning.training import spsa_update
 from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
 

@@ -3,12 +3,12 @@
 from importlib.metadata import entry_points
 from typing import NamedTuple
 
+from lowmere.core.limits.search import Proposer, line_search, unrestrained
 from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
 from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.strategies.vote import VOTE
-from lowmere.limits.search import Proposer, line_search, unrestrained
 
 ENTRY_POINT_GROUP = "lowmere.rules"
 

@@ -3,11 +3,11 @@
 import numba
 import numpy as np
 
-from lowmere.control.forecast import scenarios
-from lowmere.control.planner import CELLS, BatteryParams, PlanInputs, best_move, marginal_values
-from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.history import Week
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.control.forecast import scenarios
+from lowmere.core.control.planner import CELLS, BatteryParams, PlanInputs, best_move, marginal_values
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.history import Week
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.learning.update import MAX_STEP, LocalUpdate
 
 PERTURBATION = 0.4

@@ -5,8 +5,8 @@ import math
 import msgspec
 import numpy as np
 
-from lowmere.grid.arrays import pack
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.core.grid.arrays import pack
+from lowmere.core.limits.scales import DAY_PARTS
 
 # The planner's learned parameters. Each lies in [-1, 1], and 0 is neutral.
 PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "stored_value")

@@ -10,9 +10,9 @@ from typing import NoReturn
 from lowmere.client.addresses import Addresses
 from lowmere.client.meter_session import MeterSession
 from lowmere.client.renewal import keep_renewed
-from lowmere.clock import Clock
 from lowmere.devices.meters import samples
 from lowmere.meter.config import open_source, read_meter_config
+from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
 

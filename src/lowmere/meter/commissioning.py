@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from lowmere.clock import Clock
 from lowmere.devices.meters import MeterSource, samples
+from lowmere.runtime.clock import Clock
 
 TOLERANCE = 0.02  # against another instrument: about the live loop's margin
 PLAUSIBLE = (0.02, 2.0)  # of the cap

@@ -6,12 +6,12 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.clock import Clock
-from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.devices.meters import MeterSource, open_meter
-from lowmere.pki.checks import check_tls
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.pki.tls import TlsFiles
+from lowmere.runtime.clock import Clock
+from lowmere.runtime.config import BadConfig, Hex, naming, read_config
+from lowmere.runtime.pki.checks import check_tls
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.tls import TlsFiles
 
 TLS_FILES = TlsFiles("meter.crt", "meter.key", "replicas.crt")
 REPLICA_LIST = "replica-list"  # a file beside those

@@ -7,11 +7,11 @@ from typing import Any
 from msgspec import Struct
 
 from lowmere.client.joining import apply_to, install_tls, joining_with, make_private_folders, pending_key
-from lowmere.config import BadConfig, config_bytes, read_config
+from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication, MeterToken
 from lowmere.errors import UserError
-from lowmere.files import write_atomically
 from lowmere.meter.config import PERIOD_S, REPLICA_LIST, TLS_FILES, MeterConfig, Period, read_meter_config
-from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication, MeterToken
+from lowmere.runtime.config import BadConfig, config_bytes, read_config
+from lowmere.runtime.files import write_atomically
 
 
 class InstallerSettings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -8,27 +8,27 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from lowmere.config import write_config
-from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
-from lowmere.coordinator.signing import RecordFile, SigningRecord
+from lowmere.core.grid.site import Feeder, Site
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.settings import Settings
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.errors import UserError
-from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.recovery import mark_new_cluster
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.state_file import StateFile
-from lowmere.files import sync_folder, writing
-from lowmere.grid.site import Feeder, Site
 from lowmere.meter.config import REPLICA_LIST, MeterConfig
-from lowmere.pki.authority import write_certificate, write_key, write_secret
-from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.replica.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.replica.coordinator.signing import RecordFile, SigningRecord
+from lowmere.runtime.config import write_config
+from lowmere.runtime.files import sync_folder, writing
+from lowmere.runtime.pki.authority import write_certificate, write_key, write_secret
+from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import new_operator
+from lowmere.store.etcd.config import MemberConfig, Peer
+from lowmere.store.etcd.recovery import mark_new_cluster
 
 DEFAULT_PORT = 7400
 _SERVER = re.compile(r"([a-z0-9][a-z0-9_-]{0,31})=([A-Za-z0-9][A-Za-z0-9.-]{0,252})(?::(\d{1,5}))?")

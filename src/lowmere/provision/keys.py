@@ -9,7 +9,11 @@ from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from lowmere.pki.authority import (
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.replica_list import ListedReplica, ReplicaList, sign_list
+from lowmere.core.secagg.mask_keys import public_key
+from lowmere.runtime.pki.authority import (
     Authority,
     certificate_pem,
     compressed,
@@ -17,10 +21,6 @@ from lowmere.pki.authority import (
     replica_authority_name,
     write_secret,
 )
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import ListedReplica, ReplicaList, sign_list
-from lowmere.secagg.mask_keys import public_key
 
 
 @dataclass(frozen=True)

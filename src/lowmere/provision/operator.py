@@ -12,11 +12,11 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.config import read_config
+from lowmere.core.protocol.joining import KnownReplicas, Token
+from lowmere.core.secagg.mask_keys import Invitation, public_key
 from lowmere.errors import UserError
-from lowmere.files import write_atomically
-from lowmere.protocol.joining import KnownReplicas, Token
-from lowmere.secagg.mask_keys import Invitation, public_key
+from lowmere.runtime.config import read_config
+from lowmere.runtime.files import write_atomically
 
 INVITATIONS = "invitations"  # a line for each that was made: the farm, and its public key
 

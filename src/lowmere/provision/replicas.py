@@ -8,19 +8,25 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from lowmere.config import read_config
-from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.replica_list import (
+    UNTIL_CONFIRMED,
+    ListedReplica,
+    LoneHistory,
+    ReplicaList,
+    sign_list,
+)
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import Unavailable, UserError
-from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import UNKNOWN, MemberList, newest, read_member_list, save_member_list
-from lowmere.files import write_atomically, writing
-from lowmere.pki.replica_list_cache import ReplicaListCache
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import UNTIL_CONFIRMED, ListedReplica, LoneHistory, ReplicaList, sign_list
 from lowmere.provision.folders import Server, write_replica_files
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import OperatorConfig, write_operator
-from lowmere.secagg.mask_keys import public_key
+from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.runtime.config import read_config
+from lowmere.runtime.files import write_atomically, writing
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store.etcd.config import MemberConfig, Peer
+from lowmere.store.etcd.member_list import UNKNOWN, MemberList, newest, read_member_list, save_member_list
 
 WAITING = "not-yet-listed"  # a file in a new replica's folder, until it is admitted
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from difflib import get_close_matches
 from pathlib import Path
 
-from lowmere.grid.plausibility import (
+from lowmere.core.grid.plausibility import (
     USUAL_PRICE,
     Doubt,
     TariffProblem,
@@ -18,7 +18,7 @@ from lowmere.grid.plausibility import (
     site_doubts,
     temporary_cap_doubts,
 )
-from lowmere.grid.site import Feeder
+from lowmere.core.grid.site import Feeder
 from lowmere.provision import tables
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lowmere.grid.site import (
+from lowmere.core.grid.site import (
     INTERVALS_PER_HOUR,
     MAX_AMOUNT,
     MAX_DESIGN_RISE,
@@ -19,9 +19,9 @@ from lowmere.grid.site import (
     Feeder,
     Site,
 )
+from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.provision import tables
 from lowmere.provision.tables import BadInput, bad_cell, read_rows
-from lowmere.secagg.ranges import part_of_sum_room, too_large_to_sum
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty

@@ -10,9 +10,9 @@ from difflib import get_close_matches
 from pathlib import Path
 from typing import TypeVar
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
-from lowmere.grid.time import time_at
+from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")
 _SEPARATORS = {";": "semicolons", "\t": "tabs"}  # that spreadsheets write instead of commas

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import NamedTuple
 
-from lowmere.grid.plausibility import COLUMNS, USUAL_PRICE, PriceRow
+from lowmere.core.grid.plausibility import COLUMNS, USUAL_PRICE, PriceRow
 from lowmere.provision import tables
 
 TARIFF_COLUMNS = ("time", *COLUMNS)

@@ -9,12 +9,12 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.overrides import GoBack, Overrides
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.replica_list import ReplicaList, verify_list
 from lowmere.errors import UserError
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.overrides import GoBack, Overrides
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.replica_list import ReplicaList, verify_list
 from lowmere.store import layout
 from lowmere.store.backup import Backup
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, KeyClaim, MeterEnrolment, Register

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from lowmere.clock import MAX_SKEW_S
-from lowmere.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
 from lowmere.store.client import (
     Client,

@@ -9,11 +9,11 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec import Struct
 
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.settings import Settings
 from lowmere.errors import UserError
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.records import Head
-from lowmere.protocol.replica_list import ReplicaList
-from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, under
 from lowmere.store.feeder_log import last_outcome

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.tariff import HORIZON, PRICE_HISTORY
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import verify_list
-from lowmere.protocol.settings import Prices, Settings, TemporaryCap
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.replica_list import verify_list
+from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, unchanged, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments

@@ -14,8 +14,8 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lowmere.pki.replica_list_cache import KeyedResponse, ReplicaListCache
-from lowmere.protocol.codec import Malformed, decode
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.runtime.pki.replica_list_cache import KeyedResponse, ReplicaListCache
 from lowmere.store.connector import PatientConnector
 from lowmere.store.replies import Pair, Response, TxnReply
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable

@@ -13,12 +13,12 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.site import Feeder, Site
-from lowmere.limits.scales import FALLBACK_LIFE
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import KeyChange
-from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.core.grid.site import Feeder, Site
+from lowmere.core.limits.scales import FALLBACK_LIFE
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import KeyChange
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys

@@ -10,14 +10,14 @@ from typing import TypeVar, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
-from lowmere.protocol.replica_list import Credentials, highest_list
-from lowmere.protocol.settings import Settings
-from lowmere.protocol.signer import Digest
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened
+from lowmere.core.protocol.replica_list import Credentials, highest_list
+from lowmere.core.protocol.settings import Settings
+from lowmere.core.protocol.signer import Digest
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import (
     Client,

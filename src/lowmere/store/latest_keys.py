@@ -15,9 +15,9 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
 
-from lowmere.files import write_atomically
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.key_changes import leads_to
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.key_changes import leads_to
+from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
 from lowmere.store.backup import read_span
 from lowmere.store.client import Client, Get, Put, StoreUnavailable, read_record, under

@@ -6,10 +6,10 @@ that can't have been used, and the first one after the gap makes the reserve cov
 
 from msgspec import Struct
 
-from lowmere.clock import MAX_SKEW_S
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.settings import Settings
 from lowmere.errors import Unavailable
-from lowmere.protocol.codec import encode
-from lowmere.protocol.settings import Settings
+from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, unchanged, under, value_of

@@ -13,11 +13,11 @@ from datetime import UTC, datetime
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import Unavailable, UserError
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.settings import Prices, TemporaryCap
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store

@@ -10,7 +10,7 @@ import hashlib
 from collections.abc import Mapping
 from typing import NoReturn
 
-from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.store import layout
 from lowmere.store.client import (
     BadRequest,

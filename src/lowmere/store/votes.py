@@ -10,15 +10,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lowmere.clock import Clock
-from lowmere.grid.time import MAX_SKEW_S
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import SignedOutcome, SignedReplicaList
-from lowmere.protocol.outcome import Outcome, signers, verify, verify_earlier
-from lowmere.protocol.records import Head
-from lowmere.protocol.replica_list import Credentials, LoneHistory, ReplicaList, verify_list
-from lowmere.protocol.settings import Settings
-from lowmere.protocol.signer import Digest, Vote, signed_by, skew_s
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.messages import SignedOutcome, SignedReplicaList
+from lowmere.core.protocol.outcome import Outcome, signers, verify, verify_earlier
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import Credentials, LoneHistory, ReplicaList, verify_list
+from lowmere.core.protocol.settings import Settings
+from lowmere.core.protocol.signer import Digest, Vote, signed_by, skew_s
+from lowmere.runtime.clock import Clock
 from lowmere.store.client import Client, Get, Item, RevisionIs, under, value_of
 from lowmere.store.feeder_log import FeederLog, Fenced
 from lowmere.store.layout import DIGESTS, GAP, SETTINGS, FeederKeys

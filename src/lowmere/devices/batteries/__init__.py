@@ -10,10 +10,10 @@ from importlib.metadata import entry_points
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
-from lowmere.clock import Clock
+from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.site import Site
 from lowmere.devices.config import DriverFactory, open_device
-from lowmere.grid.samples import DeviceSample, SampleWithoutSolar
-from lowmere.grid.site import Site
+from lowmere.runtime.clock import Clock
 
 __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "open_driver"]
 

@@ -4,7 +4,7 @@ import re
 
 import msgspec
 
-from lowmere.grid.samples import DeviceSample
+from lowmere.core.grid.samples import DeviceSample
 
 # With no news for this long a sensor shows as unavailable. The one last will is spent on the setpoint.
 _EXPIRE_AFTER_S = 120

@@ -14,11 +14,11 @@ from aiomqtt import Client, Message, MqttError, ProtocolVersion, Will
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
-from lowmere.config import BadConfig
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.home_assistant import HomeAssistant
 from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Setpoint, StoredEnergy, Topic, TopicSource
-from lowmere.grid.samples import DeviceSample
+from lowmere.runtime.config import BadConfig
 
 
 class MqttConfig(Broker, frozen=True):

@@ -3,9 +3,9 @@
 import contextlib
 from collections.abc import Callable
 
+from lowmere.core.grid.site import Site
+from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.devices.batteries import DeviceSample, Driver
-from lowmere.grid.site import Site
-from lowmere.protocol.farm.machine import FarmMachine
 
 
 class ReloadingDriver:

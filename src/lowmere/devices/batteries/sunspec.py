@@ -7,12 +7,12 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from lowmere.config import BadConfig
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.devices import sunspec as models
 from lowmere.devices.batteries import DriverContext
 from lowmere.devices.config import DriverFactory, Host, ModbusUnit, Port, Sign
 from lowmere.devices.modbus import Device, ModbusClient
-from lowmere.grid.samples import DeviceSample
+from lowmere.runtime.config import BadConfig
 
 _READ_BACKS, _READ_BACK_GAP_S = 5, 0.3  # A device may take a moment to show what it was told.
 # When the timer runs out, control stays on, at 0 W. Left to its own programme, a battery might charge.

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.clock import INTERVAL_S
-from lowmere.config import BadConfig
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import stored_after
 from lowmere.devices.batteries import DriverContext, DriverFactory
-from lowmere.grid.samples import DeviceSample
-from lowmere.grid.site import stored_after
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.config import BadConfig
 
 
 class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):

@@ -7,9 +7,9 @@ from collections.abc import AsyncGenerator
 from pathlib import Path
 from typing import Any, Protocol
 
-from lowmere.clock import Clock
+from lowmere.core.grid.samples import FeederSample
 from lowmere.devices.config import open_device
-from lowmere.grid.samples import FeederSample
+from lowmere.runtime.clock import Clock
 
 _KINDS = {
     "sunspec": f"{__name__}.modbus:SUNSPEC [modbus]",

@@ -11,11 +11,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from lowmere.clock import Clock
+from lowmere.core.grid.samples import FeederSample
 from lowmere.devices.config import DriverFactory, Host, ModbusUnit, Port, Sign, check_scale
 from lowmere.devices.modbus import Device, ModbusClient
 from lowmere.devices.sunspec import METER_W
-from lowmere.grid.samples import FeederSample
+from lowmere.runtime.clock import Clock
 
 _FORMATS = {"int16": "h", "uint16": "H", "int32": "i", "uint32": "I", "int64": "q", "uint64": "Q"}
 _FORMATS |= {"float32": "f", "float64": "d"}

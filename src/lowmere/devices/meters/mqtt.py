@@ -13,11 +13,11 @@ from typing import Literal, NoReturn
 
 from aiomqtt import Client, Message, MqttError
 
-from lowmere.clock import Clock
+from lowmere.core.grid.samples import FeederSample
+from lowmere.core.protocol.meter_messages import StampedAges
 from lowmere.devices.config import DriverFactory, Sign, check_scale
 from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, value_at
-from lowmere.grid.samples import FeederSample
-from lowmere.protocol.meter_messages import StampedAges
+from lowmere.runtime.clock import Clock
 
 ROUND_TRIP_GAP_S = 0.25
 SILENT_S = 5.0

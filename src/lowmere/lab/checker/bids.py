@@ -6,10 +6,10 @@ each price, so the bids are worked back from that.
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY, Battery
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY, Battery
+from lowmere.core.limits.scales import BID_SPAN, OPEN
 from lowmere.lab.checker.meter import SiteTraces
-from lowmere.limits.scales import BID_SPAN, OPEN
 
 CEILINGS = 6.0, 3.0, 2.2, 1.9, 1.6, 1.4, 1.2, 1.0, 0.8  # times the headroom, at each price but the first
 NO_SALE = 1 + len(CEILINGS)

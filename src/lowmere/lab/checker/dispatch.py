@@ -7,9 +7,12 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.core.limits.fallback import is_listed
+from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.protocol.messages import Signal
+from lowmere.core.protocol.outcome import Outcome
 from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
@@ -19,10 +22,7 @@ from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, TAPER_S, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
-from lowmere.limits.fallback import is_listed
-from lowmere.limits.scales import BID_SPAN, CLOSED
-from lowmere.protocol.messages import Signal
-from lowmere.protocol.outcome import Outcome
+from lowmere.runtime.clock import INTERVAL_S
 
 FALLBACK_DAYS = 7
 GROWTH_PER_DAY = 0.05  # of the feeder's load, which an ageing fallback must leave room for

@@ -6,8 +6,10 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.protocol.messages import Check, MaskedShare
 from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.meter import SiteTraces
@@ -25,8 +27,6 @@ from lowmere.lab.checker.unmasking import (
     shows_through,
 )
 from lowmere.lab.run.scenario import farm_secret
-from lowmere.limits.scales import BID_SPAN
-from lowmere.protocol.messages import Check, MaskedShare
 
 GROUPS = 3
 MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range

@@ -4,9 +4,29 @@ import hashlib
 
 import numpy as np
 
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.limits.fallback import is_listed
+from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.messages import (
+    Ack,
+    Check,
+    FallBack,
+    MaskedShare,
+    MaskTotal,
+    Open,
+    Query,
+    Receipt,
+    Rejected,
+    SignedOutcome,
+    Sketch,
+    Unmask,
+    Update,
+    from_farm,
+    to_farm,
+)
+from lowmere.core.protocol.outcome import Outcome
 from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.dispatch import FALLBACK_DAYS, DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
@@ -27,27 +47,7 @@ from lowmere.lab.run.history import (
     Synchronised,
 )
 from lowmere.learning.update import PARAMETERS
-from lowmere.limits.fallback import is_listed
-from lowmere.limits.scales import CLOSED, DAY_PARTS
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import (
-    Ack,
-    Check,
-    FallBack,
-    MaskedShare,
-    MaskTotal,
-    Open,
-    Query,
-    Receipt,
-    Rejected,
-    SignedOutcome,
-    Sketch,
-    Unmask,
-    Update,
-    from_farm,
-    to_farm,
-)
-from lowmere.protocol.outcome import Outcome
+from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S
 
 
 class FarmHistory:

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable
 
+from lowmere.core.protocol.messages import MaskTotal, Query, Sketch, Unmask
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.run.history import OnDisk
-from lowmere.protocol.messages import MaskTotal, Query, Sketch, Unmask
 
 MIN_SUM, MAX_CHECKS = 8, 6
 

@@ -7,13 +7,13 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import EQUAL_KW, MeterHistory, Week
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.history import EQUAL_KW, MeterHistory, Week
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.protocol.policy import Policy
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.limits.scales import BID_SPAN, CLOSED
-from lowmere.protocol.policy import Policy
 
 BACK_OFF_FROM = 1.3
 

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.messages import Update
 from lowmere.lab.checker.unmasking import IntegerArray
-from lowmere.protocol.messages import Update
 
 
 @dataclass(slots=True)

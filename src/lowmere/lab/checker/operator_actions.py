@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lowmere.grid.site import Battery
+from lowmere.core.grid.site import Battery
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind

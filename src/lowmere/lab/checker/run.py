@@ -10,8 +10,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import unpack
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.messages import Signal
 from lowmere.lab.checker.dispatch import SteppedRun
 from lowmere.lab.checker.farm_history import FarmHistory
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
@@ -25,7 +26,6 @@ from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_with_holes
 from lowmere.lab.run.pool import process_pool
-from lowmere.protocol.messages import Signal
 
 RECORDED = ~(Events.COMMITS | Events.CALM | Events.CALLS)  # the events that a run folder has
 

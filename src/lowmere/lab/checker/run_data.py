@@ -8,9 +8,13 @@ from pathlib import Path
 import numpy as np
 from msgspec import convert
 
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.messages import SignedOutcome, ToFarm, to_farm
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.records import Evidence
 from lowmere.errors import UserError
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.fleet.faults import SiteEvent
 from lowmere.lab.fleet.folder import Fleet
@@ -19,10 +23,6 @@ from lowmere.lab.run.folder import EVIDENCE, fleet_of, read_manifest, stored_evi
 from lowmere.lab.run.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import FinalStoreState
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.messages import SignedOutcome, ToFarm, to_farm
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.records import Evidence
 
 
 class Lost(Exception):

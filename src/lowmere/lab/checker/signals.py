@@ -12,14 +12,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Pong, Signal
+from lowmere.core.protocol.outcome import Outcome
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.versions import listed_keys, verifies
 from lowmere.lab.plant.feeder_meter import STEP_S
 from lowmere.lab.run.history import OwnerSeen, SignalSeen
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Pong, Signal
-from lowmere.protocol.outcome import Outcome
 
 LAPSED_S = 30.0  # from its issue, by when a signal must have stopped steering the battery
 BINDING_S = 20.0  # and until when it must be obeyed, less the time that the farm's last ping took

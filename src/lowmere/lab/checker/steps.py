@@ -16,14 +16,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import Site
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import Site
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.checker.signals import Levels
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
+from lowmere.runtime.clock import INTERVAL_S
 
 SLACK_KW = 0.01  # and kWh
 STEP_H = STEP_S / 3600

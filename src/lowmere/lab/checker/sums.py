@@ -6,9 +6,15 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.site import DAY, Battery, Feeder
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.history import MAX_READING_KW
+from lowmere.core.grid.site import DAY, Battery, Feeder
+from lowmere.core.limits.fallback import is_listed
+from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.protocol.messages import Check
+from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.records import Evidence
 from lowmere.lab.checker.bids import NO_SALE, BidBounds, at_step, slots_of_bids
 from lowmere.lab.checker.draws import SLACK_KW
 from lowmere.lab.checker.invariants import CheckReport, Invariant
@@ -18,12 +24,6 @@ from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.checker.updates import Choices
-from lowmere.limits.fallback import is_listed
-from lowmere.limits.fleet_bounds import OVER_LISTING
-from lowmere.limits.scales import CLOSED, DAY_PARTS
-from lowmere.protocol.messages import Check
-from lowmere.protocol.policy import Policy
-from lowmere.protocol.records import Evidence
 
 MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
 LOWEST_SHAPE = 0.4

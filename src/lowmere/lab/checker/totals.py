@@ -7,8 +7,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.protocol.messages import NAMED_FOR, Check, Query
+from lowmere.core.protocol.records import Evidence
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS
 from lowmere.lab.checker.observations import RoundObservations, Subtotal
@@ -22,10 +26,6 @@ from lowmere.lab.checker.unmasking import (
     noise_of_group,
     wrapped_seeds,
 )
-from lowmere.limits.fleet_bounds import OVER_LISTING
-from lowmere.limits.scales import BID_SPAN
-from lowmere.protocol.messages import NAMED_FOR, Check, Query
-from lowmere.protocol.records import Evidence
 
 ROUNDING_SIGMAS = 3.0  # times the root of the steps' squares: what a bound gains for its farms' rounding
 

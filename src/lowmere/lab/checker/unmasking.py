@@ -21,11 +21,11 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
-from lowmere.limits.scales import BID_SPAN, CLOSED
-from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Check, MaskedShare
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
+from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import Check, MaskedShare
 
 IntegerArray = NDArray[np.int64]
 

@@ -5,15 +5,15 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.protocol.messages import Check
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.records import Evidence
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations, Upload
 from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import RunData
 from lowmere.learning.update import LocalUpdate, flaw
-from lowmere.protocol.messages import Check
-from lowmere.protocol.policy import STARTING_POLICY, Policy
-from lowmere.protocol.records import Evidence
 
 # Each rule's "weigh" and "learn".
 RULES = {

@@ -8,18 +8,18 @@ from itertools import chain
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import SignedOutcome, SignedReplicaList
+from lowmere.core.protocol.outcome import Outcome, policy_sha256
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.run.history import name_of
 from lowmere.lab.run.store_records import FinalStoreState
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import SignedOutcome, SignedReplicaList
-from lowmere.protocol.outcome import Outcome, policy_sha256
-from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.replica_list import ReplicaList
-from lowmere.protocol.settings import Settings
 
 
 class Versions:

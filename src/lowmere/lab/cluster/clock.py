@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from lowmere.clock import INTERVAL_S
+from lowmere.runtime.clock import INTERVAL_S
 
 
 class SimulatedClock:

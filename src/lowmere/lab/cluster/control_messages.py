@@ -11,13 +11,13 @@ from typing import Self, cast
 
 from msgspec import Struct
 
-from lowmere.grid.site import Site
-from lowmere.grid.tariff import RoundInputs
+from lowmere.core.grid.site import Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.farm.machine import Dispatch
+from lowmere.core.protocol.messages import Signal
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.fleet.faults import SiteFaults
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import Dispatch
-from lowmere.protocol.messages import Signal
-from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server
 from lowmere.store.catalogue import Bootstrap
 

@@ -7,10 +7,10 @@ import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import Saved
 from lowmere.farm.state_file import SLOT_BYTES, StateFile, offset_after
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Saved
 
 SMALLEST_SAVE_BYTES = 64
 

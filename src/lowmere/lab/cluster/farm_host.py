@@ -22,11 +22,15 @@ import numpy as np
 import uvloop
 
 from lowmere.client.connection import dialler
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.messages import Pong, Signal, to_farm
+from lowmere.core.protocol.outcome import Outcome, policy_sha256
+from lowmere.core.secagg.mask_keys import mask_public_key, sign_card
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.grid.tariff import RoundInputs
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.crashing_disk import CrashingDisk
@@ -35,12 +39,8 @@ from lowmere.lab.fleet.faults import FarmDisk
 from lowmere.lab.plant.feeder_meter import STEP_S
 from lowmere.lab.plant.site import POWER, STORED, SimulatedSite, warm_up_sites
 from lowmere.lab.run.history import History, HistoryRecorder
-from lowmere.logs import log_to_stderr
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.messages import Pong, Signal, to_farm
-from lowmere.protocol.outcome import Outcome, policy_sha256
-from lowmere.secagg.mask_keys import mask_public_key, sign_card
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.logs import log_to_stderr
 
 log = logging.getLogger(__name__)
 

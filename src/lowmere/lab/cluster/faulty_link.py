@@ -6,10 +6,10 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from lowmere.client.connection import Connection, Connector
+from lowmere.core.protocol.messages import FromFarm, Hello, Pong, Signal, ToFarm, Welcome
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.plant.farm_faults import FarmFaults
-from lowmere.protocol.messages import FromFarm, Hello, Pong, Signal, ToFarm, Welcome
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
 

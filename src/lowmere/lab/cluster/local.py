@@ -8,18 +8,18 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from lowmere.config import read_config, write_config
-from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
-from lowmere.etcd.config import Peer
-from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.lab.cluster.partition_proxy import PartitionProxy
 from lowmere.lab.cluster.ports import BLOCK, LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.faults import STOPPING, ReplicaAction
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.runtime.config import read_config, write_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.etcd.config import Peer
+from lowmere.store.etcd.status import Status, SupervisorClient
 
 T = TypeVar("T")
 ReplicaPart = Literal["supervisor", "store", "worker"]

@@ -23,8 +23,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from lowmere.client.meter_session import MeterSession
-from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.grid.time import INTERVAL_S
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.messages import Signal
+from lowmere.core.protocol.settings import Timings
+from lowmere.core.protocol.signal import LIFE_S
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
@@ -37,9 +40,6 @@ from lowmere.lab.run.folder import NODES, RunFolder
 from lowmere.lab.run.history import History, OwnerSeen
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.meter.config import read_meter_config
-from lowmere.protocol.messages import Signal
-from lowmere.protocol.settings import Timings
-from lowmere.protocol.signal import LIFE_S
 from lowmere.provision.folders import write_meter
 from lowmere.provision.keys import CoopKeys
 

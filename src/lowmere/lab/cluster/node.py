@@ -9,9 +9,7 @@ import shutil
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
-from lowmere.etcd.disk import MemberDisk
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_messages import Channel
 from lowmere.lab.cluster.processes import ProcessGroup
@@ -19,6 +17,8 @@ from lowmere.lab.run.history import HISTORY_FOLDER, LARGE
 from lowmere.lab.run.scenario import farm_secret
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
+from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.store.etcd.disk import MemberDisk
 
 log = logging.getLogger(__name__)
 

@@ -9,15 +9,15 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
 
-from lowmere.admin.api.server import Api
-from lowmere.admin.replica import run_replica
-from lowmere.coordinator.config import ReplicaConfig, read_replica_config
-from lowmere.coordinator.signing import run_signer
-from lowmere.coordinator.worker import Worker
+from lowmere.core.protocol.records import Accepted, Decided, Entry, Sealed, Summed
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
-from lowmere.logs import log_to_stderr
-from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
+from lowmere.replica.api.server import Api
+from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.coordinator.signing import run_signer
+from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.launcher import run_replica
+from lowmere.runtime.logs import log_to_stderr
 
 # By the kind of entry, and whether it is stored yet.
 POINTS: dict[tuple[type[Entry], bool], control.FaultPoint] = {

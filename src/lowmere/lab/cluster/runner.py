@@ -17,9 +17,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import Dispatch
+from lowmere.core.protocol.settings import TemporaryCap, Timings, outlook_at
 from lowmere.errors import UserError
-from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
 from lowmere.lab.cluster.fault_injector import FaultInjector
@@ -29,9 +31,7 @@ from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.run.folder import LOGS, RunFolder
 from lowmere.lab.run.scenario import announced_in_mid_round, first_interval_of, tariff_days, temporary_caps
 from lowmere.lab.run.store_records import last_change_revision, last_look, read_operations
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Dispatch
-from lowmere.protocol.settings import TemporaryCap, Timings, outlook_at
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable, revision_of

@@ -19,12 +19,11 @@ import msgspec
 import psutil
 import uvloop
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, stored_after
+from lowmere.core.protocol.owner.round_config import with_noise_floor
+from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.core.secagg.noise import noise_for
 from lowmere.errors import UserError
-from lowmere.etcd.process import find_etcd
-from lowmere.etcd.status import Status
-from lowmere.files import raise_open_file_limit
-from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
 from lowmere.lab.cluster.fault_injector import InjectedFault
@@ -39,15 +38,16 @@ from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.lab.run.history import HISTORY_FOLDER
 from lowmere.lab.run.scenario import check_request, first_interval_of
 from lowmere.lab.run.summary import Summary, summarise
-from lowmere.pki.authority import write_certificate
-from lowmere.protocol.owner.round_config import with_noise_floor
-from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.secagg.noise import noise_for
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.files import raise_open_file_limit
+from lowmere.runtime.pki.authority import write_certificate
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import new_operator
+from lowmere.store.etcd.process import find_etcd
+from lowmere.store.etcd.status import Status
 
 log = logging.getLogger(__name__)
 

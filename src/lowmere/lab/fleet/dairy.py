@@ -6,8 +6,8 @@ Arrays are farm x interval, starting at midnight; the farms keep UTC.
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
 
 ROBOTIC_FRACTION = 0.2
 

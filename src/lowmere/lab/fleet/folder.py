@@ -13,12 +13,11 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats
-from lowmere.grid.plausibility import find_wrong_unit, load_doubts
-from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.plausibility import find_wrong_unit, load_doubts
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
+from lowmere.core.protocol.codec import encode
 from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
-from lowmere.protocol.codec import encode
 from lowmere.provision import tables
 from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
@@ -33,6 +32,7 @@ from lowmere.provision.rosters import (
 )
 from lowmere.provision.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
+from lowmere.runtime.clock import INTERVAL_S
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1

@@ -7,8 +7,8 @@ journal/spiky-fleet.md compares the result with measured meters.
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
 from lowmere.lab.fleet import dairy
 
 PARLOUR = 0.3  # the part of `dairy`'s demand that is kept beside these loads

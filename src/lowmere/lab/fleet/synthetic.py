@@ -7,12 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder, Site
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder, Site
+from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.lab.fleet import dairy, switched_loads
 from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.provision import tables
-from lowmere.secagg.keepers import MIN_SUM
 
 FIRST_INTERVAL = tables.interval("2025-04-07")
 HISTORY_DAYS = HISTORY // DAY

@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats
 from lowmere.provision import tables
 from lowmere.provision.tables import BadInput, bad_cell
+from lowmere.runtime.clock import INTERVAL_S
 
 COLUMNS = ["site_id", "time", "demand_kw", "solar_kw"]
 BATCH_ROWS = 1 << 20

@@ -6,15 +6,31 @@ import zlib
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import pack, unpack
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.farm.machine import FarmMachine
+from lowmere.core.protocol.messages import (
+    Check,
+    FromFarm,
+    MaskedShare,
+    Open,
+    Query,
+    SignedOutcome,
+    ToFarm,
+    Update,
+)
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.secagg.field import P
+from lowmere.core.secagg.masks import SumContext
+from lowmere.core.secagg.ranges import (
+    TOP_LEVEL,
+    UNITS_PER_KW,
+    GridConnection,
+    Integers,
+    ValueKind,
+    lows_and_steps,
+)
 from lowmere.lab.fleet.faults import SiteFaults, Spoil, lie
-from lowmere.protocol.codec import decode
-from lowmere.protocol.farm.machine import FarmMachine
-from lowmere.protocol.messages import Check, FromFarm, MaskedShare, Open, Query, SignedOutcome, ToFarm, Update
-from lowmere.protocol.outcome import Outcome
-from lowmere.secagg.field import P
-from lowmere.secagg.masks import SumContext
-from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, GridConnection, Integers, ValueKind, lows_and_steps
 
 SHIFT = 0.2  # of the feeder's cap, for `understate` and `overstate`
 FALSE_PEAKS = 15  # times the true ones

@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
-from lowmere.grid.time import INTERVAL_S
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.accounting import Accounting

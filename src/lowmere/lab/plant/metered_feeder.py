@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 
-from lowmere.control.step import NO_SIGNAL
-from lowmere.feedback.controller import FeederController
-from lowmere.grid.time import INTERVAL_S
+from lowmere.core.control.step import NO_SIGNAL
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.controller import FeederController
+from lowmere.core.protocol.messages import Pong, Signal, rounded_down
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.lab.plant.feeder_meter import STEP_S, SignalRow, SimulatedMeters
-from lowmere.protocol.messages import Pong, Signal, rounded_down
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.signal import SignalReceiver
 
 
 class MeteredFeeder:

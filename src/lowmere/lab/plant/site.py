@@ -11,19 +11,19 @@ import numba
 import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
-from lowmere.control.meter_validator import HUGE_IMPORT, SiteRatings
-from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
-from lowmere.control.tracking import new_states
-from lowmere.grid.arrays import Floats
-from lowmere.grid.history import KEPT, MeterHistory
-from lowmere.grid.samples import DeviceSample
-from lowmere.grid.site import INTERVALS_PER_HOUR, Battery
-from lowmere.grid.time import INTERVAL_S
+from lowmere.core.control.meter_validator import HUGE_IMPORT, SiteRatings
+from lowmere.core.control.planner import BatteryParams, Targets
+from lowmere.core.control.step import NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.core.control.tracking import new_states
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.history import KEPT, MeterHistory
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Battery
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.farm.battery_controller import BatteryCommand
+from lowmere.core.protocol.farm.machine import Clocks, Dispatch, FarmMachine, SiteReading
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
-from lowmere.protocol.farm.battery_controller import BatteryCommand
-from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, SiteReading
 
 # In kW, kWh and flags. IN and OUT are the battery's mean power each way, as far as the interval has run.
 DEMAND, SOLAR, STORED, POWER, KWH, EFFICIENCY, IN, OUT, IS_BELIEVED, HEARS, _PLAN = range(11)

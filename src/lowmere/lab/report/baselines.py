@@ -5,8 +5,8 @@ Every six hours a farm plans on the mean of its last seven days, with the prices
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.report.perfect_foresight import follow
 from lowmere.lab.run.accounting import Accounting

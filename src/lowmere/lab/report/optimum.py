@@ -16,8 +16,8 @@ import highspy
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.report.perfect_foresight import plan
 from lowmere.lab.run.accounting import Accounting
 

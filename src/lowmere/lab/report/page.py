@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.report import plots
 from lowmere.lab.report.plots import styled, svg
 from lowmere.lab.report.run import MeterTotals

@@ -7,7 +7,7 @@ lengths. This is apart from the farms' own planner, so that a change to the prod
 import numba
 import numpy as np
 
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 
 _OWED = 1e3  # per kWh short of the last charge: far above any price
 _TIE = 1e-9  # between equal prices act now: later is less certain

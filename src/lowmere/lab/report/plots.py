@@ -12,8 +12,8 @@ from matplotlib.figure import Figure
 from matplotlib.layout_engine import ConstrainedLayoutEngine
 from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.report.score import Findings, Score, scored
 
 # Colour-blind readers can tell these apart.

@@ -9,13 +9,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.errors import UserError
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.folder import SIGNAL, fleet_of, read_manifest
 from lowmere.lab.run.scenario import first_interval_of
+from lowmere.runtime.clock import INTERVAL_S
 
 HOLDS_BACK = 0.99  # a mean level under this withheld charging
 

@@ -8,14 +8,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import first_interval_of
+from lowmere.runtime.clock import INTERVAL_S
 
 WORSE_OFF = -1.0  # a smaller loss is rounding
 SHORT_RUN = 4 * DAY  # intervals

@@ -15,8 +15,8 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.errors import UserError
-from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, read_faults
 from lowmere.lab.fleet.folder import Fleet, read_fleet
 from lowmere.lab.report import plots

@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.run.scenario import first_interval_of, temporary_caps
 

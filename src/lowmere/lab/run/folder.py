@@ -21,18 +21,18 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.clock import INTERVAL_S
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.farm.machine import Dispatch
+from lowmere.core.protocol.records import Evidence
 from lowmere.errors import UserError
-from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster.control_messages import Adoption
 from lowmere.lab.fleet.folder import Fleet, read_fleet
 from lowmere.lab.plant.feeder_meter import SignalRow
 from lowmere.lab.run.history import HISTORY_FOLDER, STORE
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import FinalStoreState, OperatorActionLog
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Dispatch
-from lowmere.protocol.records import Evidence
+from lowmere.runtime.clock import INTERVAL_S
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding

@@ -26,12 +26,9 @@ from typing import Any, cast
 from msgspec import Struct
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.clock import Clock
-from lowmere.farm.config import FarmConfig
-from lowmere.farm.state_file import StateFile
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Dispatch, SiteReading
-from lowmere.protocol.messages import (
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
+from lowmere.core.protocol.messages import (
     Ack,
     FromFarm,
     Instruction,
@@ -42,6 +39,9 @@ from lowmere.protocol.messages import (
     Sketch,
     ToFarm,
 )
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.state_file import StateFile
+from lowmere.runtime.clock import Clock
 
 HISTORY_FOLDER = "history"
 LARGE = "large"

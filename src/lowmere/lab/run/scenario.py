@@ -2,13 +2,13 @@
 
 import hashlib
 
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import UserError
-from lowmere.grid.arrays import pack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.grid.time import INTERVAL_S, Timetable
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.learning.rules import rule_names
-from lowmere.protocol.settings import Prices, TemporaryCap
 
 NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day before.
 

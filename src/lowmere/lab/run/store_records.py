@@ -5,10 +5,10 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
-from lowmere.grid.site import Battery, Feeder
+from lowmere.core.grid.site import Battery, Feeder
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.records import Evidence, Head
 from lowmere.lab.run.history import name_of
-from lowmere.protocol.codec import decode
-from lowmere.protocol.records import Evidence, Head
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry
 from lowmere.store.client import Client, Get, revision_of, under

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.folder import RunFolder
 

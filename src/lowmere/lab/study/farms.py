@@ -11,16 +11,16 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from lowmere.clock import INTERVAL_S
-from lowmere.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved
+from lowmere.core.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.lab.plant.site import HEARS, SimulatedSite, warm_up_sites
-from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved
-from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
+from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")
 Mail = list[tuple[Sequence[str], bytes]]  # encoded messages, and who each is for

@@ -10,10 +10,23 @@ from pathlib import Path
 
 import numpy as np
 
-from lowmere.clock import INTERVAL_S
-from lowmere.control.tracking import new_states
-from lowmere.feedback.controller import FeederController
-from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.control.tracking import new_states
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.live.controller import FeederController
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.farm.machine import Identity
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.owner.publisher import signed_alone
+from lowmere.core.protocol.owner.round import RoundMachine
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.records import Decided
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.settings import Settings, outlook_at
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_meter import simulated_meters
@@ -30,20 +43,7 @@ from lowmere.lab.run.scenario import (
 )
 from lowmere.lab.run.summary import Summary, summarise
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_batches
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Identity
-from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.owner.publisher import signed_alone
-from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.round_config import RoundConfig
-from lowmere.protocol.records import Decided
-from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.settings import Settings, outlook_at
-from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.secagg.noise import noise_for
+from lowmere.runtime.clock import INTERVAL_S
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats
 from lowmere.learning.strategies.strategy import Strategy
 
 

@@ -3,7 +3,7 @@ hold a cap on a sum."""
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats
 from lowmere.learning.strategies.fedavg import FEDAVG
 
 ALPHA = 0.5

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.learning.update import MAX_STEP, LocalUpdate
 
 

@@ -1,0 +1,33 @@
+"""The part of a battery that a plan may use, and the day that a plan expects."""
+
+from typing import NamedTuple
+
+from lowmere.core.control.planner import BatteryParams, Plan, mean_power_kw
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import Site
+
+
+class Forecast(NamedTuple):
+    """What a farm expects in each of the DAY intervals from now."""
+
+    import_price: Floats
+    load_kw: Floats
+    battery_kw: Floats
+    import_limit_kw: Floats
+
+
+def has_battery(site: Site) -> bool:
+    """Whether the site has any battery to run above its backup."""
+    return site.installed and site.usable_kwh > 0 and site.battery.kw > 0
+
+
+def above_backup_kwh(site: Site, stored_kwh: float) -> float:
+    """What is stored above the backup."""
+    return min(max(float(stored_kwh) - site.backup_kwh, 0.0), float(site.usable_kwh))
+
+
+def day_ahead(site: Site, plan: Plan, stored_kwh: float) -> Forecast:
+    """The mean over the scenarios of a plan that has values for all DAY steps."""
+    battery, usable_kwh = BatteryParams.of(site), above_backup_kwh(site, stored_kwh)
+    battery_kw = mean_power_kw(plan.values, plan.net_kw, plan.inputs, battery, usable_kwh)
+    return Forecast(plan.inputs.import_price, plan.net_kw.mean(0), battery_kw, plan.inputs.import_limit_kw)

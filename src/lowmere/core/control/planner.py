@@ -1,0 +1,228 @@
+"""Model predictive control of one battery: what stored energy is worth, and the move that follows from it.
+
+The planner works backwards through the day, on the marginal value of stored energy in each of CELLS parts of
+the battery. It keeps one row of values for each scenario. In each interval the day may turn into any other
+scenario, so no row counts on knowing the rest of its day:
+
+    v(s, e) <- (1 - MIXING) * v(s, e) + MIXING * mean over s of v(s, e)
+    v(s, e) <- max(v(s, e + kWh), min(v(s, e), cost))      for an offer to buy so many kWh at a cost
+    v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      for an offer to spend them
+
+The battery goes by the mean over the scenarios.
+"""
+
+from typing import NamedTuple
+
+import numba
+import numpy as np
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
+
+CELLS = 64  # a marginal value is kept for each 64th of the battery
+TIE = 1e-7  # between equal prices act now: later is less certain
+_STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
+MIXING = 0.05  # the chance, in each interval, that the day turns into another scenario
+_PAD = CELLS + 2  # cells on each side of a row, which stand for less than empty and more than full
+_BEYOND = 1e30  # the value of a kWh in those
+
+
+class PlanInputs(NamedTuple):
+    """Prices per kWh, and the operating envelope, in each of the day's intervals from now."""
+
+    import_price: Floats
+    export_price: Floats
+    import_limit_kw: Floats
+    required_discharge: Floats
+
+
+class BatteryParams(NamedTuple):
+    """A `Battery` in the form that compiled code takes."""
+
+    kwh: float
+    kw: float
+    efficiency: float
+    wear_per_kwh: float
+
+    @classmethod
+    def of(cls, site: Site) -> "BatteryParams":
+        """The part of the site's battery that is above its backup, which is all that the planner sees."""
+        battery = site.battery
+        return cls(*map(float, (site.usable_kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
+
+
+class Plan(NamedTuple):
+    """What stored energy is worth over the coming day, and what that was worked out from."""
+
+    net_kw: Floats  # scenario x interval
+    inputs: PlanInputs
+    values: Floats  # money per kWh, step x cell
+
+
+class Targets(NamedTuple):
+    """A plan for one interval, as levels of charge. They hold whatever the load turns out to be."""
+
+    keep_kwh: float = np.inf  # discharge down to this
+    from_surplus_kwh: float = 0.0  # charge up to this from the farm's own surplus
+    from_grid_kwh: float = 0.0  # and up to this from the grid
+    required_discharge: float = 0.0  # the fraction of the farm's import to take on, whatever the levels
+    import_price: float = 0.0  # the tariff, by which the saving is counted
+    export_price: float = 0.0
+
+
+@numba.njit(cache=True, fastmath=True)
+def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-def]
+    """What one more stored kWh is worth after each of the first `steps` intervals, in money, step x cell.
+
+    `net_kw` is scenario x interval.
+    """
+    rows, values, mean = np.empty((len(net_kw), CELLS)), np.empty((steps, CELLS)), np.empty(CELLS)
+    later = np.full(CELLS + 2 * _PAD, -_BEYOND)
+    later[:_PAD] = _BEYOND
+    for scenario in range(len(rows)):
+        rows[scenario] = min(inputs.import_price.min(), _best_gain(net_kw[scenario], inputs, battery))
+    # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
+    dearest = inputs.import_price.max()
+    required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
+    for step in range(DAY - 1, -1, -1):
+        mean[:] = 0.0
+        for scenario in range(len(rows)):
+            for cell in range(CELLS):
+                mean[cell] += rows[scenario, cell] * (1 / len(rows))
+        if step < steps:
+            values[step] = mean
+        for scenario in range(len(rows)):
+            row = rows[scenario]
+            for cell in range(CELLS):
+                later[_PAD + cell] = row[cell] + MIXING * (mean[cell] - row[cell])
+            _step_back(row, later, net_kw[scenario, step], inputs, step, battery, required_gain)
+    return values
+
+
+@numba.njit(cache=True, inline="always")
+def _prices(inputs, step, battery):  # type: ignore[no-untyped-def]
+    """Per stored kWh: the cost from surplus, the cost from the grid, and the gain from discharging.
+
+    Neither of the others exceeds the cost from the grid, so that the value stays concave at negative prices.
+    """
+    grid_cost = inputs.import_price[step] / battery.efficiency
+    surplus_cost = min(inputs.export_price[step] / battery.efficiency, grid_cost)
+    gain = min((inputs.import_price[step] - battery.wear_per_kwh) * battery.efficiency, grid_cost)
+    return surplus_cost, grid_cost, gain
+
+
+@numba.njit(cache=True)
+def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
+    """The most that a stored kWh could earn on a day with this load, and at least zero.
+
+    Energy left at the day's end is worth no more, or a farm that draws only in cheap hours would buy
+    energy that it can never use.
+    """
+    best = 0.0
+    for step in range(DAY):
+        if net_kw[step] > _STANDBY * battery.kw:
+            best = max(best, _prices(inputs, step, battery)[2])
+    return best
+
+
+@numba.njit(cache=True, inline="always")
+def _step_back(row, later, net_kw, inputs, step, battery, required_gain):  # type: ignore[no-untyped-def]
+    """Fills `row` with the values before an interval, from the padded ones after it, which it overwrites."""
+    surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+    cells_per_kw = CELLS / battery.kwh / INTERVALS_PER_HOUR
+    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
+    load_kw = min(battery.kw, max(net_kw, 0.0))
+    required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
+    filled = _moved(later, room_kw * battery.efficiency * cells_per_kw)
+    stored = _moved(later, min(room_kw, max(-net_kw, 0.0)) * battery.efficiency * cells_per_kw)
+    drained = _moved(later, (required_kw - load_kw) / battery.efficiency * cells_per_kw)
+    for cell in range(CELLS):
+        value = later[_PAD + cell]
+        bought = min(_bought(filled, cell, value, grid_cost), _bought(stored, cell, value, surplus_cost))
+        row[cell] = bought + _spent(drained, cell, value, gain) - value
+    if required_kw > 0:
+        later[_PAD:-_PAD] = row
+        drained = _moved(later, -required_kw / battery.efficiency * cells_per_kw)
+        for cell in range(CELLS):
+            row[cell] = _spent(drained, cell, row[cell], required_gain)
+
+
+@numba.njit(cache=True, inline="always")
+def _moved(padded, cells):  # type: ignore[no-untyped-def]
+    """The values that are so many whole `cells` fuller, and the part of a cell that is left over."""
+    place = _PAD + min(max(cells, -CELLS), CELLS)
+    return padded[int(place) :], place - int(place)
+
+
+@numba.njit(cache=True, inline="always")
+def _bought(moved, cell, value, cost):  # type: ignore[no-untyped-def]
+    (there, part), least = moved, min(value, cost)
+    return (1 - part) * max(there[cell], least) + part * max(there[cell + 1], least)
+
+
+@numba.njit(cache=True, inline="always")
+def _spent(moved, cell, value, gain):  # type: ignore[no-untyped-def]
+    there, part = moved
+    return (1 - part) * max(value, min(there[cell], gain)) + part * max(value, min(there[cell + 1], gain))
+
+
+@numba.njit(cache=True)
+def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
+    held = 0
+    while held < CELLS and cells[held] > price:
+        held += 1
+    return kwh * held / CELLS
+
+
+@numba.njit(cache=True)
+def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """The `Targets` for one step, from the marginal values after it."""
+    surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+    return Targets(
+        _worth_holding_kwh(cells, gain + TIE, battery.kwh),
+        _worth_holding_kwh(cells, surplus_cost - TIE, battery.kwh),
+        _worth_holding_kwh(cells, grid_cost - TIE, battery.kwh),
+        inputs.required_discharge[step],
+        inputs.import_price[step],
+        inputs.export_price[step],
+    )
+
+
+@numba.njit(cache=True)
+def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # type: ignore[no-untyped-def]
+    """The battery's kW that reaches the targets in the part of the interval that is `left`.
+
+    It never charges above the import limit and never discharges into the grid.
+    """
+    kw_in, kw_out = (
+        INTERVALS_PER_HOUR / battery.efficiency / left,
+        INTERVALS_PER_HOUR * battery.efficiency / left,
+    )
+    wanted_kw = max((stored_kwh - targets.keep_kwh) * kw_out, targets.required_discharge * max(net_kw, 0.0))
+    discharge_kw = min(battery.kw, max(net_kw, 0.0), stored_kwh * kw_out, wanted_kw)
+    if discharge_kw > 0:
+        return -discharge_kw
+    room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
+    from_surplus_kw = min((targets.from_surplus_kwh - stored_kwh) * kw_in, room_kw, max(-net_kw, 0.0))
+    return max(0.0, from_surplus_kw, min((targets.from_grid_kwh - stored_kwh) * kw_in, room_kw))
+
+
+@numba.njit(cache=True)
+def best_move(cells, stored_kwh, net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """The battery's kW through one whole interval of steady load, as a plan or a rerun imagines it."""
+    targets = targets_at(cells, inputs, step, battery)
+    return move_kw(targets, stored_kwh, net_kw, inputs.import_limit_kw[step], battery, 1.0)
+
+
+@numba.njit(cache=True)
+def mean_power_kw(values, net_kw, inputs, battery, start_kwh):  # type: ignore[no-untyped-def]
+    """The battery's kW in each of the DAY intervals, as the mean over the scenarios in `net_kw`."""
+    power_kw = np.zeros(DAY)
+    for day_kw in net_kw:
+        stored_kwh = start_kwh
+        for step in range(DAY):
+            move_kw = best_move(values[step], stored_kwh, day_kw[step], inputs, step, battery)
+            flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
+            stored_kwh += flow_kw / INTERVALS_PER_HOUR
+            power_kw[step] += move_kw / len(net_kw)
+    return power_kw

@@ -1,0 +1,23 @@
+"""Array helpers. Arrays travel as little-endian float32 bytes. A slot is a time of day, 0 to 95."""
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from lowmere.core.grid.site import DAY
+
+Floats = NDArray[np.float64]
+
+
+def pack(values: ArrayLike) -> bytes:
+    """The values as float32 bytes, which rounds them."""
+    return np.asarray(values, dtype="<f4").tobytes()
+
+
+def unpack(data: bytes) -> Floats:
+    """Float32 bytes as a flat float64 array."""
+    return np.frombuffer(data, dtype="<f4").astype(np.float64)
+
+
+def slots_from(now: int) -> NDArray[np.int64]:
+    """The slot of each of the day's intervals from `now`."""
+    return (now + np.arange(DAY)) % DAY

@@ -1,0 +1,107 @@
+"""A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.core.grid.arrays import Floats, pack, unpack
+from lowmere.core.grid.site import DAY
+
+HORIZON = DAY  # intervals that a check looks ahead
+LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
+PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
+PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
+STEEP = 0.1  # a fall in price that batteries wait for, as a part of the day's range of prices
+
+
+class RoundInputs(msgspec.Struct, frozen=True):
+    """A round's inputs: prices per kWh and caps in kW, by interval."""
+
+    now: int  # the round's first interval
+    first: int  # the interval of the first price
+    import_price: bytes  # NaN where unknown; may be empty
+    export_price: bytes
+    nominal_cap_kw: float
+    cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
+    later_caps: tuple[tuple[int, float], ...] = ()  # the start and kW of each beyond those, to LATER_HORIZON
+
+
+def caps_kw(outlook: RoundInputs) -> Floats:
+    """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
+    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
+
+
+def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
+    """Import and export prices for `count` intervals from `first`, or None if none is known.
+
+    An unknown price is the last known one at that time of day, or failing that the mean of all.
+    """
+    if outlook is None:
+        return None
+    given = min(len(outlook.import_price), len(outlook.export_price))
+    bought, sold = unpack(outlook.import_price[:given]), unpack(outlook.export_price[:given])
+    known = np.flatnonzero(np.isfinite(bought) & np.isfinite(sold))
+    if not len(known):
+        return None
+    latest = np.full(DAY, -1)
+    np.maximum.at(latest, known % DAY, known)
+    wanted = first - outlook.first + np.arange(count)
+    exact = known[np.minimum(np.searchsorted(known, wanted), len(known) - 1)] == wanted
+    source = np.where(exact, wanted, latest[wanted % DAY])
+    # Index -1 is the mean, which is appended for this.
+    return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
+
+
+class UsualPrices:
+    """A fading mean of the prices that a farm has heard, by slot.
+
+    A cut-off farm plans by it, since on a market the last day heard may be unlike any that follows.
+    """
+
+    def __init__(self) -> None:
+        self._last: RoundInputs | None = None
+        # Of import prices, export prices, and their weights: before the last outlook, and through its end.
+        self._settled = self._sums = np.zeros((3, DAY))
+
+    def hear(self, outlook: RoundInputs) -> None:
+        """Takes in its prices, in place of any heard before for the same intervals."""
+        if outlook is self._last:
+            return
+        if self._last:
+            self._settled = _with_prices(self._settled, self._last, min(_end(self._last), outlook.first))
+        self._last, self._sums = outlook, _with_prices(self._settled, outlook, _end(outlook))
+
+    def after(self, outlook: RoundInputs) -> RoundInputs:
+        """The last outlook heard with one more day of the usual prices, which `prices` then repeats."""
+        if not self._sums[2].all():
+            return outlook
+        bought, sold = np.roll(self._sums[:2] / self._sums[2], -_end(outlook), axis=1)
+        known = 4 * (_end(outlook) - outlook.first)
+        return msgspec.structs.replace(
+            outlook,
+            import_price=outlook.import_price[:known] + pack(bought),
+            export_price=outlook.export_price[:known] + pack(sold),
+        )
+
+
+def _end(outlook: RoundInputs) -> int:
+    """The interval after its last price."""
+    return outlook.first + min(len(outlook.import_price), len(outlook.export_price)) // 4
+
+
+def _with_prices(sums: Floats, outlook: RoundInputs, end: int) -> Floats:
+    """The fading sums of `UsualPrices`, with the outlook's prices before interval `end`."""
+    sums = sums.copy()
+    for first in range(outlook.first, end, DAY):
+        count = min(DAY, end - first)
+        if tariff := prices(outlook, first, count):
+            slots = (first + np.arange(count)) % DAY
+            sums[:, slots] = PRICE_FADE * sums[:, slots] + [*tariff, np.ones(count)]
+    return sums
+
+
+def steep_falls(outlook: RoundInputs) -> NDArray[np.bool_]:
+    """By slot, whether the import price falls steeply at its start. Batteries wait for such a slot."""
+    if (tariff := prices(outlook, outlook.now - 1, DAY + 1)) is None:
+        return np.zeros(DAY, bool)
+    return np.roll(-np.diff(tariff[0]) > STEEP * np.ptp(tariff[0]), outlook.now % DAY)

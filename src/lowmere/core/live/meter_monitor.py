@@ -1,0 +1,145 @@
+"""Finds the faults of a feeder's meters: of each by itself, and of each against the others.
+
+One meter can't show that it reads low, since the draw also falls when batteries stop charging. So the loop
+steers by the highest of the meters that report, and releases the bold allowance only while two do.
+
+    silent, late, stuck, impossible    seen in one meter's own readings        it does not count as reporting
+    frozen                             it holds still while another moves      nor does this one
+    higher                             far over the cap, while another is not  nor this
+    lower                              it is mostly under another              it counts, but raises an alarm
+
+Everything here is found again within a minute or two, so a new owner needs none of it from the last.
+"""
+
+import math
+from collections import deque
+from collections.abc import Collection
+from typing import Literal
+
+from lowmere.core.limits import settings
+
+MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
+BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
+
+IMPOSSIBLE = 10  # times the feeder's usual cap
+
+
+class FeederMeterMonitor:
+    """Judges one meter. Times are on the feeder's clock."""
+
+    def __init__(self) -> None:
+        self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
+        self.arrived_s = self._changed_s = -math.inf
+        self._unusable_s = -math.inf  # when a reading last arrived that counts as none
+        self._unusable_as: MeterFault = "silent"
+        self._recent: deque[tuple[float, float]] = deque(maxlen=settings.TRIMMED_READINGS)  # time and kW
+        self._period_s = math.inf  # between its last two readings
+        self._under = 0.0  # the part of the time lately that it was under another
+        self._compared_s = -math.inf
+        self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
+        # each other meter's least and most since then
+        self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
+        self._left_behind_s = math.inf  # when one of those first spanned settings.METER_MISMATCH
+        self._is_higher = False
+
+    def note_impossible(self, now_s: float) -> None:
+        """Note a reading that no feeder of this size can draw. It counts as no reading."""
+        self._unusable_s, self._unusable_as = now_s, "impossible"
+
+    def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float) -> None:
+        """Take a reading. `scale_kw` is the higher of the feeder's usual cap and its usual load."""
+        if measured_s < self.measured_s and now_s - measured_s > settings.LATE_S:
+            self._unusable_s, self._unusable_as = now_s, "late"
+        if not (measured_s > self.measured_s and math.isfinite(kw)):
+            return
+        self._recent.append((measured_s, kw))
+        self._period_s = measured_s - self.measured_s
+        if kw != self.kw:
+            self._changed_s = measured_s
+        if abs(kw - self._still_kw) > settings.STILL * scale_kw:
+            self._still_s, self._still_kw = measured_s, kw
+            self._spans_kw, self._left_behind_s = {}, math.inf
+        self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
+
+    def compare(self, others: Collection["FeederMeterMonitor"], scale_kw: float) -> None:
+        """Compare this meter with the others that have a fresh reading."""
+        credible = [each for each in others if not each._is_higher]
+        is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
+        elapsed_s, self._compared_s = (
+            min(self.measured_s - self._compared_s, settings.SILENT_S),
+            self.measured_s,
+        )
+        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / settings.LATE_S)
+        if not credible:
+            # Those that left it behind have failed since, so it may have been right. But if it reads less
+            # than they last did, going by it would release what they had withheld.
+            if all(each._is_higher or each.kw <= self.kw for each in self._spans_kw):
+                self._spans_kw, self._left_behind_s = {}, math.inf
+            return
+        other_kw = max(each.kw for each in credible)
+        if self.kw > settings.MOST_DRAW * max(scale_kw, other_kw):
+            self._is_higher = True
+        elif other_kw >= settings.SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
+            self._is_higher = False
+        for each in credible:
+            if (
+                len(each._recent) < settings.TRIMMED_READINGS
+                or each._recent[0][0] < self._still_s + settings.SILENT_S
+            ):
+                continue  # It may only be showing, a little later, the last move of this one.
+            middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
+            seen_kw = (*self._spans_kw.get(each, ()), sum(middle_kw) / len(middle_kw))
+            self._spans_kw[each] = min(seen_kw), max(seen_kw)
+            moved_kw = max(max(seen_kw) - min(seen_kw), each._step_kw(self._period_s))
+            if moved_kw >= settings.METER_MISMATCH * scale_kw:
+                self._left_behind_s = min(self._left_behind_s, each.measured_s)
+
+    def forget_comparisons(self) -> None:
+        """Forget what other meters showed about this one, since one of them has been revoked."""
+        self._spans_kw, self._left_behind_s = {}, math.inf
+        self._under, self._is_higher = 0.0, False
+
+    def is_fresh(self, now_s: float) -> bool:
+        """Whether its own readings show no fault."""
+        return self.fault(now_s) in (None, *BY_COMPARISON)
+
+    def is_reporting(self, now_s: float) -> bool:
+        """Whether its latest reading counts."""
+        return self.fault(now_s) in (None, "lower")
+
+    def fault(self, now_s: float) -> MeterFault | None:
+        """The gravest thing that is wrong with it, if anything is."""
+        if not 0 <= now_s - self.arrived_s <= settings.SILENT_S:
+            return self._unusable_as if 0 <= now_s - self._unusable_s <= settings.SILENT_S else "silent"
+        if self.arrived_s - self.measured_s > settings.LATE_S:
+            return "late"
+        if self.measured_s - self._changed_s >= settings.SILENT_S:
+            return "stuck"
+        if self._is_higher:
+            return "higher"
+        if self._is_frozen:
+            return "frozen"
+        return "lower" if self._under > 0.5 else None
+
+    def _step_kw(self, lasting_s: float) -> float:
+        """How far its last two readings both are from all the recent ones before, if they span `lasting_s`.
+
+        The loop takes a step in load back within two readings, too soon for a trimmed mean to show it.
+        """
+        *before, (first_s, first_kw), (last_s, last_kw) = self._recent
+        if last_s - first_s < 0.9 * lasting_s:  # A slower meter may have missed it.
+            return 0.0
+        before_kw = [kw for _, kw in before]
+        return max(min(first_kw, last_kw) - max(before_kw), min(before_kw) - max(first_kw, last_kw))
+
+    @property
+    def _is_frozen(self) -> bool:
+        return self.measured_s - self._left_behind_s >= settings.SILENT_S
+
+
+def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
+    """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
+    return (
+        other_kw - kw
+        > settings.METER_MISMATCH * max(abs(kw), abs(other_kw)) + settings.METER_ERROR * scale_kw
+    )

@@ -1,0 +1,111 @@
+"""Which limits bind a farm at each moment: its version's, or those of fallback (P4)."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import UsualPrices
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.fallback import is_listed, unchecked_cuts, without_deep_cuts
+from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.protocol.farm.local import ActiveLimits
+from lowmere.core.protocol.farm.state import Clocks
+from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.policy import STARTING_POLICY
+
+# From the start of the last round heard, which is the earliest that the farm can have been cut off.
+CONTACT_ROUNDS = 2.0
+REFUSED_BEFORE_THE_START = "it refused one before this start, and the next will show whether that is mended"
+
+
+class LimitSelector:
+    """Chooses a farm's `ActiveLimits`, from its outcome, its clocks and what the owner has said since."""
+
+    def __init__(self, trust: Trust) -> None:
+        self._trust, self._usual_prices = trust, UsualPrices()
+        self._prices_under = 0.0, False  # the hold on charging under which those were heard
+        self.open_round = 0  # the last that it heard open
+        self.outlook = trust.saved.outlook  # that round's tariff and caps
+        self.new_outlook = trust.saved.revised  # heard since the last `Open`
+        self.held_through = -1  # the last round that the operator wants spent in fallback
+        # Why it gave the last check no answer. Until it gives one, it charges nothing.
+        self.check_refusal = REFUSED_BEFORE_THE_START if trust.saved.check_refusal else ""
+
+    @property
+    def is_sent_to_share(self) -> bool:
+        """Whether the operator has ordered it into fallback."""
+        return self._trust.heard_round <= self.held_through
+
+    @property
+    def is_charging_held(self) -> bool:
+        """Whether a replica was stolen, and it has no version from after the operator's confirmation.
+
+        A refused round keeps the version before it, which may be the thief's. Version 0 is nobody's.
+        """
+        if not (outcome := self._trust.outcome):
+            return self._trust.replicas.holds_charging
+        return self._trust.replicas.distrusts(outcome.version or outcome.round, self._trust.timetable)
+
+    def holds_a_future_outcome(self, moment: Clocks) -> bool:
+        """Whether its outcome is of a round that, by its clock, has not begun."""
+        outcome = self._trust.outcome
+        return outcome is not None and outcome.round > self._trust.timetable.latest_round(moment.now_s)
+
+    def running_version(self, moment: Clocks) -> int | None:
+        """The version that steers. None from a boot until an outcome is heard: the disk may be an old one."""
+        return None if self._trust.rebooted or self.holds_a_future_outcome(moment) else self._trust.version
+
+    def in_fallback(self, moment: Clocks) -> bool:
+        """Whether it must keep to its share. Either clock is enough, since one may have been set back."""
+        if self.running_version(moment) is None or self.is_sent_to_share:
+            return True
+        outcome, heard_uptime_s = self._trust.outcome, self._trust.heard_uptime_s
+        assert outcome and heard_uptime_s is not None
+        silent_s = max(moment.now_s - outcome.start_s, moment.uptime_s - heard_uptime_s)
+        return silent_s >= CONTACT_ROUNDS * outcome.length_s
+
+    def is_under_unchecked_cut(self, moment: Clocks) -> bool:
+        """Whether the cap in force is lower than its outcome was checked for. It then acts as in fallback."""
+        outcome, slot = self._trust.outcome, int(moment.now_s // INTERVAL_S) % DAY
+        heard = self.outlook, self._trust.saved.revised
+        return any(outcome and caps and unchecked_cuts(outcome.limit, caps)[slot] for caps in heard)
+
+    def active_limits(self, moment: Clocks, open_wait_s: float = 0.0) -> ActiveLimits:
+        """What it must obey. For `open_wait_s` after a round's start, it waits to hear that round open.
+
+        Only a caller that asks again every few seconds may wait.
+        """
+        if (hold := (self._trust.replicas.charge_from_s, self.is_charging_held)) != self._prices_under:
+            self._usual_prices, self._prices_under = UsualPrices(), hold  # They may be a thief's (P7).
+        if outlook := self.new_outlook or self.outlook:
+            self._usual_prices.hear(outlook)
+        if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
+            return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
+        limit = self._trust.outcome.limit if self._trust.outcome else None
+        # A missed round may have brought a lower cap. The version stays, but within fallback's allowance.
+        has_missed_round = limit is not None and (
+            self._has_missed_this_round(moment, open_wait_s) or is_listed(self._trust.site.site_id, limit)
+        )
+        for caps in self.outlook, self._trust.saved.revised:
+            if limit and caps:
+                limit = without_deep_cuts(limit, caps)
+        policy = self._trust.policy
+        if self.is_charging_held:
+            policy = replace(policy, parameters=STARTING_POLICY.parameters)
+        if limit and (self.is_charging_held or not self._trust.limit):  # Any required discharge still holds.
+            closed = pack(np.full(DAY, CLOSED))
+            limit = replace(limit, allowance=closed, fallback_allowance=closed, cleared=b"")
+        if (fallback := self.in_fallback(moment) or self.is_under_unchecked_cut(moment)) and outlook:
+            outlook = self._usual_prices.after(outlook)
+        heard, bids = self._trust.heard_round, self._trust.saved.bids
+        awaited = max((each.first + BID_SPAN for round, each in bids.items() if round > heard), default=0)
+        return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids.get(heard), awaited)
+
+    def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
+        """An outcome takes a few minutes, so a round that has just opened is not missed."""
+        outcome = self._trust.outcome
+        assert outcome
+        late_s = moment.now_s - outcome.start_s - outcome.length_s
+        has_opened = self.open_round == outcome.round + 1
+        return moment.now_s >= outcome.missed_s or (not has_opened and late_s >= open_wait_s)

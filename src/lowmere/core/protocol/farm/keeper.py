@@ -1,0 +1,68 @@
+"""A farm's part as a keeper in secure aggregation: it checks others' proofs, and totals their masks."""
+
+import hashlib
+
+from msgspec.structs import replace
+
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.state import LAST_ATTEMPT, Clocks, Reaction
+from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.messages import (
+    SUM_FORMAT,
+    MaskTotal,
+    Query,
+    Sketch,
+    Unmask,
+)
+from lowmere.core.protocol.summing import enforce_privacy_budget, sum_context
+from lowmere.core.protocol.validation import (
+    validate_round,
+)
+from lowmere.core.secagg.keeper import KeeperSession
+from lowmere.core.secagg.masks import Refusal
+
+
+class FarmKeeper:
+    """Answers one challenge and gives one total in each attempt, since a second would leak a draw (P5)."""
+
+    def __init__(self, trust: Trust) -> None:
+        self._trust = trust
+        self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = (
+            None  # keyed as `Saved.keeper_answer`
+        )
+
+    def sketch(self, moment: Clocks, query: Query) -> Reaction:
+        """Its part in checking farms' range proofs: its shares of them, evaluated at the owner's challenge.
+
+        After a reboot it gives none in an attempt that it had begun.
+        """
+        trust = self._trust
+        validate_round(query.round, trust.timetable, moment.now_s)
+        enforce_privacy_budget(query, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
+        terms = sum_context(trust.feeder_id, query)
+        kept = query.round, query.attempt, hashlib.sha256(encode((terms.digest, query.challenge))).digest()
+        if not self._keeping or self._keeping[0] != kept:
+            if kept[:2] <= max(
+                trust.saved.keeper_answer[:2], self._keeping[0][:2] if self._keeping else (0, 0)
+            ):
+                raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")
+            self._keeping = kept, KeeperSession(trust.keyring, terms, query.challenge)
+        words = self._keeping[1].sketches(query.cards, query.connections, query.seeds)
+        save = None if trust.saved.keeper_answer == kept else replace(trust.saved, keeper_answer=kept)
+        return Reaction(save, Sketch(query.round, query.attempt, query.part, words))
+
+    def total(self, ask: Unmask) -> Reaction:
+        """The total of the masks of the farms in the sum, if this attempt's challenge is on disk."""
+        kept = self._trust.saved.keeper_answer
+        if not self._keeping or self._keeping[0] != kept or kept[:2] != (ask.round, ask.attempt):
+            return Reaction()
+        if ask.sum_format != SUM_FORMAT:
+            return Reaction()
+        total = self._keeping[1].total(ask.left_out, ask.farms)
+        return Reaction(reply=MaskTotal(ask.round, ask.attempt, total, SUM_FORMAT))
+
+    def discard_rounds_after(self, latest: int) -> None:
+        """Cut its record of a later round back to the end of `latest`."""
+        if self._trust.saved.keeper_answer[0] > latest:
+            self._trust.saved = replace(self._trust.saved, keeper_answer=(latest, LAST_ATTEMPT, b""))
+            self._keeping = None

@@ -1,0 +1,171 @@
+"""A farm's side of the protocol, as a pure machine: messages go in; "save this, then send that" comes out."""
+
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Site
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.farm.active_limits import LimitSelector
+from lowmere.core.protocol.farm.battery_controller import BatteryController
+from lowmere.core.protocol.farm.keeper import FarmKeeper
+from lowmere.core.protocol.farm.round import FarmRound
+from lowmere.core.protocol.farm.state import Clocks, Dispatch, Identity, Reaction, Saved, SiteReading
+from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.messages import (
+    Check,
+    FallBack,
+    Instruction,
+    KeyExchange,
+    NewRoundInputs,
+    Open,
+    Query,
+    Signal,
+    SignedOutcome,
+    SignedReplicaList,
+    SiteConfig,
+    Unmask,
+)
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.signal import SignalReceiver
+from lowmere.core.protocol.summing import refuse_if_outgrown
+from lowmere.core.protocol.validation import (
+    validate_open,
+    validate_outlook,
+    validate_round,
+)
+from lowmere.core.secagg.masks import Refusal
+
+__all__ = ["Clocks", "Dispatch", "FarmMachine", "Identity", "Reaction", "Saved", "SiteReading"]
+
+
+class FarmMachine:
+    """One farm. It hands each message to one of five parts, each of which uses only those before it."""
+
+    def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
+        """`site` is as the installer last confirmed it, and `saved` is what the disk holds."""
+        self.trust = Trust(site, identity, saved)
+        self.limits = LimitSelector(self.trust)
+        self.battery = BatteryController(self.trust, self.limits)
+        self.round = FarmRound(self.trust, self.limits, self.battery)
+        self.keeper = FarmKeeper(self.trust)
+        self._note_if_outgrown()
+
+    @property
+    def site(self) -> Site:
+        """The stricter of the site as installed and as listed."""
+        return self.trust.site
+
+    @property
+    def outcome(self) -> Outcome | None:
+        """The last outcome that it has verified and saved."""
+        return self.trust.outcome
+
+    @property
+    def version(self) -> int:
+        """That outcome's version, or 0."""
+        return self.trust.version
+
+    @property
+    def heard_round(self) -> int:
+        """That outcome's round, or 0."""
+        return self.trust.heard_round
+
+    def received(self, moment: Clocks, message: Instruction) -> Reaction:
+        """What to save and send. Raises Malformed if the message is forged, impossible or too revealing."""
+        self.trust.being_saved = None
+        try:
+            match message:
+                case Open():
+                    return self._open(moment, message)
+                case Check():
+                    return self._check(moment, message)
+                case Query():
+                    return self.keeper.sketch(moment, message)
+                case Unmask():
+                    return self.keeper.total(message)
+                case SignedOutcome():
+                    return self.trust.adopt(moment, message, self.limits.outlook)
+                case NewRoundInputs():
+                    validate_outlook(message.outlook)
+                    self.limits.new_outlook = message.outlook
+                    return self.trust.take_revision(message.outlook, self.limits.open_round)
+                case SiteConfig():
+                    reaction = self.trust.take_listing(moment, message)
+                    self.battery.history.assume_no_less_than_for(self.trust.sized_site)
+                    self._note_if_outgrown()
+                    return reaction
+                case SignedReplicaList():
+                    return self._take_list(moment, message)
+                case _:
+                    self._take_unanswered(moment, message)
+                    return Reaction()
+        except Refusal as refusal:
+            raise Malformed(str(refusal)) from None
+
+    def saved(self, moment: Clocks, saved: Saved) -> None:
+        """The last reaction's `save` is on disk."""
+        if saved.check_answer != self.trust.saved.check_answer:  # Its draw can now be sent.
+            self.limits.check_refusal = ""
+        self.trust.on_saved(moment, saved)
+
+    def _note_if_outgrown(self) -> None:
+        """A listing that would make it refuse the next check stops its charging at once."""
+        try:
+            refuse_if_outgrown(self.trust.listed, self.trust.installed)
+        except Refusal as error:
+            self.limits.check_refusal = str(error)
+
+    def _check(self, moment: Clocks, check: Check) -> Reaction:
+        try:
+            reaction = self.round.evaluate(moment, check)
+        except (Malformed, Refusal) as error:
+            self._note_refusal(str(error))
+            raise
+        if reaction.reply and not reaction.save:
+            self._note_refusal("")
+        return reaction
+
+    def _note_refusal(self, why: str) -> None:
+        """It holds at once, and is part of every later save."""
+        self.limits.check_refusal, self.trust.saved = why, replace(self.trust.saved, check_refusal=why)
+
+    def _take_unanswered(self, moment: Clocks, message: KeyExchange | FallBack | Signal) -> None:
+        match message:
+            case KeyExchange():
+                self.trust.keyring.meet(message.cards)
+            case FallBack():
+                self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
+            case Signal():
+                self.battery.signal.heard(moment.uptime_s, message)
+
+    def _open(self, moment: Clocks, opened: Open) -> Reaction:
+        """Train for a round that has opened, after discarding any saved state that is dated in the future.
+
+        A wrong clock or a hostile replica can leave such state. It is discarded only if the owner's round
+        agrees with our clock, which alone may have been set back. An order to fall back, and the record of
+        sums answered, are not dropped: their round is lowered to the present one.
+        """
+        timetable = self.trust.timetable
+        validate_open(opened, timetable)
+        validate_round(opened.round, timetable, moment.now_s)
+        if opened.round >= timetable.earliest_round(moment.now_s):
+            latest = timetable.latest_round(moment.now_s)
+            for part in self.trust, self.round, self.keeper:
+                part.discard_rounds_after(latest)
+            self.limits.held_through = min(self.limits.held_through, latest)
+        return self.round.train(opened)
+
+    def _take_list(self, moment: Clocks, signed: SignedReplicaList) -> Reaction:
+        """Takes a newer replica list. If it may revoke a replica, drops what one alone may have said (P7)."""
+        trust, limits, was = self.trust, self.limits, self.trust.replicas
+        if not trust.take_list(signed):
+            return Reaction()
+        self.battery.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
+        if trust.replicas.may_revoke(was):
+            trust.forget_unsigned(moment)
+            self.round.forget_open_round()
+            limits.outlook = limits.new_outlook = None
+            # Only a later round is dropped: a true order to fall back must not lapse early.
+            limits.held_through = min(limits.held_through, self.heard_round)
+            self.battery.history.assume_as_for(trust.installed)  # It may have booted with a false listing.
+            trust.verify_saved_outcome()
+        return Reaction(trust.saved)

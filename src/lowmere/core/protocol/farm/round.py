@@ -1,0 +1,165 @@
+"""A farm's part in a round of federated learning: it trains, and adds its masked draw to the check."""
+
+import hashlib
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.bids import Bids
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.farm.active_limits import LimitSelector
+from lowmere.core.protocol.farm.battery_controller import BatteryController
+from lowmere.core.protocol.farm.state import LAST_ATTEMPT, Clocks, Reaction
+from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.messages import (
+    SUM_FORMAT,
+    Check,
+    MaskedShare,
+    NewerVersion,
+    Open,
+    Update,
+)
+from lowmere.core.protocol.summing import (
+    enforce_privacy_budget,
+    outlook_digest,
+    refuse_if_outgrown,
+    sum_context,
+)
+from lowmere.core.protocol.validation import (
+    validate_check,
+)
+from lowmere.core.secagg.masks import Refusal, SumContext
+from lowmere.core.secagg.ranges import GridConnection, Integers
+from lowmere.learning.update import LocalUpdate
+
+# A level here is a value quantised for the secure sum, and has nothing to do with the live signal's.
+# Takes a farm's clipped levels, its connection, the sum's terms and the feeder's cap in kW.
+LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
+# Intervals for which a farm repeats its reward and violation. They are of the last 24 hours, so their change
+# from one hour to the next would give away that hour's draw (P5).
+SCORE_SPAN = DAY
+
+
+class FarmRound:
+    """Answers `Open` and `Check`. A retry gets the first answer again: another would leak more."""
+
+    # What it computes from its site, history and model. A test of the protocol alone can replace these.
+    _local_update = staticmethod(local.local_update)
+    _bids_for = staticmethod(local.bids_for)
+    _check_vector = staticmethod(local.check_vector)
+
+    def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
+        self._trust, self._limits, self._battery = trust, limits, battery
+        self.levels_hook: LevelsHook | None = None  # for fault injection: replaces what is masked and proved
+        self._update: Update | None = None
+        self._scored: tuple[int, LocalUpdate] | None = None  # a SCORE_SPAN, and its first update with a score
+        self._draw: MaskedShare | None = None
+        self._bids: Bids | None = None  # in `_draw`
+        self._drawn = trust.saved.check_answer  # the check that `_draw` is for
+
+    def train(self, opened: Open) -> Reaction:
+        """Its update for a round that has opened, or its outcome if the owner is behind."""
+        trust, limits, battery = self._trust, self._limits, self._battery
+        if opened.round < max(limits.open_round, trust.heard_round):
+            return Reaction()
+        limits.open_round, limits.outlook, limits.new_outlook = opened.round, opened.outlook, None
+        is_undecided = opened.round > trust.heard_round
+        if (held := trust.saved.outcome) and is_undecided and opened.base_version <= trust.version:
+            is_proof = opened.wants_proof and len(held.signatures) > 1
+            if is_proof or opened.base_version < trust.version:
+                return Reaction(reply=NewerVersion(opened.round, held))
+        if opened.seconds_left is None or not is_undecided or opened.base_version != trust.version:
+            return Reaction()
+        if not self._update or self._update.round != opened.round:
+            # Unpredictable to others, yet repeatable, so that a simulation can be run twice.
+            seed = hashlib.sha256(trust.identity.secret + encode(("train", opened.round))).digest()
+            rng = np.random.default_rng(int.from_bytes(seed))
+            step = self._local_update(
+                battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
+            )
+            self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
+        return Reaction(reply=self._update)
+
+    def _rescored(self, step: LocalUpdate, now: int) -> LocalUpdate:
+        """The update, with the reward and the violation that were first sent in this SCORE_SPAN."""
+        if self._scored and self._scored[0] == now // SCORE_SPAN:
+            return replace(step, reward=self._scored[1].reward, violation=self._scored[1].violation)
+        if step.reward or step.violation:
+            self._scored = now // SCORE_SPAN, step
+        return step
+
+    def evaluate(self, moment: Clocks, check: Check) -> Reaction:
+        """The farm's worst-case draw, in kW, under each candidate, masked for the secure sum."""
+        trust, outlook = self._trust, self._limits.outlook
+        validate_check(check)
+        if check.sum_format != SUM_FORMAT:  # An owner of 0.1.0 would name this farm for its answer.
+            return Reaction()
+        # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
+        if (
+            not trust.heard_round < check.round == self._limits.open_round
+            or check.base_version < trust.version
+        ):
+            return Reaction()
+        if trust.saved.check_answer[:2] == (check.round, LAST_ATTEMPT):  # See `discard_rounds_after`.
+            return Reaction()
+        assert outlook
+        answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
+        if (check.round, check.attempt) < answered or check.outlook_sha256 != outlook_digest(outlook):
+            return Reaction()
+        drawn = check.round, check.attempt, hashlib.sha256(encode(check)).digest()
+        if (check.round, check.attempt) > answered:
+            enforce_privacy_budget(check, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
+            refuse_if_outgrown(trust.listed, trust.installed)
+            if drawn != trust.saved.check_answer and drawn[:2] <= trust.saved.check_answer[:2]:
+                raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
+            self._bids = self._bids_in(moment, check, outlook)
+            self._draw, self._drawn = self._masked_draw(check, outlook), drawn
+        if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
+            return Reaction()
+        digest = hashlib.sha256(encode(self._draw)).digest()
+        if trust.saved.check_answer == drawn:  # After a restart, its figures or readings may be others.
+            return Reaction(reply=self._draw if digest == trust.saved.drawn_sha256 else None)
+        # Saved first, so that a reboot neither renews the round's budget nor changes the bids.
+        bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
+        bids |= {check.round: self._bids} if self._bids else {}
+        saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
+        saved = replace(
+            saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
+        )
+        return Reaction(saved, self._draw)
+
+    def forget_open_round(self) -> None:
+        """Drop the round that it heard open, and its update for it."""
+        self._limits.open_round, self._update = 0, None
+
+    def discard_rounds_after(self, latest: int) -> None:
+        """Drop its answers in a later round, and cut its record of them back to the end of `latest`."""
+        if self._limits.open_round > latest:
+            self._limits.open_round, self._update, self._draw = 0, None, None
+        if (saved := self._trust.saved).check_answer[0] > latest:
+            bids = {round: each for round, each in saved.bids.items() if round <= latest}
+            self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
+
+    def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
+        """Its bids, if the check asks for any. They hold for the round, since any attempt may decide it."""
+        battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
+        if not first.allowances.headroom:
+            return None
+        made = self._trust.saved.bids.get(check.round)
+        return made or self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
+
+    def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
+        trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
+        # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
+        # between the two would be in neither the sum nor the owner's reserve.
+        connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
+        values = self._check_vector(battery, check.candidates, outlook, check.attempt, self._bids)
+        levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
+        if self.levels_hook:
+            levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
+        masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms)
+        return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT)

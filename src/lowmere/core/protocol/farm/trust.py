@@ -1,0 +1,274 @@
+"""What a farm believes, and on whose signature: the replica list, its own listing and the last outcome."""
+
+import contextlib
+import math
+
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Site, is_refitted, stricter_of
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.scales import FALLBACK_LIFE
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.farm.state import LAST_ATTEMPT, Clocks, Identity, Reaction, Saved
+from lowmere.core.protocol.messages import (
+    Ack,
+    Hello,
+    KeyChange,
+    SignedOutcome,
+    SignedReplicaList,
+    SiteConfig,
+    SiteConfigAck,
+)
+from lowmere.core.protocol.outcome import Outcome, signers, verify, verify_earlier
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.replica_list import highest_list, verify_list
+from lowmere.core.protocol.validation import (
+    validate_outcome,
+    validate_round,
+)
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.core.secagg.masks import Keyring
+
+
+def _for_this_join(saved: Saved, installed: Site, identity: Identity) -> Saved:
+    """The saved state, without what held only before the farm last joined, perhaps on another feeder.
+
+    What keeps it from answering twice, or from going back to an older version, stays.
+    """
+    card = identity.card
+    if saved.invitation_key == card.invitation_key:
+        return saved
+    if saved.invitation_key or (saved.outcome and identity.joined_since_0_3) or _names_another(saved, card):
+        saved = replace(saved, site=replace(installed, share_kw=0.0), bids={}, outlook=None, revised=None)
+        saved = replace(saved, forgotten_share_kw=0.0, roster_share_kw=0.0)
+    # Release 0.3.0 saved no key, so even a share or a draw that names this farm may be from an earlier join.
+    if saved.site and saved.site.share_kw > installed.share_kw:
+        saved = replace(saved, site=replace(saved.site, share_kw=installed.share_kw))
+    return replace(saved, drawn_as=None, invitation_key=card.invitation_key)
+
+
+def _names_another(saved: Saved, card: SignedMaskKey) -> bool:
+    """Whether the saved listing is another farm's, or the saved outcome another feeder's."""
+    with contextlib.suppress(Malformed):
+        if saved.outcome and decode(saved.outcome.body, Outcome).feeder_id != card.feeder_id:
+            return True
+    return saved.site is not None and saved.site.site_id != card.site_id
+
+
+class Trust:
+    """A farm's verified state, and the `Saved` that keeps it on disk."""
+
+    def __init__(self, installed: Site, identity: Identity, saved: Saved) -> None:
+        self.installed = installed  # as the installer last confirmed it
+        drawn_as, saved = saved.drawn_as, _for_this_join(saved, installed, identity)
+        # A farm joins with a listing on its disk. If that is lost, the share may since have gone to another.
+        self._list_as(saved.site or (installed if saved.outcome else replace(installed, share_kw=0.0)))
+        if drawn_as and is_refitted(drawn_as, self.site):  # The installer has changed it.
+            saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
+        self.saved = saved  # what is on disk, and whatever must be part of the next save
+        self.use_keys(identity)
+        self.feeder_id, self.timetable = identity.card.feeder_id, identity.timetable
+        self._list = highest_list(identity.cluster_key, identity.replica_list, saved.replica_list)
+        self.replicas = verify_list(self._list, identity.cluster_key)
+        self.outcome: Outcome | None = None
+        self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
+        self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
+        self._share_known_uptime_s = -math.inf  # of the last listing or outcome since this boot
+        self.imports = b""  # stands for the imported readings in its history; empty until that has been read
+        self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
+        self.verify_saved_outcome()
+
+    @property
+    def version(self) -> int:
+        """The version that it has saved. `LimitSelector.running_version` is the one that steers."""
+        return self.outcome.version if self.outcome else 0
+
+    @property
+    def heard_round(self) -> int:
+        """The round of the outcome that it has saved, or 0."""
+        return self.outcome.round if self.outcome else 0
+
+    @property
+    def rebooted(self) -> bool:
+        """Whether it has adopted no outcome since it started."""
+        return self.heard_uptime_s is None
+
+    @property
+    def policy(self) -> Policy:
+        """The saved outcome's policy, or the starting one."""
+        return self.outcome.policy if self.outcome else STARTING_POLICY
+
+    @property
+    def refitted_round(self) -> int:
+        """The last round that may have been checked for another battery, connection or imported history."""
+        is_as_drawn = self.imports == self.saved.drawn_imports
+        return max(self.saved.refitted_round, 0 if is_as_drawn else self.saved.check_answer[0])
+
+    @property
+    def limit(self) -> SafetyLimits | None:
+        """The saved outcome's limits. They are per kWh and above the baseline, so None after a refit."""
+        is_ours = self.outcome and self.outcome.round > self.refitted_round
+        return self.outcome.limit if self.outcome and is_ours else None
+
+    @property
+    def wants_listing(self) -> bool:
+        """Whether it has given no draw with its present figures, so no check may have known them."""
+        return not self.saved.drawn_as or is_refitted(self.saved.drawn_as, self.site)
+
+    @property
+    def own_share_kw(self) -> float:
+        """The highest share that it knows to be its own."""
+        return max(self.listed.share_kw, self.saved.forgotten_share_kw)
+
+    @property
+    def sized_site(self) -> Site:
+        """The site that its load is guessed and judged by. A farm whose share is withheld is no smaller."""
+        share_kw = max(self.site.share_kw, self.saved.roster_share_kw) or self.installed.share_kw
+        return self.site if share_kw == self.site.share_kw else replace(self.site, share_kw=share_kw)
+
+    def hello(
+        self, moment: Clocks, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]
+    ) -> Hello:
+        """The first message on a connection."""
+        return Hello(
+            self.identity.card,
+            self.rebooted,
+            lost,
+            self.listed,
+            wall_s,
+            key_changes,
+            self.own_share_kw,
+            self.wants_listing,
+            self.saved.refitted_s,
+            # After a week, a share that was lowered unheard may go to another farm.
+            is_share_current=moment.uptime_s - self._share_known_uptime_s < FALLBACK_LIFE * INTERVAL_S,
+            no_rises_until_s=self.saved.no_rises_until_s,
+            lost_before=self.outcome.lost_before if self.outcome else 0,
+        )
+
+    def use_keys(self, identity: Identity) -> None:
+        """Go by these keys: the first, or rotated ones."""
+        self.identity = identity
+        self.keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
+
+    def adopt(self, moment: Clocks, signed: SignedOutcome, outlook: RoundInputs | None) -> Reaction:
+        """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged.
+
+        It takes effect only in `on_saved`.
+        """
+        outcome = self._screened(verify(signed, self.replicas))
+        validate_round(outcome.round, self.timetable, moment.now_s)
+        is_old = outcome.round < self.timetable.earliest_round(moment.now_s) - 1
+        may_be_superseded = max(outcome.version, self.heard_round) < outcome.lost_before
+        if self.rebooted and (is_old or may_be_superseded):
+            return Reaction()  # A disk that it has lost may have held a later version.
+        if outcome.round < self.heard_round or outcome.version < self.version:
+            return Reaction()
+        ack = Ack(outcome.round, outcome.version)
+        signed, held = replace(signed, replica_list=self._list), self.saved.outcome
+        if outcome.round == self.heard_round and not self.rebooted:  # This is no new proof of contact.
+            # But if the replicas have changed, the signatures that it holds may not outlast the next change.
+            needed = self.replicas.majority
+            if held and held.body == signed.body and len(signers(held, self.replicas)) < needed:
+                return Reaction(replace(self.saved, outcome=signed), ack)
+            return Reaction(reply=ack)
+        self.being_saved = outcome
+        revised = self.saved.revised if outcome.round <= self.saved.revised_round else None
+        return Reaction(replace(self.saved, outcome=signed, outlook=outlook, revised=revised), ack)
+
+    def on_saved(self, moment: Clocks, saved: Saved) -> None:
+        """The last reaction's `save` is on disk."""
+        self.saved = saved
+        if self.being_saved:
+            self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
+            self._share_known_uptime_s = moment.uptime_s  # An owner sends any other share first.
+
+    def take_listing(self, moment: Clocks, listing: SiteConfig) -> Reaction:
+        """Take the site's figures from the roster. They hold at once, and are part of every later save."""
+        if listing.site.site_id != self.site.site_id:
+            raise Malformed(f"the listing is for farm {listing.site.site_id}, not {self.site.site_id}")
+        is_changed = is_refitted(self.listed, listing.site) or listing.refitted_s != self.saved.refitted_s
+        if is_changed or self.wants_listing:
+            self.saved = replace(self.saved, refitted_round=max(self.saved.refitted_round, listing.round))
+        self._list_as(listing.site)
+        self._share_known_uptime_s = moment.uptime_s
+        self.saved = replace(
+            self.saved,
+            site=listing.site,
+            forgotten_share_kw=0.0,
+            refitted_s=listing.refitted_s,
+            no_rises_until_s=listing.no_rises_until_s,
+            roster_share_kw=listing.roster_share_kw,
+        )
+        return Reaction(self.saved, SiteConfigAck(listing.edition))
+
+    def take_revision(self, outlook: RoundInputs, open_round: int) -> Reaction:
+        """Take prices and caps that no round has checked. They hold at once, and outlast a reboot."""
+        was, round = self.saved, max(open_round, self.heard_round)
+        self.saved = replace(was, revised=outlook, revised_round=round)
+        return Reaction(None if self.saved == was else self.saved)
+
+    def take_list(self, signed: SignedReplicaList) -> bool:
+        """Whether a replica list is newer. If so it holds at once, and is part of every later save."""
+        new = verify_list(signed, self.identity.cluster_key)
+        if is_newer := new.number > self.replicas.number:
+            self._list, self.replicas, self.saved = signed, new, replace(self.saved, replica_list=signed)
+        return is_newer
+
+    def forget_unsigned(self, moment: Clocks) -> None:
+        """Drop what a revoked replica alone may have said. The owner says it again when the farm connects.
+
+        Until then the farm has no share, since the one that it joined with may have gone to another.
+        """
+        site, round = replace(self.installed, share_kw=0.0), self.timetable.round_at(moment.now_s)
+        is_changed = is_refitted(self.listed, site)
+        self.saved = replace(
+            self.saved,
+            site=site,
+            forgotten_share_kw=self.own_share_kw,
+            roster_share_kw=0.0,
+            outlook=None,
+            revised=None,
+            refitted_round=max(round if is_changed else min(self.saved.refitted_round, round), 0),
+            keeper_answer=min(
+                self.saved.keeper_answer,
+                (max(self.timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b""),
+            ),
+        )
+        self._list_as(site)
+
+    def discard_rounds_after(self, latest: int) -> None:
+        """Give up a later round's outcome, unless it carries a later version (P4)."""
+        if self.heard_round > latest >= self.version:
+            self._discard(f"the outcome of round {self.heard_round}: no round after {latest} has begun")
+        self.saved = replace(
+            self.saved,
+            refitted_round=min(self.saved.refitted_round, latest),
+            revised_round=min(self.saved.revised_round, latest),
+        )
+
+    def verify_saved_outcome(self) -> None:
+        """Run the outcome on disk only if a majority of replicas that are not revoked signed it."""
+        try:
+            if signed := self.saved.outcome:
+                earlier = verify_earlier(signed, self.identity.cluster_key, self.replicas)
+                self.outcome = self._screened(earlier)
+        except Malformed as error:
+            self._discard(f"the outcome on its disk: {error}")
+
+    def _list_as(self, listed: Site) -> None:
+        """`listed` is what the replicas know it by, and `site` what it trains, checks and steers by."""
+        self.listed, self.site = listed, stricter_of(listed, self.installed)
+
+    def _discard(self, what: str) -> None:
+        self.discarded, self.saved = what, replace(self.saved, outcome=None)
+        self.outcome = self.heard_uptime_s = None
+
+    def _screened(self, outcome: Outcome) -> Outcome:
+        """The outcome. Raises Malformed if it is for another feeder, or has a value out of range."""
+        if outcome.feeder_id != self.feeder_id:
+            raise Malformed(f"the outcome is for feeder {outcome.feeder_id}, not {self.feeder_id}")
+        validate_outcome(outcome, self.timetable)
+        return outcome

@@ -1,0 +1,407 @@
+"""Everything that a farm and the coordinator say to each other, in the order of a round."""
+
+import hashlib
+import math
+from typing import Annotated, Literal, cast, get_args
+
+from msgspec import Meta, Struct
+
+from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.settings import HOLDING_LEVEL
+from lowmere.core.protocol.codec import Message, Number, decode, encode
+from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.core.secagg.ranges import GridConnection
+from lowmere.learning.update import LocalUpdate
+
+MAX_FARM_MESSAGE_BYTES = 96 * 2**10
+MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
+MAX_KEY_CHANGES = 128  # in a Hello
+# Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
+# A question or an answer in another format is passed over. Those of 0.1.0 have no such field, so read as 0.
+SUM_FORMAT = 3
+LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time down to these.
+
+Address = Annotated[str, Meta(max_length=300)]  # host:port
+Reason = Literal[
+    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
+]
+# No honest farm earns these rejections, so the sender is recorded as at fault, in these words.
+NAMED_FOR: dict[Reason, str] = {
+    "malformed": "it sent a message that can't be read, or has the wrong size",
+    "oversized": "it sent a message over the size limit",
+    "non_finite": "it sent an update that is not finite, or has the wrong size",
+    "unexpected": "it sent a message that nothing had asked for",
+}
+
+
+# Making and keeping a connection.
+
+
+class KeyChange(Struct, frozen=True, array_like=True):
+    """One rotation of a farm's keys: see key_changes.py."""
+
+    old_key: bytes  # the TLS key that was given up, as DER
+    mask_key: bytes  # the new one
+    signature: bytes  # by `old_key`, of `mask_key` and the new TLS key
+    claim: Annotated[bytes, Meta(max_length=64)] = (
+        b""  # of the same, by the farm's invitation: see `KeyClaim`
+    )
+
+
+class Hello(Message, frozen=True):
+    """A farm's first message on a connection."""
+
+    card: SignedMaskKey
+    rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
+    lost: Address | None = None  # the owner that it can no longer reach
+    site: Site | None = None  # as it was last listed
+    wall_s: float | None = None  # its clock, by which the owner judges its own
+    key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
+    # The highest share that it knows to be its own; by default, that of `site`.
+    own_share_kw: Annotated[float, Meta(ge=0)] | None = None
+    wants_listing: bool = False  # It can't tell which rounds were checked with its figures.
+    refitted_s: float = 0.0  # of its last `SiteConfig`
+    # It has heard a listing or an outcome since it started, and within a week. By default, unless `rebooted`.
+    is_share_current: bool | None = None
+    no_rises_until_s: float = 0.0  # of its last `SiteConfig`
+    lost_before: Number = 0  # of its saved outcome
+
+
+class Welcome(Message, frozen=True):
+    """The owner's answer to `Hello`. It is sent again whenever it changes."""
+
+    standby: Address | None  # where the feeder goes if this replica fails
+    # how long a silence may last, when a message is due, before the farm asks why
+    patience_s: Annotated[float, Meta(gt=0, le=86400)]
+    replicas: tuple[tuple[Address, ...], ...] = ()  # each one's workers, since replicas are added and moved
+
+
+class Redirect(Message, frozen=True):
+    """This worker doesn't own the feeder: try that address, or with None any other."""
+
+    owner: Address | None
+
+
+class Ping(Message, frozen=True):
+    """Asks the owner for a `Pong`, to keep the connection alive and to compare clocks."""
+
+    wall_s: float | None = None  # as in Hello, since a clock may be set later
+    uptime_s: float | None = None  # the farm's, to be echoed
+
+
+class Pong(Message, frozen=True):
+    """The owner's answer. A farm dates live signals by it: see signal.py."""
+
+    echo_s: float | None = None  # the ping's `uptime_s`
+    fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
+    uptime_s: float = 0.0  # the owner's
+
+
+class Rejected(Message, frozen=True):
+    """Says that a message changed nothing, and why."""
+
+    round: Number
+    reason: Reason
+    detail: str = ""
+    is_shut_out: bool = False  # The farm has been revoked or removed, and must fall back.
+
+
+Fault = Literal[
+    "meter", "solar", "battery", "setpoint", "clock", "control", "check", "outcome", "disk", "logbook"
+]
+FAULTS: tuple[Fault, ...] = get_args(Fault)
+
+
+class HealthReport(Message, frozen=True):
+    """What is wrong at the farm, as flags and never a reading. Sent once welcomed, and when it changes."""
+
+    software: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+!_-]{1,40}\Z")]  # Lowmere's version
+    faults: Annotated[tuple[Fault, ...], Meta(max_length=len(FAULTS))]
+    # That its battery takes to answer a setpoint: 0 if it is not being steered, None if it has yet to answer.
+    response_s: Annotated[int, Meta(ge=0, le=int(MAX_RESPONSE_S), multiple_of=RESPONSE_STEP_S)] | None = 0
+
+
+# Enrolment.
+
+
+class SiteConfig(Message, frozen=True):
+    """The farm's share and battery, as the roster has them."""
+
+    site: Site
+    round: Number  # the last that may have been checked with other figures
+    edition: int  # the store's revision of the feeder's roster and enrolments
+    refitted_s: float = 0.0  # when its figures last changed, since a change may have been undone unheard
+    no_rises_until_s: float = 0.0  # after a loss of changes, which it identifies; else 0
+    roster_share_kw: Amount = 0.0  # After such a loss `site` may have less, but the farm is no smaller.
+
+
+class SiteConfigAck(Message, frozen=True):
+    """Says that a `SiteConfig` is on the farm's disk."""
+
+    edition: int
+
+
+class Renew(Message, frozen=True):
+    """Asks any worker for a new certificate. It is sent in place of `Hello`."""
+
+    card: SignedMaskKey
+    tls_key: bytes = b""  # as DER, for a rotation; by default, the key that the farm connected with
+
+
+class Renewed(Message, frozen=True):
+    """The answer to `Renew`."""
+
+    certificate: bytes  # PEM, followed by its authority's
+
+
+class Rotate(Message, frozen=True):
+    """The operator asks the farm to replace its keys, if its mask key is still this one."""
+
+    mask_key: bytes
+
+
+# A round.
+
+
+class Open(Message, frozen=True):
+    """Announces a round, and asks each farm for its update."""
+
+    round: Number
+    base_version: Number
+    outlook: RoundInputs
+    next_round_s: float  # on the feeder's clock
+    sent_s: float  # on the sender's wall clock
+    seconds_left: float | None  # for updates; None once the set is sealed
+    wants_proof: bool = False  # The store has only a lone replica's signature of the base version.
+
+
+class Update(Message, frozen=True):
+    """A farm's local update for federated learning, trained from `base_version`."""
+
+    round: Number
+    base_version: Number
+    contribution: LocalUpdate
+
+    def digest(self) -> bytes:
+        """The 16 bytes by which a `Receipt` names this update."""
+        return hashlib.sha256(encode(self.contribution)).digest()[:16]
+
+
+class Receipt(Message, frozen=True):
+    """The update is stored by a majority, and counts in this round."""
+
+    round: Number
+    digest: bytes
+
+
+class KeyExchange(Message, frozen=True):
+    """The keepers are likely to change: agree keys with these farms now, so that the check needn't wait."""
+
+    round: Number
+    cards: tuple[SignedMaskKey, ...]
+
+
+class Check(Message, frozen=True):
+    """Asks each farm for its draw under each candidate policy, masked for secure aggregation."""
+
+    round: Number
+    attempt: Number
+    base_version: Number
+    candidates: tuple[Policy, ...]
+    keepers: tuple[tuple[SignedMaskKey, ...], ...]
+    noise_kw: float  # in the whole sum
+    outlook_sha256: bytes  # of the round's outlook
+    sum_format: Number = 0
+
+
+class MaskedShare(Message, frozen=True):
+    """A farm's answer to `Check`. `seeds` lets each keeper make its share of the mask.
+
+    This is a share as in secret sharing, and not the farm's share of the cap.
+    """
+
+    round: Number
+    attempt: Number
+    masked: bytes  # the farm's values and their proof
+    seeds: bytes
+    connection: GridConnection  # that the values are proved to fit
+    sum_format: Number = 0
+
+
+class Query(Message, frozen=True):
+    """Asks a keeper for its part in checking these farms' range proofs. A large set comes in parts."""
+
+    round: Number
+    attempt: Number
+    subject: bytes
+    kinds: bytes  # of each value
+    noise_kw: float
+    challenge: Annotated[int, Meta(ge=0)]
+    part: Number
+    cards: tuple[SignedMaskKey, ...]
+    connections: tuple[GridConnection, ...]
+    seeds: bytes
+
+
+class Sketch(Message, frozen=True):
+    """A keeper's answer to `Query`: its shares of the farms' proofs, evaluated at the challenge."""
+
+    round: Number
+    attempt: Number
+    part: Number
+    words: bytes
+
+
+class Unmask(Message, frozen=True):
+    """Asks a keeper for the total of its masks over the farms that it was queried about, less `left_out`."""
+
+    round: Number
+    attempt: Number
+    left_out: tuple[str, ...]
+    farms: Number  # that are left
+    sum_format: Number = 0
+
+
+class MaskTotal(Message, frozen=True):
+    """A keeper's answer to `Unmask`: the total of its shares, with noise."""
+
+    round: Number
+    attempt: Number
+    total: bytes
+    sum_format: Number = 0
+
+
+class Signature(Struct, frozen=True, array_like=True):
+    """One replica's signature of an outcome."""
+
+    key: bytes  # a replica's public signing key
+    value: bytes
+
+
+class SignedOutcome(Message, frozen=True):
+    """A round's outcome: see outcome.py."""
+
+    body: bytes
+    signatures: Annotated[tuple[Signature, ...], Meta(max_length=32)] = ()
+    replica_list: SignedReplicaList | None = None  # the list of which the signers are a majority
+
+
+class FallBack(Message, frozen=True):
+    """The operator's order: stay in fallback until an outcome later than this round and than any heard."""
+
+    round: Number
+
+
+class NewRoundInputs(Message, frozen=True):
+    """Prices and caps that no `Open` has brought. A farm steers by them, but never checks with them."""
+
+    outlook: RoundInputs
+
+
+class Ack(Message, frozen=True):
+    """The outcome of this round, and so this version, is on the farm's disk."""
+
+    round: Number
+    version: Number
+
+
+class NewerVersion(Message, frozen=True):
+    """In place of an update: the store has lost the farm's version, or a majority's signatures of it."""
+
+    round: Number
+    outcome: SignedOutcome
+
+
+class Signal(Message, frozen=True):
+    """The live signal: how much of its bold charging a farm may use. It is never stored."""
+
+    round: Number  # of the outcome that it is for
+    version: Number
+    fence: int  # of the owner that sent it
+    issued_s: float  # on that owner's uptime
+    level: float | None  # from -1 to 1; None withdraws the signal at once
+    signature: bytes = b""
+    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
+
+
+class ShortSignal(Message, frozen=True, tag="S"):
+    """A signal as it goes down a farm's line: its time and level count whole steps.
+
+    It is 16 bytes shorter, and one is sent every 5 s, so it saves a farm about 8 MB in 30 days.
+    """
+
+    round: Number
+    version: Number
+    fence: int
+    issued: Annotated[int, Meta(ge=0)]
+    level: Annotated[int, Meta(ge=-LEVEL_STEPS, le=LEVEL_STEPS)]
+    signature: bytes
+
+    def signal(self) -> Signal:
+        """The signal that was signed."""
+        issued_s, level = self.issued / STEPS_PER_S, self.level / LEVEL_STEPS
+        return Signal(self.round, self.version, self.fence, issued_s, level, self.signature)
+
+
+def rounded_down(issued_s: float, level: float | None) -> tuple[float, float | None]:
+    """A time and a level that the short form can hold. A withdrawal keeps its time, so that it is newest.
+
+    A level over HOLDING_LEVEL is left as it is, since its last step says what farms may add after a lapse.
+    """
+    if level is None:
+        return issued_s, None
+    rounded = level if level > HOLDING_LEVEL else math.floor(level * LEVEL_STEPS) / LEVEL_STEPS
+    return math.floor(issued_s * STEPS_PER_S) / STEPS_PER_S, rounded
+
+
+def shortened(signal: Signal) -> Signal | ShortSignal:
+    """The short form, if that loses nothing."""
+    if signal.level is None or not (0 <= signal.issued_s < 2**32 and -1 <= signal.level <= 1):
+        return signal
+    steps = int(signal.issued_s * STEPS_PER_S), int(signal.level * LEVEL_STEPS)
+    short = ShortSignal(signal.round, signal.version, signal.fence, *steps, signal.signature)
+    return short if encode(short.signal()) == encode(signal) else signal
+
+
+FromFarm = (
+    Hello
+    | Renew
+    | SiteConfigAck
+    | Ping
+    | HealthReport
+    | Update
+    | MaskedShare
+    | Sketch
+    | MaskTotal
+    | Ack
+    | NewerVersion
+)
+# What a farm's machine acts on.
+Instruction = (
+    SignedReplicaList
+    | SiteConfig
+    | Open
+    | KeyExchange
+    | Check
+    | Query
+    | Unmask
+    | SignedOutcome
+    | FallBack
+    | Signal
+    | NewRoundInputs
+)
+ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
+
+
+def from_farm(data: bytes) -> FromFarm:
+    """A farm's message, decoded. Raises Malformed."""
+    return decode(data, cast(type[FromFarm], FromFarm))
+
+
+def to_farm(data: bytes) -> ToFarm:
+    """A message for a farm, decoded, with a `ShortSignal` expanded. Raises Malformed."""
+    message = decode(data, cast(type[ToFarm | ShortSignal], ToFarm | ShortSignal))
+    return message.signal() if isinstance(message, ShortSignal) else message

@@ -1,0 +1,127 @@
+"""Everything that a feeder's meter and a worker say to each other. Its certificate says which meter it is.
+
+A meter's wall clock may be wrong, and a message may sit in a buffer. So a reading is dated by the worker's
+own uptime, which is in every message from the worker: see `reading_at`.
+"""
+
+import copy
+import math
+from typing import cast
+
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.codec import Message, decode
+from lowmere.core.protocol.messages import Address
+
+MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this.
+
+
+class FeederReading(Message, frozen=True):
+    """The feeder's draw; import is positive."""
+
+    taken_s: float  # the earliest that it can have been measured, on the worker's uptime
+    kw: float
+
+    def __post_init__(self) -> None:
+        if not (math.isfinite(self.taken_s) and math.isfinite(self.kw)):
+            raise ValueError(f"`taken_s` is {self.taken_s} and `kw` is {self.kw}, but both must be finite")
+
+
+class MeterPing(Message, frozen=True):
+    """Keeps a connection that carries no readings alive."""
+
+
+class RenewMeter(Message, frozen=True):
+    """Asks for a new certificate for the same key."""
+
+
+class Directions(Message, frozen=True):
+    """Tells a meter where to send readings. It is sent on admission, and whenever it changes."""
+
+    uptime_s: float
+    is_owner: bool  # If so, send readings here.
+    workers: tuple[Address, ...]  # to stay connected to: the owner, its standby, and one of each replica
+
+
+class MeterReceipt(Message, frozen=True):
+    """The answer to each reading and ping."""
+
+    uptime_s: float
+    is_taken: bool  # by the feeder's owner
+
+
+class MeterRenewed(Message, frozen=True):
+    """The answer to `RenewMeter`."""
+
+    certificate: bytes  # PEM, followed by its authority's
+
+
+class MeterRefused(Message, frozen=True):
+    """Says why a meter is shut out. It is the last message on its connection."""
+
+    reason: str
+
+
+FromMeter = FeederReading | MeterPing | RenewMeter
+ToMeter = Directions | MeterReceipt | MeterRenewed | MeterRefused
+
+
+def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:
+    """A reading on a worker's uptime. `taken_s` and `heard_s` are on the meter's.
+
+    The worker's uptime was `worker_s` no later than `heard_s`, when the meter heard so. A delay in either
+    direction therefore makes a reading look older than it is, and never newer.
+    """
+    return FeederReading(worker_s + (taken_s - heard_s), kw)
+
+
+class StampedAges:
+    """Works out the age of one source's readings, which are stamped by a clock that may be wrong.
+
+    A slow clock makes its readings look old. A fast one shows itself by a stamp from the future, and its lead
+    is then added to every age, so that it can't hide a delay. But a lead that our own clock has since been
+    set forward by was our error, and is not added.
+    """
+
+    def __init__(self) -> None:
+        # In each stretch of MEMORY_S: the greatest lead over our wall clock, and over our uptime.
+        self._leads_s: dict[int, tuple[float, float]] = {}
+
+    def age_s(self, uptime_s: float, now_s: float, stamp_s: float) -> float:
+        """How old a reading that arrives at Unix time `now_s` is."""
+        stretch, lead_s = int(uptime_s // MEMORY_S), stamp_s - now_s
+        over_wall_s, over_uptime_s = self._leads_s.get(stretch, (-math.inf, -math.inf))
+        self._leads_s[stretch] = max(over_wall_s, lead_s), max(over_uptime_s, stamp_s - uptime_s)
+        self._leads_s = dict(sorted(self._leads_s.items())[-2:])  # so that a silence forgets nothing
+        leads_s = (min(wall_s, up_s - (now_s - uptime_s)) for wall_s, up_s in self._leads_s.values())
+        return max(0.0, lead_s, *leads_s) - lead_s
+
+
+class PostedAges:
+    """As `StampedAges`, for a source whose readings are refused if they are too far ahead.
+
+    A delay would bring such a clock's readings within range, so its lead counts all the same. But only until
+    a stamp goes back, which no delay does: the clock has then been set right, or that one stamp was wrong.
+    """
+
+    def __init__(self) -> None:
+        self._of_accepted, self._of_all, self._last_stamp_s = StampedAges(), StampedAges(), -math.inf
+
+    def age_s(self, uptime_s: float, now_s: float, stamp_s: float) -> float | None:
+        """How old a reading that arrives at Unix time `now_s` is; None if it must be refused."""
+        if stamp_s < self._last_stamp_s:
+            self._of_all = copy.deepcopy(self._of_accepted)
+        age_s, self._last_stamp_s = self._of_all.age_s(uptime_s, now_s, stamp_s), stamp_s
+        if stamp_s > now_s + MAX_SKEW_S:
+            return None
+        self._of_accepted.age_s(uptime_s, now_s, stamp_s)
+        return age_s
+
+
+def from_meter(data: bytes) -> FromMeter:
+    """A meter's message, decoded. Raises Malformed."""
+    return decode(data, cast(type[FromMeter], FromMeter))
+
+
+def to_meter(data: bytes) -> ToMeter:
+    """A message for a meter, decoded. Raises Malformed."""
+    return decode(data, cast(type[ToMeter], ToMeter))

@@ -1,0 +1,37 @@
+"""What the operator has set for a feeder, and what follows from it. It changes only between rounds."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.settings import Settings
+from lowmere.core.secagg.noise import noise_for
+from lowmere.core.secagg.ranges import GridConnection
+
+
+@dataclass(frozen=True)
+class RoundConfig:
+    """The settings and the roster that a round is run with."""
+
+    settings: Settings
+    feeder: Feeder
+    merge: CheckedMerge
+    site_ids: frozenset[str]  # the installed farms, which are all that a round waits for
+    noise_kw: float
+    connections: dict[str, GridConnection]  # by farm
+
+    @classmethod
+    def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
+        """The config for this feeder, with its merge rule, its noise and its farms' connections."""
+        noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
+        site_ids = frozenset(site.site_id for site in feeder.installed_sites)
+        merge = CheckedMerge(feeder, settings.rule, noise_kw)
+        connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
+        return cls(settings, feeder, merge, site_ids, noise_kw, connections)
+
+
+def with_noise_floor(feeder: Feeder) -> Feeder:
+    """The feeder as it is once its farms have been invited at its present cap."""
+    return replace(feeder, least_noise_kw=noise_for(feeder.cap_kw))

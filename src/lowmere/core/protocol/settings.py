@@ -1,0 +1,135 @@
+"""What the operator sets for a whole cluster, and the prices and caps that make a round's outlook."""
+
+from collections.abc import Iterable
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from lowmere.core.grid.arrays import Floats, pack, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs
+from lowmere.core.grid.time import Timetable
+
+Seconds = Annotated[float, Meta(gt=0)]
+
+
+class Timings(Struct, frozen=True):
+    """How long each wait lasts, in real seconds. They decide how soon things happen, never what is safe."""
+
+    upload_window_s: Seconds = 60.0
+    check_window_s: Seconds = 120.0  # the longest wait for draws, even while they keep coming
+    grace_s: Seconds = 10.0  # how long a farm that is expected may keep the others waiting
+    patience_s: Seconds = 5.0  # how long a farm waits for a message that is due
+    beat_s: Seconds = 0.5  # between a worker's signs of life
+
+    def __post_init__(self) -> None:
+        if self.check_window_s < self.grace_s:
+            raise ValueError(
+                f"check_window_s must be at least grace_s ({self.grace_s:g}), not {self.check_window_s:g}"
+            )
+
+    @classmethod
+    def for_round(cls, round_s: float) -> "Timings":
+        """The defaults, cut down as far as it takes for a round to end in time."""
+        usual = cls()
+        return cls(
+            upload_window_s=min(usual.upload_window_s, round_s / 4),
+            check_window_s=min(usual.check_window_s, round_s / 2),
+            grace_s=min(usual.grace_s, round_s / 4),
+            patience_s=min(usual.patience_s, round_s / 2),
+        )
+
+
+class Settings(Struct, frozen=True):
+    """The whole cluster's settings."""
+
+    epoch_s: float  # when round 1 starts, on the feeder's clock
+    round_s: Seconds = 3600.0
+    rule: str = "default"
+    timings: Timings = Timings()
+    log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
+    evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # and its evidence
+
+    @property
+    def timetable(self) -> Timetable:
+        """When its rounds start."""
+        return Timetable(self.epoch_s, self.round_s)
+
+    def round_at(self, unix_s: float) -> int:
+        """The round that is in progress at this time."""
+        return self.timetable.round_at(unix_s)
+
+    def start_of(self, round: int) -> float:
+        """When this round starts, in Unix seconds."""
+        return self.timetable.start_of(round)
+
+
+class Prices(Struct, frozen=True):
+    """Consecutive intervals' prices per kWh, as float32. Nobody acts on them before `announced`."""
+
+    first: int
+    import_price: bytes
+    export_price: bytes
+    announced: int
+
+    @property
+    def rows(self) -> Floats:
+        """The import prices and the export prices. NaN is no price."""
+        return np.array([unpack(self.import_price), unpack(self.export_price)])
+
+    def over(self, *others: "Prices") -> "Prices":
+        """The whole UTC day's prices: these, and where these have none, the others' for that day."""
+        rows = np.full((2, DAY), np.nan)
+        for block in *others, self:
+            span = rows[:, block.first % DAY :][:, : block.rows.shape[1]]
+            span[:] = np.where(np.isnan(block.rows), span, block.rows)
+        return Prices(self.first - self.first % DAY, pack(rows[0]), pack(rows[1]), self.announced)
+
+
+class TemporaryCap(Struct, frozen=True):
+    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+
+    start: int
+    end: int
+    cap_kw: float
+    announced: int
+
+
+def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
+    """The lowest of a feeder's own cap and the temporary ones that hold in interval `now`."""
+    return min([cap_kw, *(cap.cap_kw for cap in caps if max(cap.start, cap.announced) <= now < cap.end)])
+
+
+def outlook_at(
+    now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap], known_at: int = 0
+) -> RoundInputs:
+    """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
+    first, known_at = now - PRICE_HISTORY, max(now, known_at)
+    prices = np.full((2, PRICE_HISTORY + 2 * HORIZON), np.nan, "<f4")
+    for block in tariff:
+        values = np.stack(
+            [np.frombuffer(block.import_price, "<f4"), np.frombuffer(block.export_price, "<f4")]
+        )
+        columns = block.first - first + np.arange(values.shape[1])
+        wanted = (columns >= 0) & (columns < prices.shape[1]) & (block.announced <= known_at)
+        prices[:, columns[wanted]] = values[:, wanted]
+    known = int(np.flatnonzero(np.isfinite(prices[0])).max(initial=-1)) + 1
+
+    intervals = now + np.arange(HORIZON)
+    temporary, announced = np.full(HORIZON, np.inf), [cap for cap in caps if cap.announced <= known_at]
+    beyond = (cap for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON)
+    later = tuple(sorted((max(cap.start, now + HORIZON), float(cap.cap_kw)) for cap in beyond))
+    for cap in announced:
+        during = (intervals >= cap.start) & (intervals < cap.end)
+        temporary[during] = np.minimum(temporary[during], cap.cap_kw)
+    coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
+    return RoundInputs(
+        now,
+        first,
+        prices[0, :known].tobytes(),
+        prices[1, :known].tobytes(),
+        cap_kw,
+        coming_kw.tobytes(),
+        later,
+    )

@@ -1,0 +1,124 @@
+"""What a farm makes sure of before it computes with a message, or saves it to compute with later.
+
+Compiled loops don't check their indexes, and a saved message would crash the farm again after each restart.
+A signature shows only who made an outcome, so its times and scales are held to what an honest owner can send.
+"""
+
+import math
+
+import numpy as np
+
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
+from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.limits.bids import NO_SALE
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
+from lowmere.core.limits.settings import BID_PRICES
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import Check, Open
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.policy import Policy
+from lowmere.core.secagg.masks import MAX_VALUES
+from lowmere.learning.update import PARAMETERS
+
+MAX_INTERVAL = 2**31
+MAX_CANDIDATES = MAX_VALUES // DAY  # No draw could hold more.
+MAX_FLOAT32 = float(np.finfo(np.float32).max)
+ROUNDING_S = 0.001
+
+
+class FromTheFuture(Malformed):
+    """The message's round has not begun by the farm's clock, so that clock or the sender's is wrong."""
+
+
+def validate_outlook(outlook: RoundInputs) -> None:
+    """Raises Malformed unless the times, the caps and the number of prices are in range."""
+    _require_between("outlook.now", outlook.now, 1 - MAX_INTERVAL, MAX_INTERVAL - 1)
+    _require_between("outlook.first", outlook.first, 1 - MAX_INTERVAL, MAX_INTERVAL - 1)
+    for field, prices in ("import_price", outlook.import_price), ("export_price", outlook.export_price):
+        if len(prices) not in range(0, 4 * (most := PRICE_HISTORY + 2 * HORIZON) + 1, 4):
+            raise Malformed(
+                f"`outlook.{field}` has {len(prices)} bytes, but must be up to {most} floats of 4"
+            )
+    _require_between("outlook.nominal_cap_kw", outlook.nominal_cap_kw, 0, math.nextafter(2.0**127, 0))
+    _require_row("outlook.cap_kw", outlook.cap_kw, -MAX_FLOAT32, MAX_FLOAT32, HORIZON)
+
+
+def validate_check(check: Check) -> None:
+    """Raises Malformed unless the noise and every candidate are in range."""
+    _require_between("len(candidates)", len(check.candidates), 1, MAX_CANDIDATES)
+    if not math.isfinite(check.noise_kw) or math.copysign(1, check.noise_kw) < 0:
+        raise Malformed(f"`noise_kw` is {check.noise_kw}, but must be finite, and have no minus sign")
+    for candidate in check.candidates:
+        _validate_policy(candidate)
+
+
+def validate_open(opened: Open, timetable: Timetable) -> None:
+    """Raises Malformed unless the outlook is in range, and is that of the message's round."""
+    validate_outlook(opened.outlook)
+    _require_within_round("outlook.now", opened.outlook.now, opened.round, timetable)
+
+
+def validate_times(outcome: Outcome, timetable: Timetable) -> None:
+    """Raises Malformed unless the outcome's round, version and times fit the timetable."""
+    start_s = timetable.start_of(outcome.round)
+    _require_between("version", outcome.version, 0, outcome.round)
+    _require_between("start_s", outcome.start_s, start_s - ROUNDING_S, start_s + ROUNDING_S)
+    _require_between("length_s", outcome.length_s, timetable.round_s, timetable.round_s)
+
+
+def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
+    """Raises Malformed unless the outcome is in range. It needs no clock, so it suits a saved one too."""
+    limit = outcome.limit
+    validate_times(outcome, timetable)
+    _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
+    _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
+    _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
+    _require_row("limit.share_scale", limit.share_scale, 0, 1)
+    _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
+    if limit.cleared:
+        _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
+    if limit.usual_price:
+        _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(BID_PRICES))
+    if limit.fallback_slope:
+        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+    _validate_policy(outcome.policy)
+
+
+def validate_round(round: int, timetable: Timetable, now_s: float) -> None:
+    """Raises FromTheFuture for a round that can't have begun by `now_s`.
+
+    A farm never goes back a round, so one from the future would shut out all those before it.
+    """
+    if round > (latest := timetable.latest_round(now_s)):
+        raise FromTheFuture(f"`round` is {round}, but by the farm's clock it can be at most {latest}")
+
+
+def _validate_policy(policy: Policy) -> None:
+    _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
+    _require_between("len(policy.price)", len(policy.price), 0, 0)
+    _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
+    event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
+    _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
+    _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
+    if policy.allowances.headroom:
+        _require_row("policy.allowances.headroom", policy.allowances.headroom, 0, OPEN)
+
+
+def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:
+    first, last = (int(timetable.start_of(each) // INTERVAL_S) for each in (round, round + 1))
+    _require_between(field, interval, first, last)
+
+
+def _require_row(field: str, data: bytes, least: float, most: float, count: int = DAY) -> None:
+    if len(data) != 4 * count:
+        raise Malformed(f"`{field}` has {len(data)} bytes, but must have {4 * count}")
+    values = np.frombuffer(data, "<f4")
+    for extreme in values.min(), values.max():
+        _require_between(field, float(extreme), least, most)
+
+
+def _require_between(field: str, value: float, least: float, most: float) -> None:
+    if not least <= value <= most:
+        expected = f"{least}" if least == most else f"between {least} and {most}"
+        raise Malformed(f"`{field}` is {value}, but must be {expected}")

@@ -1,0 +1,132 @@
+"""The public range of each value that a farm adds to the secure sum, and its rounding to a level in it.
+
+    value = low + step * level,    level from 0 to TOP_LEVEL
+
+`low` and `step` follow from the farm's connection, and are whole numbers of 1 / UNITS_PER_KW.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Annotated, NamedTuple
+
+import numpy as np
+from msgspec import Meta
+from numpy.typing import NDArray
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.history import WEEK_DAYS
+from lowmere.core.grid.site import UNSTATED_KW, Feeder, Site
+
+Integers = NDArray[np.int64]
+
+TOP_LEVEL = 511
+UNITS_PER_KW = 128  # A sum can then be 16 GW above the farms' lows before it wraps round.
+SUM_ROOM = 16e6  # of that, for the farms' values; the rest is for the noise
+MAX_CONNECTION_KW = 200_000
+UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW, if its connection is not stated
+MOST_CAPS = 2.0  # times the feeder's usual cap: the most of a connection that is used as a range
+VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
+MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
+# A farm's variance ends where this many standard deviations are its `import_kw`. The check takes no more of
+# them, so a false variance adds at most that, before the design event and the safety factor raise it.
+CONNECTION_SIGMAS = 3.5
+# Rounding errors add up to over this many times the root of the steps' squares with a chance under 2e-8.
+ROUNDING_BOUND = 3.0
+
+
+class ValueKind(IntEnum):
+    """What a value in the sum is."""
+
+    DRAW = 0  # from -export_kw to import_kw
+    BOUND = 1  # from 0 to import_kw: a draw with no sun, whose sum must not come out too low
+    DEMAND = 2  # from 0 to import_kw + export_kw, the span
+    VARIANCE = 3  # from 0 to (import_kw / CONNECTION_SIGMAS)^2
+    NET_BOUND = 4  # as BOUND, but net of solar, so from -export_kw
+    EXCESS = 5  # as BOUND, but of one day over the week's mean, so from -1/7 to 6/7 of the span
+
+
+class GridConnection(NamedTuple):
+    """The most that a farm can import and export, in whole kW."""
+
+    import_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
+    export_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
+
+    @classmethod
+    def of(cls, site: Site) -> "GridConnection":
+        """A site's connection, rounded up. One that is not stated is guessed from its share and battery."""
+        unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
+        sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
+        return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
+
+    def on_feeder(self, cap_kw: float) -> "GridConnection":
+        """The range that a farm uses: its connection, cut to MOST_CAPS times the feeder's cap.
+
+        A draw beyond that fails the check even when clipped, and a wider range would make its steps so coarse
+        that they fill the feeder.
+        """
+        most_kw = math.ceil(min(MOST_CAPS * cap_kw, MAX_CONNECTION_KW))
+        return GridConnection(min(self.import_kw, most_kw), min(self.export_kw, most_kw))
+
+    def fits_within(self, other: "GridConnection") -> bool:
+        """Whether it is no larger than `other` in either direction."""
+        return self.import_kw <= other.import_kw and self.export_kw <= other.export_kw
+
+
+def lows_and_steps(connections: Sequence[GridConnection]) -> tuple[Integers, Integers]:
+    """Each range's lowest value and its step, as farm x `ValueKind`, in 1 / UNITS_PER_KW kW."""
+    import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
+    span_kw = import_kw + export_kw
+    most_variance = np.ceil(import_kw**2 / (CONNECTION_SIGMAS**2 * VARIANCE_UNIT_KW)).clip(max=MAX_VARIANCE)
+    ranges_kw = {
+        ValueKind.DRAW: (-export_kw, span_kw),
+        ValueKind.BOUND: (0 * import_kw, import_kw),
+        ValueKind.DEMAND: (0 * span_kw, span_kw),
+        ValueKind.VARIANCE: (0 * span_kw, most_variance.astype(np.int64)),
+        ValueKind.NET_BOUND: (-export_kw, span_kw),
+        ValueKind.EXCESS: (-(span_kw // WEEK_DAYS), span_kw),
+    }
+    lows, spans = UNITS_PER_KW * np.stack([ranges_kw[kind] for kind in ValueKind], -1)
+    return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
+
+
+def part_of_sum_room(feeder: Feeder) -> float:
+    """The part of SUM_ROOM that a feeder's stated connections can fill. Above 1, a sum could wrap round."""
+    connections = [
+        GridConnection.of(site).on_feeder(feeder.cap_kw)
+        for site in feeder.sites
+        if site.import_kw < UNSTATED_KW
+    ]
+    _, steps = lows_and_steps(connections)
+    return float(steps.sum(0).max()) * TOP_LEVEL / UNITS_PER_KW / SUM_ROOM
+
+
+def too_large_to_sum(feeder: Feeder) -> str:
+    """Why a roster whose `part_of_sum_room` is above 1 is refused."""
+    return (
+        f"the connections of feeder {feeder.feeder_id} would need {part_of_sum_room(feeder):.0%} of what its "
+        "secure sum can hold; expected at most 100%. Check that they are in kW, or list the largest lower"
+    )
+
+
+def to_levels(
+    values: Floats, kinds: NDArray[np.uint8], connection: GridConnection, dither: Floats
+) -> Integers:
+    """Each value's level, after clipping to its range. `dither` is uniform from 0 to 1, one for each value.
+
+    Rounding is at random, since always rounding up would cost the feeder half a step for every farm.
+    """
+    (lows,), (steps,) = lows_and_steps([connection])
+    finite = np.nan_to_num(values, nan=np.inf).clip(-1e12, 1e12)
+    exact = (finite * UNITS_PER_KW - lows[kinds]) / steps[kinds]
+    levels: Integers = np.floor(exact + dither).clip(0, TOP_LEVEL).astype(np.int64)
+    return levels
+
+
+def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[GridConnection]) -> Floats:
+    """The sum of the values, given that of step * level. A bound gains what rounding may hide."""
+    lows, steps = lows_and_steps(connections)
+    rounding = np.minimum(steps.sum(0), ROUNDING_BOUND * np.linalg.norm(steps, axis=0))
+    is_bound = np.isin(list(ValueKind), (ValueKind.BOUND, ValueKind.NET_BOUND, ValueKind.EXCESS))
+    summed: Floats = (total + (lows.sum(0) + rounding * is_bound)[kinds]) / UNITS_PER_KW
+    return summed

@@ -1,0 +1,56 @@
+"""Backing the store up, and restoring it."""
+
+import asyncio
+
+from aiohttp import web
+
+from lowmere.replica.api.operators import store_revision
+from lowmere.replica.api.routes import Conflict, RequestContext, Routes, Stale
+from lowmere.store import layout
+from lowmere.store.after_theft import check_not_unconfirmed
+from lowmere.store.backup import Backup, pack, read_store, unpack
+from lowmere.store.client import Get, NoneNewer, under
+from lowmere.store.recovery_marker import marker_in
+from lowmere.store.restore import TURNED_BACK, Restored, StoreChanged, check_cluster, restore
+from lowmere.store.votes import VOTE_S
+
+routes = Routes(use_the_clock=True)
+
+MAX_BACKUP_BYTES = 2 * 2**30
+PATIENCE_S = 540.0  # for one to come and its restore to begin; less than a command waits
+
+
+@routes.get("/api/v1/backup", role="operator")
+async def take_backup(call: RequestContext) -> web.Response:
+    """A backup file, as `application/octet-stream`. Rounds go on while it is taken."""
+    (before,) = await call.client.read(Get(layout.GAP))
+    values = await read_store(call.client, VOTE_S)
+    if marker_in(before).is_restoring or [before] != await call.client.read(Get(layout.GAP)):
+        raise Conflict("a restore is unfinished, so a backup would be too")
+    data = await asyncio.to_thread(pack, Backup(call.config.member.cluster_id, call.clock.now_s(), values))
+    return web.Response(body=data, headers={"Cache-Control": "no-store"})
+
+
+@routes.post("/api/v1/restore", role="operator")
+async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
+    """Restore the backup file that is the request's body. If it is interrupted, send it again.
+
+    `force` goes ahead even if that undoes changes which the backup lacks.
+    """
+    backup = await asyncio.to_thread(unpack, await call.request.read())
+    check_cluster(backup, call.config.member.cluster_id)
+    if not force:
+        listed, cluster_key = call.config.replica_list_cache().replicas, call.config.cluster_key
+        check_not_unconfirmed(backup, listed, bytes.fromhex(cluster_key))
+    # Nothing that it could undo may be stored once its caller may have given up.
+    since = call.caller.since if call.caller else None
+    since = await store_revision(call) if since is None else since
+    spans = [Get(layout.NOTICE)] if force else map(under, TURNED_BACK)
+    call.conditions.extend(NoneNewer(span.key, span.end, since) for span in spans)
+    conditions = await call.with_login()
+    try:
+        return await restore(
+            call.client, backup, call.who, call.clock.now_s(), force=force, conditions=conditions
+        )
+    except StoreChanged:
+        raise Stale from None

@@ -1,0 +1,171 @@
+"""Routes to list, set and cancel temporary caps. Farms' shares scale with them."""
+
+import hashlib
+import math
+from datetime import datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.plausibility import temporary_cap_doubts
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import MAX_SKEW_S, time_at
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.errors import UserError
+from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
+from lowmere.replica.coordinator.clock_guard import is_in_the_future
+from lowmere.replica.coordinator.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import Get, Item, Put, value_of
+from lowmere.store.feeder_log import Tip, overrides_in
+from lowmere.store.recovery_marker import marker_in
+
+routes = Routes(use_the_clock=True)
+Time = Annotated[datetime, Meta(tz=True)]
+NO_END = 2**31
+LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
+
+
+class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
+    """A lower cap for a feeder, for a time."""
+
+    cap_kw: Annotated[float, Meta(gt=0)]
+    start: Time | None = None  # None: now
+    end: Time | None = None  # None: until it is cancelled
+
+
+class ListedCap(Struct, frozen=True):
+    """A temporary cap, with the id by which to cancel it."""
+
+    id: str
+    cap_kw: float
+    start: datetime
+    end: datetime | None
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
+async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
+    """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
+    await refuse_if_outvoted(call.client)
+    await named_feeders(call.client, feeder_id)
+    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
+    now = int(call.clock.now_s() // INTERVAL_S)
+    return [_shown(cap) for cap in _caps_in(stored, now) if cap.announced <= now]
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
+async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
+    """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
+
+    The live signal and farms' shares go by it from its start. If it starts before a round can be
+    checked against it, farms go to their shares until then.
+    """
+    await named_feeders(call.client, feeder_id)
+    keys = layout.FeederKeys(feeder_id)
+    (roster,), stored = await call.read(keys.roster, keys.caps)
+    feeder = decode(roster.value, Feeder)
+    lag_s = await lag_of_the_slowest_s(call.client)
+    cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
+    refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
+    writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
+    caps = _caps_in(stored, cap.announced)
+    while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
+        cap = replace(cap, announced=cap.announced - 1)
+    writes.append(Put(keys.caps, encode([*caps, cap])))
+    words = _in_words(cap)
+    message = f"{feeder_id} is capped at {words}.{consequence}"
+    if cap.cap_kw < feeder.lowest_cap_kw:
+        message += (
+            f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "
+            "have heard of it."
+        )
+    what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
+    await call.commit(what, *writes)
+    return Done(message)
+
+
+@routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
+async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
+    """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
+    await named_feeders(call.client, feeder_id)
+    key = layout.FeederKeys(feeder_id).caps
+    (stored,) = await call.read(key)
+    caps = _caps_in(stored, int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S))  # An owner's may lag.
+    if not (cap := next((each for each in caps if _shown(each).id == id), None)):
+        raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
+    words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
+    what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
+    caps.remove(cap)
+    await call.commit(what, Put(key, encode(caps)))
+    return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
+
+
+def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
+    """Every stored cap that has not ended by interval `now`."""
+    return [_shown(cap) for cap in _caps_in(items, now)]
+
+
+def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float) -> TemporaryCap:
+    """A cap from now on starts by the clock that is `lag_s` behind ours, since that may be the owner's."""
+    start_s = max(new.start.timestamp() if new.start else -math.inf, now_s - lag_s)
+    end_s = new.end.timestamp() if new.end and new.end.year < LAST_YEAR else NO_END * INTERVAL_S
+    if new.start and new.start.year == LAST_YEAR:
+        raise UserError(f"`start` is {new.start}, but must be before the year {LAST_YEAR}")
+    if end_s <= max(start_s, now_s):
+        raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
+    if new.cap_kw >= nominal_kw:
+        raise UserError(
+            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the feeder's {nominal_kw:g} kW; "
+            "or use `lowmere feeders set-cap`"
+        )
+    start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
+    return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
+
+
+async def fall_back_until_checked(
+    call: RequestContext, feeder_id: str, start_s: float
+) -> tuple[list[Put], str]:
+    """The order that keeps farms to their shares if a lower cap starts before a round can check it.
+
+    Returns it as writes, and as a sentence for the operator. Both are empty if none is needed.
+    """
+    keys, settings = layout.FeederKeys(feeder_id), await read_settings(call)
+    orders = overrides_in(*await call.read(keys.orders))
+    now_s = call.clock.now_s()
+    # The last round that may have opened without the new cap. Clocks that were ahead can have opened one
+    # early, and after a restore some are skipped. No farm goes by one from further in the future.
+    blind = settings.round_at(now_s + min(MAX_SKEW_S, settings.round_s / 2))
+    tips, gaps = await call.client.read(Get(keys.tip), Get(layout.GAP))
+    stored = value_of(tips, Tip, Tip()).round, marker_in(gaps).first_round - 1
+    blind = max([blind, *(round for round in stored if not is_in_the_future(round, settings, now_s))])
+    if not blind or start_s >= settings.timetable.checked_by(blind + 1):
+        return [], ""
+    sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+    return [Put(keys.orders, encode(replace(orders, share_through=blind)))], sentence
+
+
+async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
+    """When the last of a feeder's temporary caps ends; 0 if it has none."""
+    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
+    return max((cap.end for cap in _caps_in(stored, 0)), default=0) * INTERVAL_S
+
+
+def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
+    """The stored caps that have not ended by interval `now`."""
+    return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
+
+
+def _shown(cap: TemporaryCap) -> ListedCap:
+    end = time_at(cap.end) if cap.end < NO_END else None
+    return ListedCap(hashlib.sha256(encode(cap)).hexdigest()[:6], cap.cap_kw, time_at(cap.start), end)
+
+
+def _in_words(cap: TemporaryCap) -> str:
+    shown = _shown(cap)
+    until = f"{shown.end:%Y-%m-%d %H:%M} UTC" if shown.end else "further notice"
+    return f"{cap.cap_kw:g} kW from {shown.start:%Y-%m-%d %H:%M} UTC until {until}"

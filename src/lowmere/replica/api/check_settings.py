@@ -1,0 +1,79 @@
+"""What the operator tells a feeder's cap check: how careful to be, and what it may assume."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.plausibility import check_setting_doubts
+from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Safety
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.feeders import register_of
+from lowmere.replica.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import Put
+from lowmere.store.layout import FeederKeys
+
+routes = Routes()
+
+
+class CheckSettings(Struct, frozen=True):
+    """The settings in force, stated or not."""
+
+    safety: float  # multiplies the check's margin
+    design_rise: float  # of all farms' demand, as a fraction
+    design_shift_h: float  # of all farms' routines
+    firm_cap_kw: float  # Cut-off farms' fallback is sized to fit under a temporary cap this low.
+    is_firm_cap_stated: bool  # If not, it is half the cap.
+    uninstalled_sites: int
+    uninstalled_peak_kw: float  # of their summed load
+    is_peak_stated: bool  # If not, it is the sum of their shares.
+
+
+class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True):
+    """What is left out stays as it is."""
+
+    safety: Safety | None = None
+    design_rise: DesignRise | None = None
+    design_shift_h: DesignShift | None = None
+    firm_cap_kw: Amount | None = None
+    uninstalled_peak_kw: Amount | None = None
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/check-settings", role="viewer")
+async def get_check_settings(call: RequestContext, feeder_id: str) -> CheckSettings:
+    """The safety setting, design event, firm cap and uninstalled load that a feeder's cap check goes by."""
+    feeder = (await register_of(call, feeder_id)).feeder
+    return CheckSettings(
+        feeder.safety,
+        feeder.design_rise,
+        feeder.design_shift_h,
+        feeder.lowest_cap_kw,
+        feeder.firm_cap_kw is not None,
+        len(feeder.sites) - len(feeder.installed_sites),
+        feeder.uninstalled_kw,
+        feeder.uninstalled_peak_kw is not None,
+    )
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/check-settings", role="operator")
+async def set_check_settings(
+    call: RequestContext, feeder_id: str, body: CheckSettingsChange, insist: bool = False
+) -> Done:
+    """Change the settings of a feeder's cap check, from the next round.
+
+    A farm that is cut off keeps the fallback that it was last given.
+    """
+    given = body.given()
+    words = ", ".join(f"{key} {value:g}" for key, value in given.items())
+    what = AuditEvent(f"set the cap check of feeder {feeder_id}: {words}", AuditKind.FEEDER, feeder_id)
+    register = await register_of(call, feeder_id)
+    feeder = replace(register.feeder, **given)
+    if (body.firm_cap_kw or 0) > feeder.cap_kw:
+        raise Conflict(
+            f"`firm_cap_kw`: found {body.firm_cap_kw:g}; expected at most the cap of {feeder.cap_kw:g}"
+        )
+    refuse_doubts((each for each in check_setting_doubts(feeder) if each.field in given), insist)
+    message = f"From the next round, the cap check of feeder {feeder_id} has {words}."
+    if feeder.lowest_cap_kw < register.feeder.lowest_cap_kw:
+        message += " Farms that are cut off keep a fallback that was sized under the old firm cap."
+    await call.commit(what, Put(FeederKeys(feeder_id).roster, encode(feeder)))
+    return Done(message)

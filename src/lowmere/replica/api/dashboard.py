@@ -1,0 +1,66 @@
+"""The dashboard's files and its login. The files hold no data: the page asks the API like any client."""
+
+from importlib.resources import files
+
+from aiohttp import web
+from msgspec import Struct
+
+from lowmere.replica.api.login import COOKIE, bearer_token
+from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.store.credentials import cookie_for
+
+routes = Routes()
+
+_FILES = {each.name: each for each in (files("lowmere.replica") / "page").iterdir()}
+_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    ),
+    "Cache-Control": "no-cache",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+class LoginSession(Struct, frozen=True):
+    """Whose token or cookie a request carries."""
+
+    name: str
+
+
+@routes.get("/", role=None)
+async def page(call: RequestContext) -> web.Response:
+    """The operator's page."""
+    return await page_file(call, "index.html")
+
+
+@routes.get("/page/{name}", role=None)
+async def page_file(call: RequestContext, name: str) -> web.Response:
+    """One of the page's own files."""
+    if name not in _FILES:
+        raise NotFound("the page has no such file")
+    kind = _TYPES[name.rpartition(".")[2]]
+    return web.Response(body=_FILES[name].read_bytes(), content_type=kind, charset="utf-8", headers=_HEADERS)
+
+
+@routes.get("/api/v1/session", role="viewer")
+async def session(call: RequestContext) -> LoginSession:
+    """Who is asking."""
+    return LoginSession(call.who)
+
+
+@routes.post("/api/v1/session", role="viewer")
+async def log_in(call: RequestContext) -> web.Response:
+    """Set the page's cookie, which is good for reading only, for as long as the token is."""
+    response, cookie = web.Response(), cookie_for(bearer_token(call.request))
+    response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
+    return response
+
+
+@routes.delete("/api/v1/session", role=None)
+async def log_out(call: RequestContext) -> web.Response:
+    """Clear the page's cookie."""
+    response = web.Response()
+    response.del_cookie(COOKIE)
+    return response

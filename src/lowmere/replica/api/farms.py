@@ -1,0 +1,383 @@
+"""Routes to add and change feeders and their farms. No change may take the shares over the cap."""
+
+import math
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, site_doubts
+from lowmere.core.grid.site import (
+    MAX_AMOUNT,
+    Amount,
+    Battery,
+    Efficiency,
+    Feeder,
+    Site,
+    checked_id,
+    is_refitted,
+)
+from lowmere.core.protocol.codec import encode
+from lowmere.core.secagg.noise import NoiseFloor
+from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
+from lowmere.replica.api.caps import fall_back_until_checked, last_cap_ends_s
+from lowmere.replica.api.feeders import find_home, home_of, put_roster, read_sizes, register_of
+from lowmere.replica.api.routes import (
+    Conflict,
+    Done,
+    PartialChange,
+    RequestContext,
+    Routes,
+    Stale,
+    refuse_doubts,
+)
+from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.replica.coordinator.status_records.farm_reports import read_reports
+from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import Delete, Put
+from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
+
+routes = Routes(use_the_clock=True)
+
+NEEDS_THE_INSTALLER = (
+    " The farm uses no higher connection or lower backup than is in its farm.toml, "
+    "so its installer may have to change that too."
+)
+SUM_ERROR_KW = 1e-8  # of adding floats
+CapKw = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
+EnrolmentStatus = Literal["new", "invited", "joined", "revoked"]
+
+
+class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
+    """A farm to put on a roster: a row of sites.csv."""
+
+    site_id: str
+    feeder_id: str
+    share_kw: Amount
+    battery_kwh: Amount
+    battery_kw: Amount
+    efficiency: Efficiency
+    wear_per_kwh: Amount
+    import_kw: CapKw  # of its grid connection
+    export_kw: Amount | None = None  # by default, import_kw
+    backup_kwh: Amount = 0.0
+    installed: bool = True  # False: it draws, but has no controller yet. Joining makes it true.
+
+    def __post_init__(self) -> None:
+        checked_id(self.site_id)
+
+    def site(self) -> Site:
+        """The farm as the roster holds it. Raises Conflict if its backup is more than its battery."""
+        battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
+        if self.backup_kwh > battery.kwh:
+            raise Conflict(
+                f"backup_kwh would be {self.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}"
+            )
+        export_kw = self.import_kw if self.export_kw is None else self.export_kw
+        return Site(
+            self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh, self.installed
+        )
+
+
+class ListedFarm(NewFarm, frozen=True, kw_only=True):
+    """A farm on a roster, with its enrolment and its last health report."""
+
+    standing: EnrolmentStatus
+    invited_until: datetime | None
+    held_kw: float  # an earlier, higher share that it has yet to give up; else 0
+    must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
+    software: str | None = None  # as it last reported; null if it never has
+    faults: tuple[str, ...] = ()  # likewise
+    overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
+
+
+class FarmChange(PartialChange, frozen=True):
+    """New figures for a farm. What is left out stays as it is."""
+
+    share_kw: Amount | None = None
+    battery_kwh: Amount | None = None
+    battery_kw: Amount | None = None
+    efficiency: Efficiency | None = None
+    wear_per_kwh: Amount | None = None
+    import_kw: CapKw | None = None
+    export_kw: Amount | None = None
+    backup_kwh: Amount | None = None
+    installed: bool | None = None
+
+
+class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
+    """Whether to begin or to end the overruling of a farm's reported load."""
+
+    undo: bool = False
+
+
+class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
+    """A feeder to add."""
+
+    feeder_id: str
+    cap_kw: CapKw
+
+    def __post_init__(self) -> None:
+        checked_id(self.feeder_id)
+
+
+class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+    """A feeder's new nominal cap."""
+
+    cap_kw: CapKw
+    least_noise_kw: NoiseFloor | None = None  # Farms whose own floor is then above the noise refuse checks.
+
+
+@routes.get("/api/v1/farms", role="viewer")
+async def list_farms(call: RequestContext, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
+    """Every farm, or those of one feeder, or one farm."""
+    await refuse_if_outvoted(call.client)
+    sizes = await read_sizes(call)
+    no_farm_moved = list(call.conditions)
+    if site_id:
+        registers = [await home_of(call, site_id)]
+    else:
+        registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
+    farms = []
+    for register in registers:
+        reports = await read_reports(call.client, register.feeder.feeder_id)
+        for each in [site_id] if site_id else register.sites:
+            farm, report = _listed(call, register, each), reports.get(each)
+            farms.append(replace(farm, software=report.software, faults=report.faults) if report else farm)
+    if not (await call.client.txn(no_farm_moved, ())).succeeded:
+        raise Stale  # It could be listed on both feeders.
+    return farms
+
+
+@routes.post("/api/v1/farms", role="operator")
+async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) -> Done:
+    """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
+    what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
+    event = AuditEvent(what, AuditKind.FARM_ADDED, f"{body.feeder_id}/{body.site_id}")
+    sizes = await read_sizes(call)  # This is what keeps an id to one feeder.
+    if home := await find_home(call.client, body.site_id):
+        raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
+    register = await register_of(call, body.feeder_id)
+    after = _with(register, body.site(), NEW)
+    _must_fit(call, register, after)
+    refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
+    await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
+    raised = _raised_peak_in_words(register.feeder, after.feeder)
+    return Done(f"{body.site_id} is on the roster.{raised} Next: `lowmere farms invite {body.site_id}`.")
+
+
+@routes.post("/api/v1/farms/{site_id}", role="operator")
+async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insist: bool = False) -> Done:
+    """Change a farm's share, battery, connection or backup, or whether it is installed.
+
+    A lowered share is free for others once the farm has confirmed it, or after a week.
+    """
+    what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
+    register, now_s = await home_of(call, site_id), call.clock.now_s()
+    was, site = register.sites[site_id], replace(_listed(call, register, site_id), **body.given()).site()
+    enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+    if body.installed is False and enrolment.key != NEW.key and not enrolment.revoked:
+        raise Conflict(f"{site_id} has a controller that may charge. If that is gone, revoke it first")
+    if is_refitted(was, site):
+        enrolment = replace(enrolment, refitted_s=now_s)
+    is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
+    held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
+    heard_kw = max(enrolment.held_at(now_s) / enrolment.held_rise, was.share_kw)  # the most, unscaled
+    rise = held_kw / heard_kw if held_kw > heard_kw > 0 else 1.0
+    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=rise))
+    _must_fit(call, register, after)
+    doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
+    accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
+    refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
+    event = AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw)
+    await call.commit(event, *_puts(after.feeder, after.enrolments))
+    held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if is_held else ""
+    is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
+    raised = _raised_peak_in_words(register.feeder, after.feeder)
+    return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}")
+
+
+@routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
+async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) -> Done:
+    """Hold a farm's listed import_kw to be right, and stop reserving for load that it reports beyond that.
+
+    If the load is real, the cap can then be breached. The order ends when the farm's import_kw is changed.
+    """
+    register = await home_of(call, site_id)
+    listed = f"its listed {register.sites[site_id].import_kw:g} kW"
+    feeder = _with_overruling(register.feeder, site_id, not body.undo)
+    if body.undo:
+        what = f"ended the overruling of farm {site_id}"
+        done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
+    else:
+        what = f"overruled farm {site_id}: it draws no more than {listed}"
+        done = (
+            f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
+            f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
+        )
+    await call.commit(AuditEvent(what), *_puts(feeder, register.enrolments))
+    return Done(done)
+
+
+@routes.delete("/api/v1/farms/{site_id}", role="operator")
+async def remove_farm(call: RequestContext, site_id: str) -> Done:
+    """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
+    sizes = await read_sizes(call)
+    register = await home_of(call, site_id)
+    others = tuple(site for site in register.feeder.sites if site.site_id != site_id)
+    feeder = _with_overruling(replace(register.feeder, sites=others), site_id, False)
+    enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
+    event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
+    claim = Delete(layout.FeederKeys(feeder.feeder_id).claim(site_id))
+    await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder))
+    return Done(f"{site_id} is off the roster, and its share is free.")
+
+
+@routes.post("/api/v1/feeders", role="operator")
+async def add_feeder(call: RequestContext, body: NewFeeder, insist: bool = False) -> Done:
+    """Add a feeder with no farms. Its rounds are refused until it has enough for a secure sum."""
+    feeder = Feeder(body.feeder_id, body.cap_kw, ())
+    refuse_doubts(cap_doubts(feeder), insist)
+    what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
+    event = AuditEvent(what, AuditKind.FEEDER, feeder.feeder_id)
+    sizes = await read_sizes(call)
+    if feeder.feeder_id in sizes:
+        raise Conflict(f"there is already a feeder {feeder.feeder_id}")
+    keys = layout.FeederKeys(feeder.feeder_id)
+    await call.read(keys.roster, keys.register)  # A forced restore may have left them behind.
+    strays = map(Delete, (keys.meters, keys.caps, keys.orders))  # A thief may have left these.
+    await call.commit(event, *strays, *_puts(feeder, {}), _resized(sizes, feeder))
+    return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
+async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
+    """Change a feeder's cap for good. It is refused if the shares don't fit.
+
+    The live signal goes by it at once. Under a lower one, farms go to their shares until a round has been
+    checked against it.
+    """
+    register = await register_of(call, feeder_id)
+    feeder = replace(register.feeder, cap_kw=body.cap_kw)
+    if body.least_noise_kw is not None:
+        feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
+    enrolments = _with_rises_undone(register, body.cap_kw)
+    _must_fit(call, register, Register(feeder, enrolments, register.revisions))
+    refuse_doubts(cap_doubts(feeder), insist)
+    writes, consequence, now_s = list[Put](), "", call.clock.now_s()
+    if body.cap_kw < register.feeder.cap_kw:
+        writes, consequence = await fall_back_until_checked(call, feeder_id, now_s)
+    elif body.cap_kw > register.feeder.cap_kw and (end_s := await last_cap_ends_s(call, feeder_id)) > now_s:
+        enrolments = enrolments | _holding_their_parts(register, body.cap_kw, now_s, end_s)
+        consequence = " Under a temporary cap, each farm keeps its part of the cap until it confirms this."
+    what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
+    event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
+    await call.commit(event, *_puts(feeder, enrolments), *writes)
+    return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.{consequence}")
+
+
+def _holding_their_parts(
+    register: Register, cap_kw: float, now_s: float, end_s: float
+) -> dict[str, Enrolment]:
+    """The joined farms' enrolments, each holding the same part of this higher cap as it had of the last.
+
+    One that doesn't hear of the rise keeps that part of any temporary cap, and those last until `end_s`.
+    """
+    rise, until_s = cap_kw / register.feeder.cap_kw, min(end_s, now_s + SHARE_RELEASE_S)
+    return {
+        site_id: replace(
+            each,
+            held_kw=rise * register.taken_kw(site_id, now_s),
+            held_until_s=max(each.held_until_s, until_s),
+            held_rise=rise * (each.held_rise if each.held_at(now_s) else 1.0),
+        )
+        for site_id in register.sites
+        if (each := register.of(site_id)).key != NEW.key
+    }
+
+
+def _with_rises_undone(register: Register, cap_kw: float) -> dict[str, Enrolment]:
+    """The enrolments under this cap. If it is lower, what was held as a part of the cap falls with it."""
+    fall, enrolments = min(cap_kw / register.feeder.cap_kw, 1.0), {}
+    for site_id, each in register.enrolments.items():
+        rise = max(each.held_rise * fall, 1.0)
+        enrolments[site_id] = replace(each, held_kw=each.held_kw / each.held_rise * rise, held_rise=rise)
+    return enrolments
+
+
+def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
+    return Put(layout.FEEDERS, encode(sizes | {feeder.feeder_id: len(feeder.sites)}))
+
+
+def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
+    sites = register.sites | {site.site_id: site}
+    feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
+    if site.import_kw != register.sites.get(site.site_id, site).import_kw:
+        feeder = _with_overruling(feeder, site.site_id, False)  # The order was about the old figure.
+    was = register.sites.get(site.site_id)
+    if not site.installed and (not was or was.installed) and feeder.uninstalled_peak_kw is not None:
+        # The operator's figure was for the other sites.
+        feeder = replace(feeder, uninstalled_peak_kw=register.feeder.uninstalled_kw + site.share_kw)
+    return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+
+
+def _raised_peak_in_words(before: Feeder, after: Feeder) -> str:
+    if after.uninstalled_peak_kw == before.uninstalled_peak_kw:
+        return ""
+    return (
+        f" With its share, the uninstalled sites' peak is taken as {after.uninstalled_peak_kw:g} kW: "
+        f"correct that with `lowmere feeders set-check {after.feeder_id} --uninstalled-peak-kw`."
+    )
+
+
+def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder:
+    others = set(feeder.overruled) - {site_id}
+    return replace(feeder, overruled=tuple(sorted(others | {site_id} if is_overruled else others)))
+
+
+def _must_fit(call: RequestContext, before: Register, register: Register) -> None:
+    """Raises Conflict if a change takes the shares over the cap or the connections over the sum, or further.
+
+    The rounded shares in sites.csv may be a hair over already.
+    """
+    feeder, now_s = register.feeder, call.clock.now_s()
+    if part_of_sum_room(feeder) > max(part_of_sum_room(before.feeder), 1):
+        raise Conflict(too_large_to_sum(feeder))
+    was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
+    if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
+        return
+    problem = f"the shares of feeder {feeder.feeder_id} would be {taken_kw:.10g} kW"
+    problem += f", over a cap of {feeder.cap_kw:.10g} kW"
+    if holders := [site_id for site_id in register.sites if register.of(site_id).held_at(now_s)]:
+        problem += f", counting the old shares of {', '.join(holders[:5])}, until they confirm their new ones"
+    raise Conflict(problem)
+
+
+def _puts(feeder: Feeder, enrolments: dict[str, Enrolment]) -> list[Put]:
+    return [put_roster(feeder), put_enrolments(feeder.feeder_id, enrolments)]
+
+
+def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFarm:
+    site, enrolment, now_s = register.sites[site_id], register.of(site_id), call.clock.now_s()
+    battery, is_invited = site.battery, now_s < enrolment.invited_until_s
+    unjoined: EnrolmentStatus = "invited" if is_invited else "new"
+    return ListedFarm(
+        site_id,
+        register.feeder.feeder_id,
+        site.share_kw,
+        battery.kwh,
+        battery.kw,
+        battery.efficiency,
+        battery.wear_per_kwh,
+        site.import_kw,
+        site.export_kw,
+        site.backup_kwh,
+        site.installed,
+        standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
+        invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
+        held_kw=enrolment.held_at(now_s),
+        must_rotate=enrolment.must_rotate and not enrolment.revoked,
+        overruled=site_id in register.feeder.overruled,
+    )

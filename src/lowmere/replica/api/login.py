@@ -1,0 +1,102 @@
+"""Authentication of operators and viewers, by token or by the dashboard's cookie.
+
+Logins are always read through a quorum. Any copy of them could lack a removal, or a new login.
+"""
+
+import asyncio
+import contextlib
+import hmac
+from collections.abc import Iterable
+from pathlib import Path
+
+from aiohttp import web
+
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.runtime.files import write_atomically
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, value_of
+from lowmere.store.credentials import DIGEST_HEADER, Operator, Role, token_sha256
+from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
+
+COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
+REFRESH_S = 1.0
+
+
+def bearer_token(request: web.Request) -> str:
+    """The token in the request's `Authorization` header; empty if there is none."""
+    return request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+class Logins:
+    """Checks logins. It keeps the last that it read in the file `copy`, by which nobody is let in."""
+
+    def __init__(self, own: Client, monitor: Monitor, copy: Path) -> None:
+        self._own, self._monitor, self._copy = own, monitor, copy
+        self._last = b""
+        with contextlib.suppress(OSError):
+            self._last = copy.read_bytes()
+
+    async def name(self, request: web.Request, role: Role) -> str:
+        """The name of whoever sent the request. Raises an HTTP 401 or 403 unless they have the role.
+
+        Health matters most when this replica's own member is out, so the logins are then read from another.
+        """
+        if not bearer_token(request) and not _cookie(request, role) and DIGEST_HEADER not in request.headers:
+            raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
+        try:
+            logins = await self._read(self._own)
+        except StoreUnavailable:
+            logins = await self._read(await self._monitor.voter())
+        return name_among(logins, request, role)
+
+    def is_stranger(self, request: web.Request) -> bool:
+        """Whether the logins that were last read lack the sender, who is then told nothing of an outage."""
+        with contextlib.suppress(Malformed):
+            logins, digest = decode(self._last, tuple[Operator, ...]), request.headers.get(DIGEST_HEADER, "")
+            shown = token_sha256(digest)  # Hashed again, so that the comparison's time tells nothing.
+            is_known = any(token_sha256(each.token_sha256) == shown for each in logins)
+            return not is_known and not _sender(logins, request, "viewer")
+        return True
+
+    async def keep_copy(self) -> None:
+        """Keep the file up to date, until cancelled."""
+        saved = self._last
+        while True:
+            with contextlib.suppress(StoreUnavailable, HalfRestored):
+                await self._read(self._own)
+            if saved != (last := self._last):
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(write_atomically, self._copy, last, 0o600)
+                    saved = last
+            await asyncio.sleep(REFRESH_S)
+
+    async def _read(self, client: Client) -> list[Item]:
+        logins, settings, gaps = await client.read(*map(Get, (layout.OPERATORS, layout.SETTINGS, layout.GAP)))
+        refuse_if_half_restored(settings, gaps)
+        self._last = logins[0].value if logins else self._last
+        return logins
+
+
+def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
+    """As `Logins.name`, given what a read of the logins' key found."""
+    if not logins:
+        raise StoreUnavailable("the cluster is still being founded")
+    if not (sender := _sender(value_of(logins, tuple[Operator, ...], ()), request, role)):
+        raise web.HTTPUnauthorized(text="this token is not known, or has been removed")
+    if role == "operator" and sender.role != role:
+        raise web.HTTPForbidden(text=f"{sender.name} is a viewer, and may only look")
+    return sender.name
+
+
+def _sender(operators: Iterable[Operator], request: web.Request, role: Role) -> Operator | None:
+    token = bearer_token(request)
+    shown = token_sha256(token or _cookie(request, role))
+    for each in operators:
+        if hmac.compare_digest(each.token_sha256 if token else each.cookie_sha256, shown):
+            return each
+    return None
+
+
+def _cookie(request: web.Request, role: Role) -> str:
+    return request.cookies.get(COOKIE, "") if (request.method, role) == ("GET", "viewer") else ""

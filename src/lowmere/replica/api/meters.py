@@ -1,0 +1,180 @@
+"""A feeder's meters and its live loop's settings: adding, joining, listing and revoking."""
+
+import hmac
+import secrets
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE
+from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
+from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
+from lowmere.replica.api.feeders import named_feeders, put_roster, register_of
+from lowmere.replica.api.meter_readings import key_of_token
+from lowmere.replica.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
+from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.runtime.pki.authority import fingerprint, offered_key
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.credentials import MeterEnrolment, Meters, read_meters, token_sha256
+
+routes = Routes(use_the_clock=True)
+
+
+class NewMeter(Struct, frozen=True, forbid_unknown_fields=True):
+    """A meter to add at a feeder's head."""
+
+    meter_id: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}(?!\n)$")]
+    posts_to_api: bool = False  # True for a control system, and False for `lowmere meter`
+    life_s: Annotated[float, Meta(gt=0, le=366 * 86400)] = 14 * 86400  # of the invitation to join
+
+
+class MeterAdded(Struct, frozen=True):
+    """A new meter's secret, which is shown this once. The cluster keeps only a digest."""
+
+    secret: str  # a control system's bearer token, or what `lowmere meter join` must show
+    turned_on: bool  # whether this made the feeder metered
+    is_too_few: bool  # whether the feeder still needs another meter for its bold allowance
+
+
+class ListedMeter(Struct, frozen=True):
+    """A meter, and how far its enrolment has got."""
+
+    meter_id: str
+    standing: Literal["invited", "expired", "joined", "api", "revoked"]
+    invited_until: datetime | None
+
+
+class FeederMeters(Struct, frozen=True):
+    """A feeder's meters, and its live loop's settings."""
+
+    feeder_id: str
+    metered: bool
+    response_s: float
+    meters: list[ListedMeter]
+    goes_by: int  # the feeder's `meters` setting
+
+
+class LoopChange(PartialChange, frozen=True):
+    """New settings for a feeder's live loop. What is left out stays as it is."""
+
+    metered: bool | None = None
+    response_s: Annotated[float, Meta(ge=0, le=MAX_RESPONSE_S)] | None = None
+    # How many meters the feeder goes by. With 1, that meter alone releases the bold allowance.
+    meters: Annotated[int, Meta(ge=1, le=MAX_METERS)] | None = None
+
+
+@routes.get("/api/v1/meters", role="viewer")
+async def list_meters(call: RequestContext, feeder_id: str = "") -> list[FeederMeters]:
+    """The meters and the live loop's settings of every feeder, or of one."""
+    await refuse_if_outvoted(call.client)
+    listed, now_s = [], call.clock.now_s()
+    for each in await named_feeders(call.client, feeder_id or None):
+        feeder, meters = (await register_of(call, each)).feeder, await read_meters(call.client, each)
+        rows = [_listed(*meter, now_s) for meter in sorted(meters.enrolments.items())]
+        listed.append(FeederMeters(each, feeder.metered, feeder.response_s, rows, feeder.meters))
+    return listed
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/meters", role="operator")
+async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> MeterAdded:
+    """Add a meter at a feeder's head. The first makes the feeder metered.
+
+    A meter that has been revoked, or has yet to join, can be added again with a new secret.
+    """
+    secret, meter_id = secrets.token_hex(24), body.meter_id
+    register, meters = await register_of(call, feeder_id), await _meters_of(call, feeder_id)
+    before = meters.enrolments.get(meter_id, MeterEnrolment(key=b""))
+    if before.key != b"" and not before.revoked:
+        raise Conflict(f"feeder {feeder_id} already has a meter {meter_id}; revoke it first")
+    if body.posts_to_api:
+        added = MeterEnrolment(fingerprint(key_of_token(secret).public_key()), posts_to_api=True)
+    else:
+        until_s = call.clock.now_s() + body.life_s
+        added = MeterEnrolment(before.key, before.revoked, False, token_sha256(secret), until_s)
+    turns_on = not meters.enrolments and not register.feeder.metered
+    what = f"added meter {meter_id} to feeder {feeder_id}"
+    what += ", to post to the API" * body.posts_to_api + ", and made the feeder metered" * turns_on
+    writes = [meters.put({meter_id: added})]
+    writes += [put_roster(replace(register.feeder, metered=True))] if turns_on else []
+    await call.commit(AuditEvent(what), *writes)
+    is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
+    return MeterAdded(secret, turns_on, is_alone)
+
+
+@routes.post(METER_JOIN_PATH, role=None)
+async def join_meter(call: RequestContext, body: MeterApplication) -> MeterAdmission:
+    """Use up a meter's invitation, and get its certificate. The same key may ask again."""
+    feeder_id, meter_id, tls_key = body.feeder_id, body.meter_id, offered_key(body.tls_key)
+    key = fingerprint(tls_key)
+    meters = await _meters_of(call, feeder_id)
+    enrolment = meters.enrolments.get(meter_id, MeterEnrolment())
+    if not hmac.compare_digest(enrolment.invitation_sha256, token_sha256(body.secret)):
+        raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+    await check_clock_for_joining(call, enrolment)
+    if enrolment.invited_until_s or enrolment.key != key:
+        must_be_open("meter", enrolment, key, call.clock.now_s())
+        joined = meters.put({meter_id: replace(enrolment, key=key, revoked=False, invited_until_s=0.0)})
+        await call.commit(AuditEvent(f"joined feeder {feeder_id}"), joined, who=f"meter {meter_id}")
+    return MeterAdmission(
+        cap_kw=(await register_of(call, feeder_id)).feeder.cap_kw,
+        replicas=await worker_addresses(call, feeder_id),
+        certificate=call.config.farm_authority().admit(meter_id, tls_key, meter_of=feeder_id),
+        trusted=Path(call.config.member.tls.trusted).read_bytes(),
+        cluster_key=bytes.fromhex(call.config.cluster_key),
+        replica_list=Path(call.config.replica_list).read_bytes(),
+    )
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/revoke", role="operator")
+async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> Done:
+    """Shut a meter's key, token and any invitation out for good, and cut its connections."""
+    register, meters = await register_of(call, feeder_id), await _meters_of(call, feeder_id)
+    if not (enrolment := meters.enrolments.get(meter_id)):
+        raise NotFound(f"there is no meter {meter_id} on feeder {feeder_id}")
+    revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
+    what = f"revoked meter {meter_id} of feeder {feeder_id}"
+    await call.commit(AuditEvent(what), meters.put(revoked))
+    left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
+    if register.feeder.metered and left == 1:
+        return Done(
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has one left, so its farms keep to their firm "
+            "limits until you add another."
+        )
+    if register.feeder.metered and not left:
+        return Done(
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has no other, so its farms keep to their firm "
+            f"limits. Add one, or run `lowmere feeders set-loop {feeder_id} --not-metered`."
+        )
+    return Done(f"Meter {meter_id} is shut out.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
+async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Done:
+    """Set whether a feeder is steered by meters, by how many, and its batteries' delay.
+
+    The signal follows at once. A bold allowance comes with the first round that is checked with a meter.
+    """
+    feeder = replace((await register_of(call, feeder_id)).feeder, **body.given())
+    state = f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
+    state += f", going by {feeder.meters} meter(s)" if body.meters else ""
+    note = f" Note that {ONE_METER_NOTE}." if feeder.metered and feeder.meters == 1 else ""
+    what = AuditEvent(f"set feeder {feeder_id} to {state}", AuditKind.FEEDER, feeder_id)
+    await call.commit(what, put_roster(feeder))
+    return Done(f"Feeder {feeder_id} is now {state}.{note}")
+
+
+async def _meters_of(call: RequestContext, feeder_id: str) -> Meters:
+    meters = await read_meters(call.client, feeder_id)
+    call.conditions.append(meters.unchanged())
+    return meters
+
+
+def _listed(meter_id: str, enrolment: MeterEnrolment, now_s: float) -> ListedMeter:
+    if now_s < enrolment.invited_until_s:
+        return ListedMeter(meter_id, "invited", datetime.fromtimestamp(int(enrolment.invited_until_s), UTC))
+    if enrolment.invited_until_s or enrolment.revoked:
+        return ListedMeter(meter_id, "expired" if enrolment.invited_until_s else "revoked", None)
+    return ListedMeter(meter_id, "api" if enrolment.posts_to_api else "joined", None)

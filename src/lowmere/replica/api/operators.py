@@ -1,0 +1,99 @@
+"""Routes for the logins of operators and viewers, and for the audit log."""
+
+from datetime import UTC, datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import astuple
+
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
+from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind, read_changes
+from lowmere.store.client import Get, Put, RevisionIs
+from lowmere.store.credentials import Operator, Role, new_operator, read_operators
+
+routes = Routes()
+
+
+class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
+    """Someone who may log in, and their role."""
+
+    name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}(?!\n)$")]
+    role: Role = "operator"
+
+
+class NewToken(Struct, frozen=True):
+    """A login's token, which is shown this once. The cluster keeps only its digest."""
+
+    name: str
+    token: str
+
+
+class ListedAuditEntry(Struct, frozen=True):
+    """One entry of the audit log."""
+
+    time: datetime
+    who: str
+    what: str
+    kind: AuditKind
+    target: str
+    value: float | None
+
+
+@routes.get("/api/v1/changes", role="viewer")
+async def list_changes(
+    call: RequestContext, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
+) -> list[ListedAuditEntry]:
+    """Every change, with who made it. The newest comes first."""
+    changes = await read_changes(call.client, limit)
+    return [
+        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), *astuple(each)[1:]) for each in changes
+    ]
+
+
+@routes.get("/api/v1/revision", role="viewer")
+async def store_revision(call: RequestContext) -> int:
+    """The store's revision, to send with a change in the header `Lowmere-Since`.
+
+    However late that change arrives, it then undoes nothing that was stored after this: it gets a 412.
+    """
+    return (await call.client.txn((), [Get(layout.NOTICE)])).revision
+
+
+@routes.get("/api/v1/operators", role="viewer")
+async def list_operators(call: RequestContext) -> list[OperatorAccount]:
+    """Who may log in."""
+    return [OperatorAccount(each.name, each.role) for each in await _operators(call)]
+
+
+@routes.post("/api/v1/operators", role="operator")
+async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
+    """Give someone a token of their own."""
+    operators = await _operators(call)
+    if any(each.name == body.name for each in operators):
+        raise Conflict(f"{body.name} already has a token; remove it first")
+    added, token = new_operator(body.name, body.role)
+    what = AuditEvent(f"added {body.name} as {body.role}", AuditKind.LOGIN, body.name)
+    await call.commit(what, Put(layout.OPERATORS, encode([*operators, added])))
+    return NewToken(body.name, token)
+
+
+@routes.delete("/api/v1/operators/{name}", role="operator")
+async def remove_operator(call: RequestContext, name: str) -> Done:
+    """Make someone's token worthless."""
+    operators = await _operators(call)
+    others = [each for each in operators if each.name != name]
+    if len(others) == len(operators):
+        raise NotFound(f"nobody is called {name}")
+    if not any(each.role == "operator" for each in others):
+        raise Conflict(f"{name} is the last operator; add another first")
+    what = AuditEvent(f"removed the login of {name}", AuditKind.LOGIN_REMOVED, name)
+    await call.commit(what, Put(layout.OPERATORS, encode(others)))
+    return Done(f"{name} can no longer log in.")
+
+
+async def _operators(call: RequestContext) -> tuple[Operator, ...]:
+    operators, revision = await read_operators(call.client)
+    call.conditions.append(RevisionIs(layout.OPERATORS, revision))
+    return operators

@@ -1,0 +1,192 @@
+"""Routes that show how rounds ended, and why."""
+
+import math
+import time
+from datetime import UTC, datetime
+from itertools import zip_longest
+from typing import Annotated, Literal, NamedTuple
+
+from msgspec import Meta, Struct
+from msgspec.structs import asdict
+
+from lowmere.alarms import Alarm, only_alarms, only_notices
+from lowmere.core.grid.arrays import Floats, slots_from, unpack
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.codec import Number
+from lowmere.core.protocol.records import Evidence
+from lowmere.learning.update import PARAMETERS
+from lowmere.replica.api.breakdown import Breakdown, breakdowns
+from lowmere.replica.api.feeders import named_feeders
+from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.store.client import Get
+from lowmere.store.feeder_log import read_evidence
+from lowmere.store.layout import LAST, SIGNATURES_LOST, FeederKeys
+from lowmere.store.votes import VOTE_S, StoredHead, read_head
+
+routes = Routes()
+
+# Unsigned: it passed the check, but no majority of the replicas would sign it, so no farm has its version.
+# Waiting: a majority may yet do so. That round has not ended, and is given only to those who ask for it.
+# Unknown: a backup or a recovery found it waiting, and what became of it was lost with the store.
+Ending = Literal["published", "refused", "unsigned", "waiting", "unknown"]
+
+
+class EndedRound(NamedTuple):
+    """A round's evidence, and what became of its version."""
+
+    evidence: Evidence
+    ending: Ending
+
+
+class RoundSummary(Struct, frozen=True):
+    """How one round ended."""
+
+    round: int
+    start: datetime
+    outcome: Ending
+    version: int  # the active one afterwards
+    policy_sha256: str | None
+    reason: str
+    checked_peak_kw: float  # with the reserve, where there was least to spare
+    cap_kw: float
+    updates_counted: int
+    sites_checked: int
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
+    named_farms: int  # how many were surely at fault
+    median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
+    parameters: dict[str, float] | None  # of a published version
+    measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
+    hour_caps_kw: list[float]  # the cap in the four intervals from its start
+
+
+class RoundDetail(RoundSummary, frozen=True):
+    """A round's summary, with the check's sums. A list by slot has 96 values, from 00:00 UTC."""
+
+    summed_kw: list[float]  # by slot; empty if there was no usable sum
+    reserve_kw: list[float]  # by slot; the reserve and the margin together
+    caps_kw: list[float]  # by slot
+    attempts: int
+    rejected: dict[str, int]  # messages, by reason
+    named: dict[str, str]  # the farms that were surely at fault, and why
+    safety: float  # the feeder's safety factor in this round
+    tightest_slot: int  # where there was least to spare, firm or bold
+    firm: Breakdown | None  # None for a round from before the check's terms were stored
+    bold: Breakdown | None  # None unless the round checked a bold allowance
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
+async def list_rounds(
+    call: RequestContext,
+    feeder_id: str,
+    limit: Annotated[int, Meta(ge=1, le=720)] = 24,
+    waiting: bool = False,
+) -> list[RoundSummary]:
+    """The latest rounds, newest first. One that is missing never ran.
+
+    What is said of them never changes. `waiting=true` adds a last round that still waits for signatures.
+    """
+    found = await _ended_rounds(call, feeder_id, 1, limit, newest_first=True, waiting=waiting)
+    return [_round(*each) for each in reversed(found)]
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")
+async def explain_round(
+    call: RequestContext, feeder_id: str, round: Number, waiting: bool = False
+) -> RoundDetail:
+    """Why a round was published or refused, with every term of the cap check in each slot.
+
+    A round that still waits for signatures is undecided, unless `waiting=true`.
+    """
+    evidence, ending = await ended_round(call, feeder_id, round, waiting)
+    firm, bold = breakdowns(evidence)
+    return RoundDetail(
+        **asdict(_round(evidence, ending)),
+        summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
+        reserve_kw=unpack(evidence.verdict.reserve_kw).round(1).tolist(),
+        caps_kw=_caps_kw(evidence).tolist(),
+        attempts=evidence.attempts,
+        rejected=evidence.rejected,
+        named=evidence.named,
+        safety=evidence.verdict.safety,
+        tightest_slot=evidence.verdict.tightest_slot,
+        firm=firm,
+        bold=bold,
+    )
+
+
+async def ended_round(call: RequestContext, feeder_id: str, round: int, waiting: bool) -> EndedRound:
+    """One round's stored evidence, and how it ended. Raises NotFound."""
+    found = await _ended_rounds(call, feeder_id, round, limit=1, newest_first=False, waiting=waiting)
+    if not found or found[0].evidence.round != round:
+        raise NotFound(f"round {round} of {feeder_id} is undecided, never ran, or is no longer kept")
+    return found[0]
+
+
+async def _ended_rounds(
+    call: RequestContext, feeder_id: str, first_round: int, limit: int, newest_first: bool, waiting: bool
+) -> list[EndedRound]:
+    """Oldest first. Evidence is stored before it is signed, so it can't say whether farms got its version.
+
+    A mark says that they didn't, and for the last round the votes do.
+    """
+    await named_feeders(call.client, feeder_id)
+    keys, cluster_key = FeederKeys(feeder_id), bytes.fromhex(call.config.cluster_key)
+    if not (last := await read_head(call.client, keys, cluster_key, time.monotonic() + VOTE_S)):
+        return []
+    last_round = last.outcome.round
+    found = await read_evidence(call.client, feeder_id, first_round, limit + 1, newest_first, last_round)
+    found.sort(key=lambda each: each.round)
+    (marks,) = await call.client.read(Get(keys.unsigned(first_round), keys.unsigned(LAST)))
+    marked = {each.key: each.value for each in marks}
+    ended = [
+        EndedRound(each, _ending(each, after, marked.get(keys.unsigned(each.round)), last))
+        for each, after in zip_longest(found, found[1:])
+    ]
+    ended = [each for each in ended if waiting or each.ending != "waiting"]
+    return ended[-limit:] if newest_first else ended[:limit]
+
+
+def _ending(evidence: Evidence, after: Evidence | None, mark: bytes | None, last: StoredHead) -> Ending:
+    if not evidence.version:
+        return "refused"
+    is_last = evidence.round == last.outcome.round
+    if mark == SIGNATURES_LOST and not (is_last and (last.is_signed or last.is_waiting)):
+        return "unknown"
+    if is_last:
+        return "waiting" if last.is_waiting else "published" if last.is_signed else "unsigned"
+    is_marked = mark is not None
+    if after and not after.marks_unsigned:  # Then only a base that has not moved shows it.
+        is_marked |= after.base_version == evidence.base_version
+    return "unsigned" if is_marked else "published"
+
+
+def _caps_kw(evidence: Evidence) -> Floats:
+    return (evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1)
+
+
+def _round(evidence: Evidence, ending: Ending) -> RoundSummary:
+    verdict, policy = evidence.verdict, evidence.policy if ending == "published" else None
+    slots = slots_from(int(evidence.start_s // INTERVAL_S))[:INTERVALS_PER_HOUR]
+    return RoundSummary(
+        round=evidence.round,
+        start=datetime.fromtimestamp(evidence.start_s, UTC),
+        outcome=ending,
+        version=evidence.round if policy else evidence.base_version,
+        policy_sha256=evidence.policy_sha256 if policy else None,
+        reason=verdict.reason,
+        checked_peak_kw=verdict.checked_peak_kw,
+        cap_kw=verdict.cap_kw,
+        updates_counted=len(evidence.counted),
+        sites_checked=len(evidence.checked),
+        alarms=only_alarms(verdict.alarms),
+        notices=only_notices(verdict.alarms),
+        named_farms=len(evidence.named),
+        median_reward=evidence.median_reward,
+        parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
+        measured_kw=[
+            None if math.isnan(kw) else round(kw, 1) for kw in unpack(evidence.measured_kw).tolist()
+        ],
+        hour_caps_kw=_caps_kw(evidence)[slots].tolist(),
+    )

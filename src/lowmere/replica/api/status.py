@@ -1,0 +1,70 @@
+"""How the cluster is: for people, for Prometheus, and for whatever restarts replicas or routes to them."""
+
+from aiohttp import web
+
+from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.replica.monitoring.health import FeederDetail, Health
+from lowmere.replica.monitoring.metrics import CONTENT_TYPE, exposition
+from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
+
+routes = Routes()
+MONITOR = web.AppKey("monitor", Monitor)
+
+
+@routes.get("/api/v1/status", role="viewer")
+async def get_status(call: RequestContext) -> Health:
+    """Whether rounds are running, what needs attention, and a line for each replica and feeder.
+
+    It shows every change that was confirmed before it was asked for. Without a quorum it answers 503,
+    with the replicas' states under `outage`.
+    """
+    health = await call.request.app[MONITOR].current_health()
+    if not health.quorum:
+        raise NoQuorum(health)
+    await refuse_if_outvoted(call.request.app[MONITOR].source)
+    return health
+
+
+@routes.get("/api/v1/feeders/{feeder_id}", role="viewer")
+async def get_feeder(call: RequestContext, feeder_id: str) -> FeederDetail:
+    """A feeder's round in progress, and which farms are late, silent or in fallback."""
+    for feeder in (await get_status(call)).feeders:
+        if feeder.feeder_id == feeder_id:
+            return await call.request.app[MONITOR].detail(feeder)
+    raise NotFound(f"there is no feeder {feeder_id}")
+
+
+@routes.get("/metrics", role="viewer")
+async def get_metrics(call: RequestContext) -> web.Response:
+    """The status, in Prometheus's text format."""
+    return web.Response(body=exposition(await get_status(call)), headers={"Content-Type": CONTENT_TYPE})
+
+
+@routes.get("/healthz", role=None)
+async def is_healthy(call: RequestContext) -> web.Response:
+    """200 if this replica is in working order, whatever has become of the others. Otherwise 503.
+
+    Either way a header holds its replica list, by which a command tells whom it may show its token.
+    """
+    if (status := await call.request.app[MONITOR].own_status()) is None:
+        answer = _probe("the supervisor does not answer")
+    else:
+        answer = _probe("etcd keeps failing" if status.is_failing else None)
+    answer.headers.update(call.config.replica_list_cache().headers())
+    return answer
+
+
+@routes.get("/readyz", role=None)
+async def is_ready(call: RequestContext) -> web.Response:
+    """200 if this replica has caught up, votes in a quorum and can own feeders. Otherwise 503."""
+    health = await call.request.app[MONITOR].health()
+    me = next((each for each in health.replicas if each.name == health.answered_by), None)
+    if not me or me.state != "voting" or not health.quorum:
+        return _probe("not voting in a quorum")
+    return _probe(None if me.workers else "no worker is fit to own a feeder")
+
+
+def _probe(fault: str | None) -> web.Response:
+    """A health probe's answer. Anyone may ask, so its text names no replica or feeder."""
+    return web.Response(status=503 if fault else 200, text=f"{fault or 'ok'}\n")

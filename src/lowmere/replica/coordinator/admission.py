@@ -1,0 +1,157 @@
+"""Admission to the farms' port. A connection is identified by its certificate, once its handshake is over.
+
+That alone bounds nothing: a farm can have any number of keys certified, and a replica's folder any name. So
+a connection is also counted as unproven, until the register has accepted its key.
+"""
+
+import asyncio
+import resource
+import socket
+import ssl
+import time
+from collections import Counter
+from collections.abc import Callable
+from typing import NoReturn
+
+from lowmere.runtime.pki.authority import fingerprint
+from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
+from lowmere.runtime.pki.tls import common_name, peer_key
+
+# Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
+HANDSHAKES_PER_BATCH = 8
+BATCH_S = 0.02  # the longest wait between batches, however busy we are
+PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
+MAX_HANDSHAKES = 512
+HANDSHAKE_S = 20.0
+CROWDED_HANDSHAKE_S = 2.0  # for the address with the most handshakes, while others wait for room
+MAX_WAITING = 16384
+CONNECTIONS_PER_FARM = 4  # counted by key: a revoked certificate has the name of a farm that joined again
+UNPROVEN_PER_NAME = 2 * CONNECTIONS_PER_FARM  # so that it takes more than one old key to crowd a farm
+MAX_UNPROVEN = 128  # beyond the farms that may have to wait here for a takeover
+SWEEP_S = 5.0
+
+
+async def _wait_for_idle_loop() -> None:
+    """Wait until the event loop is idle, or for BATCH_S.
+
+    Waiting for a batch to finish instead would let its slowest farm set the pace.
+    """
+    latest_s = time.monotonic() + BATCH_S
+    while (began_s := time.monotonic()) < latest_s:
+        await asyncio.sleep(PROBE_S)
+        if time.monotonic() < began_s + 2 * PROBE_S:
+            return
+
+
+class _Unproven:
+    """The connections whose keys the register has not accepted. Each group is oldest first."""
+
+    def __init__(self) -> None:
+        self.all: dict[asyncio.BaseProtocol, tuple[str, InboundConnection]] = {}  # by HTTP protocol
+        self._by_name: dict[str, dict[InboundConnection, None]] = {}
+        self._by_address: dict[str, dict[InboundConnection, None]] = {}
+
+    def add(self, connection: InboundConnection, name: str, room: int) -> InboundConnection | None:
+        """Returns the one that must make way, if any: the oldest of the address that has the most."""
+        self.all[connection.http] = name, connection
+        self._by_address.setdefault(connection.address, {})[connection] = None
+        (named := self._by_name.setdefault(name, {}))[connection] = None
+        if len(named) > UNPROVEN_PER_NAME:
+            counts = Counter(each.address for each in named)
+            return max(named, key=lambda each: counts[each.address])
+        if len(self.all) <= room:
+            return None
+        busiest = max(self._by_address.values(), key=len)
+        return next(iter(busiest))
+
+    def remove(self, http: asyncio.BaseProtocol) -> None:
+        if http in self.all:
+            name, connection = self.all.pop(http)
+            for groups, key in (self._by_name, name), (self._by_address, connection.address):
+                del groups[key][connection]
+                if not groups[key]:
+                    del groups[key]
+
+
+class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
+    """Paces TLS handshakes. An address that floods us, or stalls its handshakes, mostly delays itself."""
+
+    def __init__(
+        self,
+        tls: ssl.SSLContext,
+        http: Callable[[], asyncio.Protocol],
+        on_excess: Callable[[str, bytes], None],
+        most_waiting: Callable[[], int],
+        is_registered: Callable[[str, bytes], bool],
+    ) -> None:
+        """`on_excess` is given the name and the key's fingerprint of a farm with too many connections.
+
+        `most_waiting` is how many farms may have to wait here for a takeover. `is_registered` is true of a
+        key that is already known to be the farm's own, which its old keys then can't crowd out.
+        """
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        super().__init__(min(MAX_WAITING, most_files // 2), MAX_WAITING, CONNECTIONS_PER_FARM)
+        self._tls, self._http, self._on_excess = tls, http, on_excess
+        self._started, self._unproven, self._most_waiting = 0, _Unproven(), most_waiting
+        self._is_registered = is_registered
+
+    def is_unproven(self, http: asyncio.BaseProtocol) -> bool:
+        """Whether this connection still counts as one that the register has not accepted."""
+        return http in self._anonymous or http in self._unproven.all
+
+    def admit(self, http: asyncio.BaseProtocol) -> None:
+        """Note that the register has accepted this connection's key."""
+        self._unproven.remove(http)
+
+    def ended(self, http: asyncio.BaseProtocol) -> None:
+        """Forget an unproven connection at once, and so free its buffers."""
+        if http in self._unproven.all:
+            self._close(self._unproven.all[http][1])
+
+    async def drop_closing(self) -> NoReturn:
+        """Abort closing connections, until cancelled. A peer that doesn't read could keep one for ever."""
+        while True:
+            await asyncio.sleep(SWEEP_S)
+            for closing in [each for held in self._identified.values() for each in held if not each.is_open]:
+                self._close(closing)
+
+    async def _make_room(self) -> None:
+        if self._started % HANDSHAKES_PER_BATCH == 0:
+            await _wait_for_idle_loop()
+        while len(self._anonymous) >= MAX_HANDSHAKES:
+            oldest, count = self._oldest_of_busiest()
+            # An address with one handshake keeps it: that may be a farm on a slow line.
+            if count > 1 and time.monotonic() >= oldest.began_s + CROWDED_HANDSHAKE_S:
+                self._close(oldest)
+            else:
+                await asyncio.sleep(BATCH_S)
+
+    def _start(self, tasks: asyncio.TaskGroup, address: str, accepted: socket.socket) -> InboundConnection:
+        self._started += 1
+        connection = InboundConnection(address, self._http())
+        connection.task = tasks.create_task(self._shake_hands(connection, accepted))
+        return connection
+
+    async def _shake_hands(self, connection: InboundConnection, accepted: socket.socket) -> None:
+        """Do the handshake, and identify the peer. No error may get out: it would end the worker."""
+        try:
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: connection.http, accepted, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
+            )
+            connection.transport = transport
+            holder = common_name(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
+        except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
+            if not connection.transport:
+                accepted.close()
+            self._close(connection)
+            return
+        if self._identify(connection, holder):
+            self._on_excess(*holder)
+        if self._is_registered(*holder):
+            return
+        if excess := self._unproven.add(connection, holder[0], MAX_UNPROVEN + self._most_waiting()):
+            self._close(excess)
+
+    def _close(self, connection: InboundConnection) -> None:
+        self._unproven.remove(connection.http)
+        super()._close(connection)

@@ -1,0 +1,95 @@
+"""A replica's config. Relative paths start from the config's folder."""
+
+import ssl
+from pathlib import Path
+from typing import Annotated
+
+from cryptography import x509
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.runtime.config import Hex, read_config
+from lowmere.runtime.pki.authority import Authority, load_key
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.store.etcd.config import MemberConfig
+
+
+class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where the API listens. Without a certificate it is plain HTTP, and only for this machine."""
+
+    listen_host: str
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    # With `key`, the API uses TLS, and may serve other machines; no gain was measured. Off by default for
+    # simulations, which stay on loopback. A real replica needs it, and its folder is written with both. No
+    # journal entry covers the default; journal/tls-at-the-api.md has the TLS version.
+    certificate: str | None = None
+    key: str | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.certificate) != bool(self.key):
+            raise ValueError("certificate and key go together")
+        if not self.certificate and self.listen_host not in ("127.0.0.1", "::1"):
+            raise ValueError(
+                f"listen_host must be 127.0.0.1 unless certificate and key are set, not {self.listen_host}"
+            )
+
+    def tls(self) -> ssl.SSLContext | None:
+        """The server's TLS context; None for plain HTTP."""
+        if not self.certificate:
+            return None
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.load_cert_chain(self.certificate, self.key)
+        return context
+
+
+class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of a replica's config file."""
+
+    host: str  # as farms reach it
+    farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
+    workers: Annotated[int, Meta(ge=1, le=64)]
+    signing_key: str  # path of its own
+    cluster_key: Hex  # public; checks the replica list
+    replica_list: str  # path of the highest that it has seen; workers replace it with any newer one
+    enrolment_key: Hex  # public
+    farm_tls: TlsFiles
+    farm_authority_key: str  # path of the key behind farm_tls.trusted, for farms that join or renew
+    api: ApiConfig
+    member: MemberConfig
+    founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
+
+    def replica_list_cache(self) -> ReplicaListCache:
+        """The highest replica list that this replica has seen, kept in its folder."""
+        return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
+
+    def farm_authority(self) -> Authority:
+        """The authority with which this replica signs farms' and meters' certificates."""
+        certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
+        return Authority(load_key(Path(self.farm_authority_key)), certificate)
+
+
+def read_replica_config(path: Path) -> ReplicaConfig:
+    """The config in this file, with absolute paths. Raises BadConfig."""
+    config, folder = read_config(path, ReplicaConfig), path.resolve().parent
+    member, api = config.member, config.api
+    if api.certificate and api.key:
+        api = replace(api, certificate=str(folder / api.certificate), key=str(folder / api.key))
+    return replace(
+        config,
+        signing_key=str(folder / config.signing_key),
+        replica_list=str(folder / config.replica_list),
+        founding=config.founding and str(folder / config.founding),
+        farm_tls=config.farm_tls.within(folder),
+        farm_authority_key=str(folder / config.farm_authority_key),
+        api=api,
+        member=replace(
+            member,
+            data_dir=str(folder / member.data_dir),
+            member_list_file=str(folder / member.member_list_file),
+            tls=member.tls.within(folder),
+            cluster_key=config.cluster_key,
+            replica_list=str(folder / config.replica_list),
+        ),
+    )

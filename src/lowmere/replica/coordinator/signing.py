@@ -1,0 +1,220 @@
+"""A replica's signing of every feeder's outcomes: it reads each from the store, and stores its vote."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn, Protocol
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, encode_json
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.signer import NOTHING_TO_SIGN, Digest, DigestRead, LastSigned, Position, vote_on
+from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.runtime.clock import Clock
+from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.votes import votes_in
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
+RETRY_S = 0.05
+DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
+AT_ONCE = 8  # the most feeders that are voted on at one time
+
+
+class SigningRecord(Struct, frozen=True):
+    """What a replica has signed."""
+
+    is_complete: bool = False  # It goes back to the cluster's bootstrap.
+    feeders: dict[str, LastSigned] = {}
+
+
+class RecordStore(Protocol):
+    """Where a signer keeps its `SigningRecord`."""
+
+    def load(self) -> SigningRecord:
+        """The record as it was last saved."""
+
+    async def save(self, record: SigningRecord) -> None:
+        """Return once the record is on the disk."""
+
+
+class RecordFile:
+    """The record, in the replica's data folder."""
+
+    def __init__(self, data_dir: str) -> None:
+        self._path = Path(data_dir) / "signed.json"
+
+    def load(self) -> SigningRecord:
+        """The saved record. A damaged file counts as an empty disk."""
+        try:
+            return decode_json(self._path.read_bytes(), SigningRecord)
+        except FileNotFoundError:
+            return SigningRecord()
+        except (OSError, Malformed) as error:
+            log.error("ignoring %s: %s", self._path, error)
+            return SigningRecord()
+
+    def write(self, record: SigningRecord) -> None:
+        """Replace the file atomically, and wait for the disk."""
+        write_atomically(self._path, encode_json(record))
+
+    async def save(self, record: SigningRecord) -> None:
+        """As `write`, in a thread."""
+        await asyncio.to_thread(self.write, record)
+
+
+def read_credentials(config: ReplicaConfig) -> Credentials:
+    """A replica's signing key, and the replica list in its folder."""
+    key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
+    replica_list = decode(Path(config.replica_list).read_bytes(), SignedReplicaList)
+    return Credentials(key, bytes.fromhex(config.cluster_key), replica_list)
+
+
+def with_newest_list(own: Credentials, kept: ReplicaListCache) -> Credentials:
+    """The credentials with the highest replica list that has been seen; `own` itself if it has that."""
+    if kept.refresh().number > own.replicas.number and kept.signed:
+        return dataclasses.replace(own, replica_list=kept.signed)
+    return own
+
+
+async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
+    """A replica's signer, until it is cancelled. It goes by the highest list in the replica's folder."""
+    member, own, kept = config.member, read_credentials(config), config.replica_list_cache()
+
+    def credentials() -> Credentials:
+        nonlocal own
+        return (own := with_newest_list(own, kept))
+
+    client = Client(member.local_client_url, member.tls.client(), None, kept)
+    try:
+        await Signer(
+            client, clock, RecordFile(member.data_dir), credentials, MemberDisk(member).recovery_epoch
+        ).run()
+    finally:
+        await client.close()
+
+
+class Signer:
+    """Votes on each write of each feeder's digest. A replica runs one, in a process of its own."""
+
+    def __init__(
+        self,
+        client: Client,
+        clock: Clock,
+        disk: RecordStore,
+        credentials: Callable[[], Credentials],
+        recovery_epoch: Callable[[], int],
+    ) -> None:
+        self._client, self._clock, self._disk = client, clock, disk
+        self._credentials, self._recovery_epoch = credentials, recovery_epoch
+        self._record = self._saved = disk.load()
+        self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
+        self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, list, digest's and vote's revision
+        self._deadline_s = DEADLINE_S
+        self._wakeup = asyncio.Event()
+        self._trouble = ""
+
+    async def run(self) -> NoReturn:
+        """Vote on each new outcome, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch())
+            while True:
+                self._wakeup.clear()
+                is_done = await self._look()
+                self._deadline_s = DEADLINE_S if is_done else min(1.5 * self._deadline_s, 10.0)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LOOK_S if is_done else RETRY_S):
+                        await self._wakeup.wait()
+
+    async def _watch(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(StoreUnavailable):
+                await self._client.watch(under(layout.DIGESTS), self._wakeup.set)
+            await asyncio.sleep(LOOK_S)
+
+    async def _look(self) -> bool:
+        """Votes wherever that is due, and returns whether the store answered."""
+        try:
+            revisions = await self._client.revisions(
+                [under(layout.DIGESTS), under(layout.VOTES)], self._deadline_s
+            )
+        except StoreUnavailable:
+            return False
+        recovery_epoch, own, due = self._recovery_epoch(), self._credentials(), []
+        for feeder_id in (layout.feeder_of(each) for each in revisions if each.startswith(layout.DIGESTS)):
+            keys = layout.FeederKeys(feeder_id)
+            written = revisions.get(keys.digest), revisions.get(keys.vote(own.public_key))
+            if self._settled.get(feeder_id) != (recovery_epoch, own.replicas.number, *written):
+                due.append(feeder_id)
+        return all(await asyncio.gather(*map(self._try_to_vote, due)))
+
+    async def _try_to_vote(self, feeder_id: str) -> bool:
+        try:
+            async with self._vote_slots:
+                await self._vote(feeder_id)
+        except StoreUnavailable:
+            return False
+        except (Malformed, OSError) as error:
+            if str(error) != self._trouble:
+                log.error("can't sign for feeder %s: %s", feeder_id, error, extra={"feeder": feeder_id})
+            self._trouble = str(error)
+        return True
+
+    async def _vote(self, feeder_id: str) -> None:
+        keys, own = layout.FeederKeys(feeder_id), self._credentials()
+        recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
+        gets = [Get(keys.digest), Get(keys.head), under(keys.votes)]
+        digests, heads, items = (await self._client.txn((), gets, (), self._deadline_s)).items
+        if not digests or recovery_epoch != self._recovery_epoch():
+            return
+        (digest,), last = digests, self._record.feeders.get(feeder_id)
+        position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
+        named, head = decode(digest.value, Digest), value_of(heads, Head, None)
+        seen = DigestRead(
+            position, named, head, votes_in(items), before_s, self._clock.now_s(), digest.revision
+        )
+        vote, signed = vote_on(seen, own, last, self._record.is_complete and not last)
+        if signed:
+            await self._remember(feeder_id, signed)
+        ours = [each for each in items if each.key == keys.vote(own.public_key)]
+        stored = [  # A signature keeps the list under which it was first made.
+            replace(each, replica_list=own.replica_list) if each.signature else each
+            for each in votes_in(ours)
+        ]
+        if stored == [vote]:
+            revision = ours[0].revision
+        else:
+            key = keys.vote(own.public_key)
+            result = await self._client.txn(
+                [unchanged(key, ours)], [Put(key, encode(vote))], (), self._deadline_s
+            )
+            if not result.succeeded:
+                self._wakeup.set()
+                return
+            revision = result.revision
+            if vote.refusal not in ("", NOTHING_TO_SIGN):
+                message = "not signing the last outcome of feeder %s: %s"
+                log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
+        if vote.signature or vote.refusal:
+            self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
+
+    async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
+        """Save what has been signed, and wait for the disk. Feeders that wait together share one write."""
+        self._record = replace(self._record, feeders=self._record.feeders | {feeder_id: signed})
+        async with self._saving:
+            if self._saved.feeders.get(feeder_id) != signed:
+                await self._disk.save(record := self._record)
+                self._saved = record

@@ -1,0 +1,147 @@
+"""What only a feeder's owner knows, written down for the operator: the round so far, and who is missing.
+
+No round waits for these records or reads them. Lose them, and they are made again as the farms answer.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+from msgspec import Struct
+
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.owner.round import Phase, RoundMachine
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
+from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
+from lowmere.store.layout import FeederKeys
+
+log = logging.getLogger(__name__)
+
+EVERY_S = 1.0  # between looks. Only what has changed is written.
+REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
+
+RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
+_STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
+    Phase.COLLECTING: "collecting",
+    Phase.SEALING: "collecting",
+    Phase.MERGING: "merging",
+    Phase.CHOOSING_KEEPERS: "checking",
+    Phase.SUMMING: "checking",
+    Phase.VERIFYING: "unmasking",
+    Phase.UNMASKING: "unmasking",
+    Phase.IDLE: "decided",
+}
+
+
+class RoundProgress(Struct, frozen=True):
+    """How far a round has got, with the numbers of updates and of masked draws received."""
+
+    round: int
+    step: RoundStep
+    deadline_s: float | None  # of this step, on the wall clock
+    updates: int
+    draws: int
+
+
+class MissingFarms(Struct, frozen=True):
+    """The farms of a feeder that are behind, late or silent."""
+
+    round: int  # the last one decided
+    behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
+    late: tuple[str, ...] = ()  # in touch, but with no update in the last round that was sealed
+    silent: tuple[str, ...] = ()  # not connected, or not heard since they let a check go by
+
+
+class FeederProgress(Struct, frozen=True):
+    """A feeder's round, and its `MissingFarms` as counts, so that every feeder's can be read at once."""
+
+    round: RoundProgress | None
+    late: int
+    silent: int
+    acknowledged: dict[int, int]  # how many farms, by the last round that they acknowledged
+    clock_doubt: str = ""  # why the owner holds the rounds, if it does
+    waiting_round: int = 0  # is due by a clock that the owner believes, but waits for the last to be signed
+    is_held_with_too_few_farms: bool = False  # for a round to publish, even if it were opened
+
+
+async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
+    """Record a worker's feeders until cancelled: one write at a time, so as not to crowd out a round's."""
+    recorders: dict[Owner, ProgressRecorder] = {}
+    while True:
+        await asyncio.sleep(EVERY_S)
+        recorders = {owner: recorders.get(owner) or ProgressRecorder(client, owner) for owner in owners()}
+        for owner, recorder in recorders.items():
+            await asyncio.sleep(0)  # Farms' messages go first.
+            try:
+                await recorder.record()
+            except StoreUnavailable:
+                pass
+            except Exception:  # Rounds matter more.
+                log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
+
+
+class ProgressRecorder:
+    """Stores one owner's progress, missing farms and health reports."""
+
+    def __init__(self, client: Client, owner: Owner) -> None:
+        self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
+        self._inherited: dict[str, int] | None = None
+        self._written: dict[str, Struct] = {}
+        self._reports = ReportRecorder(client, owner)
+        self._rested_state: tuple[int, str] | None = None
+        self._rested_until_s = 0.0
+
+    async def record(self) -> None:
+        """Store whatever has changed since the last call."""
+        await self._reports.record()
+        machine = self._owner.machine
+        state = machine.round if machine else 0, self._owner.clock_doubt
+        if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
+            return
+        if self._inherited is None:
+            self._inherited = await self._inherit(machine)
+        missing = self._missing(machine, self._inherited | self._owner.acknowledged)
+        acknowledged = Counter(missing.behind.values())
+        acknowledged[missing.round] += len(machine.config.site_ids) - len(missing.behind)
+        round = _round_progress(machine) if machine.logs else None
+        counts = len(missing.late), len(missing.silent), dict(acknowledged)
+        holds = self._owner.clock_doubt, machine.waiting_round, self._owner.is_held_with_too_few_farms()
+        progress = FeederProgress(round, *counts, *holds)
+
+        records = {self._keys.roll: missing, self._keys.progress: progress}
+        puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
+        if puts:
+            self._written = {}  # A write that times out may or may not be stored.
+            await self._client.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
+            self._written = records
+        elif machine.idle:
+            self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
+
+    async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
+        """Each farm's last acknowledged round, by the last owner's record. Farms that connect correct it."""
+        missing = await read_record(self._client, self._keys.roll, MissingFarms) or MissingFarms(0)
+        return dict.fromkeys(machine.config.site_ids, missing.round) | missing.behind
+
+    def _missing(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
+        roster, decided = machine.config.site_ids, machine.decided_round
+        sealed = [each.contributions.keys() for each in machine.logs if each.sealed]
+        silent = roster - self._owner.in_touch()
+        return MissingFarms(
+            decided,
+            {site_id: last for site_id in roster if (last := acknowledged.get(site_id, 0)) < decided},
+            tuple(sorted(roster - silent - sealed[-1])) if sealed else (),
+            tuple(sorted(silent)),
+        )
+
+
+def _round_progress(machine: RoundMachine) -> RoundProgress:
+    round_log, step = machine.logs[-1], _STEPS[machine.phase]
+    deadline_s = round_log.opened.deadline_s if step == "collecting" else None
+    draws = len(round_log.summed) if step == "decided" else 0
+    if machine.session:
+        deadline_s, draws = machine.session.ends_s, len(machine.session.sites)
+    return RoundProgress(round_log.opened.round, step, deadline_s, len(round_log.contributions), draws)

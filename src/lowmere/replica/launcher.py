@@ -1,0 +1,180 @@
+"""Runs a replica: an etcd member under its supervisor, and the workers, the API and the signer.
+
+The last three are processes of their own, and are started again if they die.
+"""
+
+import asyncio
+import contextlib
+import logging
+import multiprocessing
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable, Coroutine
+from functools import partial
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+import uvloop
+
+from lowmere.compile_cache import survive_a_bad_cache
+from lowmere.core.protocol.codec import NewerFormat
+from lowmere.core.secagg.proof import warm_up_proofs
+from lowmere.replica.api.server import Api
+from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.coordinator.signing import run_signer
+from lowmere.replica.coordinator.worker import Worker
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.files import raise_open_file_limit
+from lowmere.runtime.logs import log_to_stderr
+from lowmere.store.etcd.supervisor import Supervisor
+
+log = logging.getLogger(__name__)
+
+RESTART_S = 0.5
+OUTDATED_S = 10.0  # before a process that is too old for the store tries again
+HEARTBEAT_S = 1.0  # of the signer, to the replica's main process
+HUNG_AFTER_HEARTBEATS = 10
+STARTED_WITHIN_HEARTBEATS = 120
+
+# The bodies of a worker's process, and of the API's or the signer's. They must be picklable.
+Work = Callable[[ReplicaConfig, int], Coroutine[None, None, None]]
+Serve = Callable[[ReplicaConfig], Coroutine[None, None, None]]
+Body = Callable[[], Coroutine[None, None, None]]
+
+
+async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
+    """The body of a worker's process. A simulation gives its own, with another clock."""
+    await Worker(config, index, WallClock()).run()
+
+
+async def serve_on_wall_clock(config: ReplicaConfig) -> None:
+    """The body of the API's process."""
+    with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    await Api(config, WallClock()).run()
+
+
+async def sign_on_wall_clock(config: ReplicaConfig) -> None:
+    """The body of the signer's process."""
+    await run_signer(config, WallClock())
+
+
+def run_replica(
+    config: ReplicaConfig,
+    work: Work = work_on_wall_clock,
+    serve: Serve = serve_on_wall_clock,
+    sign: Serve = sign_on_wall_clock,
+) -> None:
+    """Run a replica until SIGTERM or SIGINT."""
+    raise_open_file_limit()
+    with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
+        asyncio.run(_replica(config, work, serve, sign))
+
+
+async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve) -> None:
+    _cancel_on(signal.SIGTERM)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(Supervisor(config.member).run())
+        for index in range(config.workers):
+            worker = partial(_once_compiled, partial(work, config, index))
+            tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker))
+        tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
+        tasks.create_task(_keep_responsive(f"{config.member.name}/signer", partial(sign, config)))
+
+
+async def _once_compiled(body: Body) -> None:
+    """A worker that loaded its compiled code in its first check would miss heartbeats, and be deposed."""
+    survive_a_bad_cache()
+    warm_up_proofs()
+    await body()
+
+
+async def _keep_responsive(name: str, body: Body) -> None:
+    """Keeps a process running, and replaces it if it hangs.
+
+    Another worker takes over from a hung one, but nothing can stand in for the signer. Its successor starts
+    only once it has ended, so two never sign.
+    """
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        ours.setblocking(False)
+        await _keep_running(name, partial(_with_heartbeats, body, theirs), ours)
+
+
+async def _with_heartbeats(body: Body, heartbeats: socket.socket) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(body())
+        while not task.done():
+            with contextlib.suppress(BlockingIOError):  # The main process may be the one that hangs.
+                heartbeats.send(b".", socket.MSG_DONTWAIT)
+            await asyncio.wait([task], timeout=HEARTBEAT_S)
+
+
+async def _kill_if_silent(name: str, process: BaseProcess, heartbeats: socket.socket) -> None:
+    """Kill a process that stops sending heartbeats.
+
+    It counts its own looks and not the time, so a pause of the whole machine kills nothing.
+    """
+    looks_left = STARTED_WITHIN_HEARTBEATS
+    with contextlib.suppress(BlockingIOError):
+        heartbeats.recv(2**16)  # its predecessor's
+    while looks_left:
+        await asyncio.sleep(HEARTBEAT_S)
+        try:
+            heartbeats.recv(2**16)
+            looks_left = HUNG_AFTER_HEARTBEATS
+        except BlockingIOError:
+            looks_left -= 1
+    log.error("%s has stopped sending heartbeats, so it is killed", name)
+    process.kill()
+
+
+async def _keep_running(name: str, body: Body, heartbeats: socket.socket | None = None) -> None:
+    while True:
+        process = multiprocessing.get_context("spawn").Process(target=_child, args=(name, body))
+        process.start()
+        watchdog = heartbeats and asyncio.create_task(_kill_if_silent(name, process, heartbeats))
+        try:
+            await _end_of(process)
+        finally:
+            if watchdog:
+                watchdog.cancel()
+            process.kill()  # It holds nothing that needs saving.
+            process.join()
+        log.error("%s ended with code %s; starting it again", name, process.exitcode)
+        process.close()
+        await asyncio.sleep(RESTART_S)
+
+
+def _child(name: str, body: Body) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    log_to_stderr(name)
+
+    async def live_and_die_with_parent() -> None:
+        parent = multiprocessing.parent_process()
+        assert parent
+        asyncio.get_running_loop().add_reader(parent.sentinel, os._exit, 1)
+        await body()
+
+    try:
+        uvloop.run(live_and_die_with_parent())
+    except* NewerFormat as errors:
+        log.error("stopping, since a record in the store is %s", errors.exceptions[0])
+        time.sleep(OUTDATED_S)
+
+
+async def _end_of(process: BaseProcess) -> None:
+    loop, ended = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(process.sentinel, ended.set)
+    try:
+        await ended.wait()
+    finally:
+        loop.remove_reader(process.sentinel)
+
+
+def _cancel_on(number: int) -> None:
+    task = asyncio.current_task()
+    assert task
+    asyncio.get_running_loop().add_signal_handler(number, task.cancel)

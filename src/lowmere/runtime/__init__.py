@@ -1,0 +1,1 @@
+"""What every program needs of its machine: the clock, files, configuration, logs and TLS."""

@@ -1,0 +1,130 @@
+"""The highest replica list that a program has seen, and the check of a TLS peer against it.
+
+A certificate shows only that a key was once a replica's. So replicas put their list in a header of each
+request and answer, and the other end takes it if it is higher, and then looks for the peer's key in it. A
+program that missed any number of changes can thus still talk to a current replica, and never again to a
+revoked one.
+"""
+
+import asyncio
+import base64
+import contextlib
+import fcntl
+import logging
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Self
+
+import aiohttp
+from aiohttp.connector import Connection
+
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.replica_list import ReplicaList, SignedReplicaList, verify_list
+from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.authority import fingerprint
+from lowmere.runtime.pki.tls import peer_key
+
+log = logging.getLogger(__name__)
+
+HEADER = "Lowmere-Replica-List"
+
+
+def list_as_text(signed: SignedReplicaList) -> str:
+    """A signed replica list in base64, for a header or for JSON."""
+    return base64.b64encode(encode(signed)).decode()
+
+
+def list_from_text(text: str) -> SignedReplicaList:
+    """The signed replica list in base64 text, with its signature unchecked. Raises Malformed."""
+    try:
+        return decode(base64.b64decode(text, validate=True), SignedReplicaList)
+    except ValueError as error:
+        raise Malformed(f"the replica list can't be read: {error}") from None
+
+
+class ReplicaListCache:
+    """A replica list that only moves forward, in a file that several processes may share."""
+
+    def __init__(
+        self, cluster_key: bytes, path: Path | None, pinned: SignedReplicaList | None = None
+    ) -> None:
+        """`pinned` counts unless the file holds a higher list."""
+        self._cluster_key, self._path = cluster_key, path
+        self.signed: SignedReplicaList | None = None
+        self.replicas = ReplicaList(0, ())  # which admits nobody
+        self._text = ""
+        self.on_change: set[Callable[[], None]] = set()
+        self._stamp: object = None  # of the file, when it was last read
+        if pinned:
+            self._take(pinned)
+        self.refresh()
+
+    def refresh(self) -> ReplicaList:
+        """The list, after taking any higher one that another process has saved."""
+        with contextlib.suppress(OSError, Malformed):
+            if self._path and (stamp := _stamp(self._path)) != self._stamp:
+                data, self._stamp = self._path.read_bytes(), stamp
+                self._take(decode(data, SignedReplicaList))
+        return self.replicas
+
+    def offer(self, signed: SignedReplicaList) -> None:
+        """Keep it if it is higher. Raises Malformed unless the cluster key signed it."""
+        if not self._take(signed) or not self._path:
+            return
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            with self._path.with_suffix(".lock").open("w") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                self._stamp = None
+                self.refresh()
+                write_atomically(self._path, encode(self.signed))
+        except OSError as error:
+            log.error("can't save replica list %d: %s", self.replicas.number, error)
+
+    def headers(self) -> dict[str, str]:
+        """The HTTP headers that pass our list to a peer."""
+        self.refresh()
+        return {HEADER: self._text}
+
+    def hear(self, headers: Mapping[str, str]) -> None:
+        """Take the list in a peer's headers, if it is valid and higher."""
+        self.refresh()
+        if (text := headers.get(HEADER, self._text)) != self._text:
+            with contextlib.suppress(Malformed):
+                self.offer(list_from_text(text))
+
+    def name_of(self, key: bytes) -> str | None:
+        """The listed replica whose TLS key has this fingerprint."""
+        return next((each.name for each in self.replicas.replicas if each.tls_key == key), None)
+
+    def _take(self, signed: SignedReplicaList) -> bool:
+        if signed == self.signed:
+            return False
+        if (replicas := verify_list(signed, self._cluster_key)).number <= self.replicas.number:
+            return False
+        self.signed, self.replicas, self._text = signed, replicas, list_as_text(signed)
+        for tell in list(self.on_change):
+            tell()
+        return True
+
+
+class KeyedResponse(aiohttp.ClientResponse):
+    """An answer that remembers the fingerprint of its server's key, since its connection is soon released."""
+
+    server_key = b""
+    transport: asyncio.Transport | None = None
+
+    async def start(self, connection: Connection) -> Self:
+        """Notes the server's key, and then reads the response's headers."""
+        if (transport := connection.transport) and transport.get_extra_info("ssl_object"):
+            try:
+                self.server_key, self.transport = fingerprint(peer_key(transport)), transport
+            except ValueError:  # The server has just sent an alert, as when it refuses our certificate.
+                raise aiohttp.ClientConnectionError("the server ended the TLS session") from None
+        await super().start(connection)
+        return self
+
+
+def _stamp(path: Path) -> object:
+    stat = path.stat()
+    return stat.st_ino, stat.st_ctime_ns, stat.st_size

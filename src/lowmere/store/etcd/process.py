@@ -1,0 +1,151 @@
+"""The etcd process: finding a good program, starting it and stopping it."""
+
+import asyncio
+import ctypes
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
+from lowmere.store.etcd.config import MemberConfig, SetupError
+from lowmere.store.etcd.disk import MemberDisk
+
+OLDEST_PATCH = 28  # of 3.5; scripts/install-etcd has the same rule
+MAX_LOG_BYTES = 16 * 2**20
+_PR_SET_PDEATHSIG = 1
+
+
+def find_etcd(configured: str | None = None) -> str:
+    """The configured program, or else the first good one on the PATH or beside Python."""
+    found = [shutil.which("etcd"), shutil.which("etcd", path=Path(sys.executable).parent)]
+    flaws = []
+    for program in [configured] if configured else filter(None, found):
+        if (flaw := _flaw(program)) is None:
+            return program
+        flaws.append(f"{program} {flaw}.")
+    raise SetupError(
+        f"{' '.join(flaws) or 'No etcd was found.'} Lowmere needs etcd 3.5.{OLDEST_PATCH} or a later 3.5: "
+        "put one on the PATH or name it in `member.etcd`. On Debian, `scripts/install-etcd /usr/local/bin` "
+        "from Lowmere's source fetches one."
+    )
+
+
+def _flaw(program: str) -> str | None:
+    try:
+        output = subprocess.run([program, "--version"], capture_output=True, text=True, check=False).stdout
+    except OSError as error:
+        return f"can't be run: {error.strerror}"
+    match = re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", output)
+    if not match:
+        return "is not etcd"
+    version = tuple(map(int, match.groups()[1:]))
+    if version < (3, 5, OLDEST_PATCH):
+        return f"is version {match[1]}, which has known bugs that can give stale reads or lose writes"
+    if version >= (3, 6):
+        return f"is version {match[1]}, whose log format Lowmere has not been tested with"
+    return None
+
+
+class Etcd:
+    """A running etcd process. Start it from a thread that outlives it: it is killed when that ends."""
+
+    def __init__(
+        self, program: str, config: MemberConfig, disk: MemberDisk, peer_urls: Iterable[str], is_new: bool
+    ) -> None:
+        """`peer_urls` are those of the cluster's members. If it is new, a disk without a log founds it."""
+        self.peer_urls, self.is_new = tuple(peer_urls), is_new
+        flags = _flags(config, disk, self.peer_urls, is_new)
+        self.log_path = disk.root / "etcd.log"
+        prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+        def die_with_parent() -> None:
+            prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != parent:
+                os._exit(1)
+
+        with self.log_path.open("ab") as log:
+            self._process = subprocess.Popen(
+                [program, *(f"--{flag}={value}" for flag, value in flags.items())],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env={key: value for key, value in os.environ.items() if not _steers_etcd(key)}
+                | {"GOMAXPROCS": str(config.threads)},
+                preexec_fn=die_with_parent,
+            )
+        self.pid = self._process.pid
+
+    def exit_code(self) -> int | None:
+        """The exit code, negative for a signal; None while it runs."""
+        return self._process.poll()
+
+    def trim_log(self) -> None:
+        """Moves etcd.log's contents to etcd.log.1 once they pass MAX_LOG_BYTES."""
+        if self.log_path.stat().st_size > MAX_LOG_BYTES:
+            shutil.copyfile(self.log_path, f"{self.log_path}.1")
+            os.truncate(self.log_path, 0)
+
+    async def stop(self, grace_s: float) -> None:
+        """Stops etcd, and kills it after `grace_s`. Given the time, a leader hands over first."""
+        self._process.terminate()
+        try:
+            for _ in range(int(grace_s / 0.02)):
+                if self.exit_code() is not None:
+                    break
+                await asyncio.sleep(0.02)
+        finally:
+            self._process.kill()
+            self._process.wait()
+
+
+def _steers_etcd(variable: str) -> bool:
+    return variable.startswith("ETCD_") or variable.upper().endswith("_PROXY")
+
+
+def _flags(
+    config: MemberConfig, disk: MemberDisk, peer_urls: Iterable[str], is_new: bool
+) -> dict[str, object]:
+    # The others tell etcd their real names themselves.
+    names = {
+        url: config.name if url == config.me.peer_url else f"other/{n}" for n, url in enumerate(peer_urls)
+    }
+    host = f"[{config.listen_host}]" if ":" in config.listen_host else config.listen_host
+    tls = {
+        "cert-file": config.tls.certificate,
+        "key-file": config.tls.key,
+        "trusted-ca-file": config.tls.trusted,
+        "client-cert-auth": "true",
+    }
+    return {
+        "name": config.name,
+        "data-dir": disk.etcd_dir,
+        "listen-peer-urls": f"https://{host}:{config.peer_port}",
+        "listen-client-urls": f"https://{host}:{config.client_port}",
+        "initial-advertise-peer-urls": config.me.peer_url,
+        "advertise-client-urls": config.me.client_url,
+        "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+        "initial-cluster-state": "new" if is_new else "existing",
+        "initial-cluster-token": config.cluster_id,
+        **tls,
+        **{f"peer-{flag}": value for flag, value in tls.items()},
+        "tls-min-version": "TLS1.3",
+        # Only replicas have this authority's certificates, and their addresses may be translated.
+        "experimental-peer-skip-client-san-verification": "true",
+        "heartbeat-interval": config.heartbeat_ms,
+        "election-timeout": config.election_ms,
+        # etcd's own check refuses any change while a member is down. `start_policy` takes its place.
+        "strict-reconfig-check": "false",
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": f"{config.compaction_s}s",
+        "snapshot-count": config.snapshot_entries,
+        "max-txn-ops": MAX_OPERATIONS,
+        "max-request-bytes": MAX_REQUEST_BYTES,
+        "quota-backend-bytes": config.quota_bytes,
+        "socket-reuse-address": "true",
+        "log-level": "warn",
+    }
