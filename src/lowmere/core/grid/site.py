@@ -1,6 +1,6 @@
 """The public figures of farms and feeders: batteries, connections, shares and caps."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -24,6 +24,10 @@ SAFETY_RANGE = 0.5, 3.0
 MAX_DESIGN_RISE = 1.0
 MAX_DESIGN_SHIFT_H = 2.0
 ASSUMED_FIRM_CAP = 0.5  # of the cap, where the network operator has given no word
+ASSUMED_LOSSES = 0.03
+MAX_LOSSES = 0.5
+Losses = Annotated[float, msgspec.Meta(ge=0, le=MAX_LOSSES)]
+Guard = Literal["connection", "declared"]
 Safety = Annotated[float, msgspec.Meta(ge=SAFETY_RANGE[0], le=SAFETY_RANGE[1])]
 DesignRise = Annotated[float, msgspec.Meta(ge=0, le=MAX_DESIGN_RISE)]
 DesignShift = Annotated[float, msgspec.Meta(ge=0, le=MAX_DESIGN_SHIFT_H, multiple_of=1 / INTERVALS_PER_HOUR)]
@@ -119,6 +123,12 @@ class Feeder(msgspec.Struct, frozen=True):
     # the operator has the records, and too low a figure breaches the cap. State it during a roll-out. See
     # journal/uninstalled-sites.md.
     uninstalled_peak_kw: Amount | None = None  # the highest summed load of the sites that are not installed
+    # With no meter: line losses and other load that no farm measures, as a part of the farms' summed draw.
+    losses: Losses = ASSUMED_LOSSES
+    # With no meter: "connection" reserves for the most that one farm can hide. "declared" trusts farms'
+    # declared peaks, so it leaves more room, and covers a failed meter but not a planned lie. Choose it where
+    # one connection is a large part of the cap and its owner is trusted. See journal/the-guard.md.
+    guard: Guard = "connection"
 
     @property
     def lowest_cap_kw(self) -> float:
