@@ -83,9 +83,9 @@ def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
     StateFile(tmp_path).save(SAVED)
     StateFile(tmp_path).check_format()
     with monkeypatch.context() as patch:
-        patch.setattr("lowmere.core.protocol.codec.FORMAT", 2)
+        patch.setattr(Saved, "FORMAT", 9, raising=False)
         StateFile(tmp_path).save(SAVED)
-    with pytest.raises(BadConfig, match=r"`data_dir`.*format 2.*upgrade"):
+    with pytest.raises(BadConfig, match=r"`data_dir`.*format 9.*upgrade"):
         StateFile(tmp_path).check_format()
 
 

@@ -13,7 +13,7 @@ import pytest
 from msgspec import inspect
 
 from lowmere.core.limits.state import CheckState
-from lowmere.core.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
+from lowmere.core.protocol.codec import NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
 from lowmere.core.protocol.messages import FromFarm, ToFarm
@@ -142,7 +142,7 @@ def with_later_fields(value: object) -> object:
 def test_what_was_written_can_be_read_and_what_is_written_only_adds_to_it(name: str) -> None:
     old, new = golden(name), written(name)
     decode(old, KINDS[name])
-    assert new[0] == old[0] == FORMAT
+    assert new[0] == old[0]
     assert extends(msgspec.msgpack.decode(new[1:]), msgspec.msgpack.decode(old[1:]))
 
 
@@ -155,7 +155,7 @@ def test_later_fields_are_skipped(name: str) -> None:
 def test_a_later_format_is_refused_in_so_many_words() -> None:
     sentence = "written in format 2, but this Lowmere reads format 1: upgrade it"
     with pytest.raises(NewerFormat, match=sentence):
-        decode(b"\x02" + golden("Saved")[1:], Saved)
+        decode(b"\x02" + golden("Tip")[1:], Tip)
     status = decode(golden("Status"), Status)
     assert decode_json(encode_json(status), Status) == status
     with pytest.raises(NewerFormat, match=sentence):

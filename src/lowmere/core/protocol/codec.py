@@ -1,17 +1,21 @@
 """The bytes of everything sent or stored: one byte of format version, then MessagePack.
 
-What an operator may have to read is JSON instead, with the version in its field `format`.
+Each type has its own version: 1, unless the class sets `FORMAT`. Signatures and digests are taken over these
+bytes, so raising one type's version must leave the others' as they are. `format1` converts stored values of
+the types that have moved on. What an operator may have to read is JSON, with the version in `format`.
 """
 
+from collections.abc import Callable
 from functools import cache
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct
 
 from lowmere.errors import UserError
 
-FORMAT = 1
+FORMAT = 2  # the highest that any type has
+JSON_FORMAT = 1
 
 T = TypeVar("T")
 Number = Annotated[int, Meta(ge=0, lt=2**31)]
@@ -28,8 +32,12 @@ class Malformed(Exception):
 class NewerFormat(Malformed, UserError):
     """The bytes are from a later Lowmere. That is not damage, so it is never a reason to start afresh."""
 
-    def __init__(self, format: int) -> None:
-        super().__init__(f"written in format {format}, but this Lowmere reads format {FORMAT}: upgrade it")
+    def __init__(self, found: int, known: int) -> None:
+        super().__init__(f"written in format {found}, but this Lowmere reads format {known}: upgrade it")
+
+
+class OlderFormat(Malformed):
+    """The bytes are from an earlier Lowmere, and are of a type that is never kept, so nothing converts it."""
 
 
 class _Versioned(Struct):
@@ -38,35 +46,60 @@ class _Versioned(Struct):
 
 def encode(value: object) -> bytes:
     """The value's bytes, for the wire or the store."""
-    return bytes([FORMAT]) + msgspec.msgpack.encode(value)
+    return bytes([_format_of(value)]) + msgspec.msgpack.encode(value)
 
 
 def decode(data: bytes, kind: type[T]) -> T:
-    """The value of this type that `encode` made. Raises Malformed."""
-    if data[:1] > bytes([FORMAT]):
-        raise NewerFormat(data[0])
-    if data[:1] != bytes([FORMAT]):
-        raise Malformed(f"format {data[:1].hex() or 'missing'}; this program reads format {FORMAT:02x}")
+    """The value of this type that `encode` made, in this release or an earlier one. Raises Malformed."""
+    if not data or not data[0]:
+        raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 to {FORMAT:02x}")
+    if data[0] > (known := _latest_format(kind)):  # type: ignore[arg-type]
+        raise NewerFormat(data[0], known)
+    body = memoryview(data)[1:]
     try:
-        value: T = _decoder(kind).decode(memoryview(data)[1:])  # type: ignore[arg-type]
+        if data[0] < known and (convert := _converter(kind)):  # type: ignore[arg-type]
+            value: T = convert(bytes(body))
+            return value
+        value = _decoder(kind).decode(body)  # type: ignore[arg-type]
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Malformed(str(error)[:200]) from None
+    if data[0] != (known := _format_of(value)):
+        if data[0] > known:
+            raise NewerFormat(data[0], known)
+        raise OlderFormat(f"written in format {data[0]} by an earlier Lowmere, which must be upgraded")
     return value
 
 
 def encode_json(value: Struct) -> bytes:
     """The struct as JSON, with the format's version."""
-    return msgspec.json.encode({"format": FORMAT, **msgspec.to_builtins(value)})
+    return msgspec.json.encode({"format": JSON_FORMAT, **msgspec.to_builtins(value)})
 
 
 def decode_json(data: bytes, kind: type[T]) -> T:
     """The value of this type that `encode_json` made. Raises Malformed."""
     try:
-        if (format := msgspec.json.decode(data, type=_Versioned).format) > FORMAT:
-            raise NewerFormat(format)
+        if (format := msgspec.json.decode(data, type=_Versioned).format) > JSON_FORMAT:
+            raise NewerFormat(format, JSON_FORMAT)
         return msgspec.json.decode(data, type=kind)
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Malformed(str(error)[:200]) from None
+
+
+def _format_of(value_or_class: object) -> int:
+    return getattr(value_or_class, "FORMAT", 1)
+
+
+@cache
+def _latest_format(kind: Any) -> int:
+    """Of a type, or the highest of a union's."""
+    return max(map(_format_of, (kind, *get_args(kind))))
+
+
+@cache
+def _converter(kind: Any) -> Callable[[bytes], Any] | None:
+    from lowmere.core.protocol.format1 import CONVERTERS  # It builds types whose modules import this one.
+
+    return CONVERTERS.get(kind)
 
 
 @cache
