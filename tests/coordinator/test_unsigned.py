@@ -50,7 +50,7 @@ async def test_an_order_and_a_revocation_act_and_the_version_follows(scene, is_t
     scene.owner.notice()
     await asyncio.sleep(0.1)
     assert scene.world.farms[ONE].limits.is_sent_to_share
-    assert "farm-01" not in scene.owner._connections and versions(scene) == {1}
+    assert "farm-01" not in scene.owner.connections and versions(scene) == {1}
     scene.tasks.append(asyncio.create_task(Signer(scene, scene, Disk(), lambda: REPLICA, int).run()))
     await asyncio.sleep(1)
     assert (scene.world.farms[ONE].version, scene.world.farms["farm-01"].version) == (2, 1)

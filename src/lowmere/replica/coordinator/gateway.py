@@ -92,6 +92,9 @@ class PeerSocket:
         self.key = peer_key(transport)
         self._burst_bytes = self._longest_burst_bytes = 0  # of long messages, in one turn of the event loop
         self.count_rate_by(time.monotonic)
+        # By these a simulation knows when every message has been handled, and its clock may move on.
+        self.sent = self.received = 0
+        self.on_received: Callable[[], None] = lambda: None  # also at the connection's end
 
     @cached_property
     def fingerprint(self) -> bytes:
@@ -119,6 +122,8 @@ class PeerSocket:
                 self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
             elif message.type is not WSMsgType.PONG:
                 break
+        self.received += 1
+        self.on_received()
         if message.type is WSMsgType.ERROR:
             code = getattr(message.data, "code", None)  # Without one, the network failed and not the farm.
             return code and Rejected(0, "oversized" if code == WSCloseCode.MESSAGE_TOO_BIG else "malformed")
@@ -149,6 +154,7 @@ class PeerSocket:
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES + self._longest_burst_bytes:
             self._transport.abort()
         else:
+            self.sent += 1
             self._transport.write(framed)
 
     def close(self) -> None:

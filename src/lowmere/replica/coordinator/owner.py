@@ -100,9 +100,9 @@ class Owner:
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock, self._fault_hook = client, own, clock, fault_hook
         self._log = FeederLog(client, feeder_id, fence)
-        self._connections: dict[str, PeerSocket] = {}
+        self.connections: dict[str, PeerSocket] = {}
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
-        self.roster_sync = RosterSync(client, feeder_id, self._connections)
+        self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
         self._wakeup = asyncio.Event()
@@ -132,7 +132,7 @@ class Owner:
                 self.feedback.resume(*await persist(partial(read_last_signal, self._client, self.feeder_id)))
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
             self.signals = signals = SignalSender(
-                machine, self.feedback, self.fence, lease, self._clock, self._connections
+                machine, self.feedback, self.fence, lease, self._clock, self.connections
             )
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._count_at_takeover(machine, head))
@@ -153,21 +153,21 @@ class Owner:
         finally:
             self.machine = self.signals = None
             self.loaded.set()
-            for connection in self._connections.values():
+            for connection in self.connections.values():
                 connection.close()
 
     async def attend(self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey) -> None:
         """Serve one farm until its connection ends. Its update and its other messages come in here."""
         site_id = card.site_id
-        if earlier := self._connections.get(site_id):
+        if earlier := self.connections.get(site_id):
             earlier.close()
-        self._connections[site_id], self._cards[site_id] = connection, card
+        self.connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)
         self._flush(machine)
         if self.signals:
             self.signals.greet(connection)
         try:
-            while (message := await connection.receive()) and self._connections.get(site_id) is connection:
+            while (message := await connection.receive()) and self.connections.get(site_id) is connection:
                 match message:
                     case Ping():
                         self.heard_clock(site_id, message.wall_s)
@@ -190,8 +190,8 @@ class Owner:
                         machine.received(self._now(), site_id, message)
                 self._flush(machine)
         finally:
-            if self._connections.get(site_id) is connection:
-                del self._connections[site_id]
+            if self.connections.get(site_id) is connection:
+                del self.connections[site_id]
                 machine.participants.left(self._now(), site_id)
                 self._wakeup.set()
 
@@ -216,7 +216,7 @@ class Owner:
         """Set the welcome for farms, and send it to those that are here if it names a new standby."""
         if welcome != self.welcome:
             self.welcome, framed = welcome, frame(welcome)
-            for connection in self._connections.values():
+            for connection in self.connections.values():
                 connection.write(framed)
 
     def heard_clock(self, site_id: str, wall_s: float | None) -> None:
@@ -326,8 +326,8 @@ class Owner:
                 count = await self._take_news_until(counting, machine, signals)
                 entry = replace(entry, head=count.head or entry.head)
             if isinstance(entry, Opened):
-                for site_id in sorted(self._connections.keys() - machine.config.site_ids):
-                    self._connections[site_id].close()
+                for site_id in sorted(self.connections.keys() - machine.config.site_ids):
+                    self.connections[site_id].close()
             machine.stored(self._now(), entry)
             self._flush(machine)
             if isinstance(entry, Opened):
@@ -370,7 +370,7 @@ class Owner:
 
     def _log_missing_draws(self, machine: RoundMachine, round: int) -> None:
         """Name the connected farms that the check waited for in vain. They may only be slow."""
-        if machine.session and (site_ids := sorted(machine.session.missing & self._connections.keys())):
+        if machine.session and (site_ids := sorted(machine.session.missing & self.connections.keys())):
             message = "feeder %s, round %d: the check waited for connected farms that sent no draw (%d): %s"
             names, fields = ", ".join(site_ids[:MAX_NAMED]), {**self.fields, "round": round}
             log.info(message, self.feeder_id, round, len(site_ids), names, extra=fields)
@@ -432,7 +432,7 @@ class Owner:
         """Send the farms away if we are outvoted. They would go by our time, and by the caps of that time."""
         is_disputed = bool(self._guard and self._guard.is_disputed())
         self.is_outvoted = is_disputed and bool(self._doubt(machine, read_clocks(self._clock)))
-        for connection in self._connections.values() if self.is_outvoted else ():
+        for connection in self.connections.values() if self.is_outvoted else ():
             connection.close()
 
     async def _withdraw_from(self, round: int) -> None:
@@ -485,7 +485,7 @@ class Owner:
                 self._count_clocks(machine)
             framed = frame(message)
             for site_id in site_ids:
-                if (connection := self._connections.get(site_id)) and isinstance(message, Rejected):
+                if (connection := self.connections.get(site_id)) and isinstance(message, Rejected):
                     connection.reject(message)
                 elif connection:
                     connection.write(framed)

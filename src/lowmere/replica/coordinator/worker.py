@@ -320,6 +320,7 @@ class Worker:
         return None
 
     async def _converse(self, connection: PeerSocket) -> None:
+        connection.count_rate_by(self._clock.uptime_s)  # A simulated hour's reports come within seconds.
         try:
             async with asyncio.timeout(HELLO_S):  # `wait_for` can swallow our cancellation.
                 hello = await connection.receive()
