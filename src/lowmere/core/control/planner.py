@@ -2,13 +2,18 @@
 
 The planner works backwards through the day, on the marginal value of stored energy in each of CELLS parts of
 the battery. It keeps one row of values for each scenario. In each interval the day may turn into any other
-scenario, so no row counts on knowing the rest of its day:
+scenario, so no row counts on knowing the rest of its day. With v(s, e) the worth of one more kWh in scenario
+s when e kWh are stored, one interval earlier:
 
     v(s, e) <- (1 - MIXING) * v(s, e) + MIXING * mean over s of v(s, e)
-    v(s, e) <- max(v(s, e + kWh), min(v(s, e), cost))      for an offer to buy so many kWh at a cost
-    v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      for an offer to spend them
+    v(s, e) <- max(v(s, e + kWh), min(v(s, e), cost))      where up to so many kWh can be stored at a cost
+    v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      where they can be discharged for a gain
 
-The battery goes by the mean over the scenarios.
+The kWh are as many as the battery's kW, the import limit and the farm's load allow in that interval. Energy
+is stored from the farm's surplus at the export price, or from the grid at the import price. The battery goes
+by the mean over the scenarios.
+
+In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
 
 from typing import NamedTuple
@@ -74,7 +79,8 @@ class Targets(NamedTuple):
 def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-def]
     """What one more stored kWh is worth after each of the first `steps` intervals, in money, step x cell.
 
-    `net_kw` is scenario x interval.
+    `net_kw` is scenario x interval. Every kWh that is left at the day's end has the lesser of the lowest
+    import price and `_best_gain` as its worth.
     """
     rows, values, mean = np.empty((len(net_kw), CELLS)), np.empty((steps, CELLS)), np.empty(CELLS)
     later = np.full(CELLS + 2 * _PAD, -_BEYOND)
@@ -90,13 +96,29 @@ def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-
             for cell in range(CELLS):
                 mean[cell] += rows[scenario, cell] * (1 / len(rows))
         if step < steps:
-            values[step] = mean
-        for scenario in range(len(rows)):
-            row = rows[scenario]
             for cell in range(CELLS):
-                later[_PAD + cell] = row[cell] + MIXING * (mean[cell] - row[cell])
-            _step_back(row, later, net_kw[scenario, step], inputs, step, battery, required_gain)
+                values[step, cell] = mean[cell]
+        surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+        for scenario in range(len(rows)):
+            for cell in range(CELLS):
+                later[_PAD + cell] = rows[scenario, cell] + MIXING * (mean[cell] - rows[scenario, cell])
+            filled, stored, drained, required = _moves(net_kw[scenario, step], inputs, step, battery)
+            _trade(rows[scenario], later, (filled, stored, drained), (grid_cost, surplus_cost, gain))
+            if required < 0:
+                for cell in range(CELLS):
+                    later[_PAD + cell] = rows[scenario, cell]
+                for cell in range(CELLS):
+                    rows[scenario, cell] = _spent(later, cell, required, required_gain)
     return values
+
+
+@numba.njit(cache=True, fastmath=True)
+def _trade(row, later, moves, prices):  # type: ignore[no-untyped-def]
+    """Fills `row` with the values before an interval. Inside its caller, the loop is not vectorised."""
+    (filled, stored, drained), (grid_cost, surplus_cost, gain) = moves, prices
+    for cell in range(CELLS):
+        bought = min(_bought(later, cell, filled, grid_cost), _bought(later, cell, stored, surplus_cost))
+        row[cell] = bought + _spent(later, cell, drained, gain) - later[_PAD + cell]
 
 
 @numba.njit(cache=True, inline="always")
@@ -126,44 +148,39 @@ def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True, inline="always")
-def _step_back(row, later, net_kw, inputs, step, battery, required_gain):  # type: ignore[no-untyped-def]
-    """Fills `row` with the values before an interval, from the padded ones after it, which it overwrites."""
-    surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
-    cells_per_kw = CELLS / battery.kwh / INTERVALS_PER_HOUR
+def _moves(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """In cells: the most that may be charged, charged from surplus, and discharged; and what must be."""
     room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
     load_kw = min(battery.kw, max(net_kw, 0.0))
     required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
-    filled = _moved(later, room_kw * battery.efficiency * cells_per_kw)
-    stored = _moved(later, min(room_kw, max(-net_kw, 0.0)) * battery.efficiency * cells_per_kw)
-    drained = _moved(later, (required_kw - load_kw) / battery.efficiency * cells_per_kw)
-    for cell in range(CELLS):
-        value = later[_PAD + cell]
-        bought = min(_bought(filled, cell, value, grid_cost), _bought(stored, cell, value, surplus_cost))
-        row[cell] = bought + _spent(drained, cell, value, gain) - value
-    if required_kw > 0:
-        later[_PAD:-_PAD] = row
-        drained = _moved(later, -required_kw / battery.efficiency * cells_per_kw)
-        for cell in range(CELLS):
-            row[cell] = _spent(drained, cell, row[cell], required_gain)
+    cells_in = CELLS / battery.kwh / INTERVALS_PER_HOUR * battery.efficiency
+    cells_out = cells_in / battery.efficiency**2
+    return (
+        min(room_kw * cells_in, CELLS),
+        min(min(room_kw, max(-net_kw, 0.0)) * cells_in, CELLS),
+        -min((load_kw - required_kw) * cells_out, CELLS),
+        -min(required_kw * cells_out, CELLS),
+    )
 
 
 @numba.njit(cache=True, inline="always")
-def _moved(padded, cells):  # type: ignore[no-untyped-def]
-    """The values that are so many whole `cells` fuller, and the part of a cell that is left over."""
-    place = _PAD + min(max(cells, -CELLS), CELLS)
-    return padded[int(place) :], place - int(place)
+def _around(later, cell, move):  # type: ignore[no-untyped-def]
+    """The values on each side of `cell + move`, and how far it is from the first to the second."""
+    whole = int(_PAD + move)
+    # Unsigned, since a test for a negative index would stop the loop over cells from being vectorised.
+    return later[np.uintp(whole + cell)], later[np.uintp(whole + cell + 1)], _PAD + move - whole
 
 
 @numba.njit(cache=True, inline="always")
-def _bought(moved, cell, value, cost):  # type: ignore[no-untyped-def]
-    (there, part), least = moved, min(value, cost)
-    return (1 - part) * max(there[cell], least) + part * max(there[cell + 1], least)
+def _bought(later, cell, move, cost):  # type: ignore[no-untyped-def]
+    (first, second, part), least = _around(later, cell, move), min(later[_PAD + cell], cost)
+    return (1 - part) * max(first, least) + part * max(second, least)
 
 
 @numba.njit(cache=True, inline="always")
-def _spent(moved, cell, value, gain):  # type: ignore[no-untyped-def]
-    there, part = moved
-    return (1 - part) * max(value, min(there[cell], gain)) + part * max(value, min(there[cell + 1], gain))
+def _spent(later, cell, move, gain):  # type: ignore[no-untyped-def]
+    (first, second, part), value = _around(later, cell, move), later[_PAD + cell]
+    return (1 - part) * max(value, min(first, gain)) + part * max(value, min(second, gain))
 
 
 @numba.njit(cache=True)
