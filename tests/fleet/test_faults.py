@@ -57,6 +57,21 @@ def test_chances_are_met_independently(read):
     assert hit(faults, "late", 1) != hit(faults, "late", 2)
 
 
+def test_a_late_or_reconnecting_farm_is_away_for_two_minutes_of_its_round(read):
+    faults = read({"sites": {"late": 0.2, "reconnect": 0.2}})
+    drawn = [faults.for_site(site, 1) for site in FLEET.site_ids]
+    for farm in drawn:
+        assert sum(map(farm.is_away, range(3600))) == (120 if farm.late or farm.reconnect else 0)
+    assert len({farm.away_from_s for farm in drawn}) > 50
+
+
+def test_silent_farms_are_drawn_apart_from_deaf_ones(read):
+    faults = read({"sites": {"silent": 0.3}, "meter": {"deaf": 0.3}})
+    drawn = [faults.for_site(site, round) for site in FLEET.site_ids for round in range(1, 51)]
+    rates = np.mean([(farm.silent, farm.deaf, farm.silent and farm.deaf) for farm in drawn], 0)
+    assert rates == pytest.approx([0.3, 0.3, 0.09], abs=0.015)
+
+
 def test_site_events_hit_the_same_sites_for_exactly_their_rounds(read):
     faults = read({"events": [CUT_OFF, {"round": 4, "do": "lie", "sites": ["farm-000007"]}]})
     assert [len(hit(faults, "cut_off", round)) for round in (2, 3, 4, 5)] == [0, 60, 60, 0]

@@ -8,9 +8,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from lowmere.core.grid.site import ASSUMED_LOSSES
 from lowmere.lab.fleet import traces
 from lowmere.lab.fleet.folder import CapChange, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.provision.rosters import read_rosters
 from lowmere.provision.tables import BadInput
 
 START = datetime(2025, 4, 7, tzinfo=UTC)
@@ -121,7 +123,7 @@ def test_order_extra_columns_and_a_byte_order_mark_do_not_matter(folder):
     edit_csv(folder / "tariff.csv", lambda rows: [rows[0], *rows[:0:-1], []])
     edit_csv(folder / "sites.csv", lambda rows: [["", *row[::-1]] for row in rows])
     (folder / "feeders.csv").write_bytes(
-        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2,,,,,\n"
+        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2,,,,,,,\n"
     )
     assert_same(read_fleet(folder), FLEET)
 
@@ -130,6 +132,7 @@ def test_the_checks_settings_and_uninstalled_sites_are_read_back(tmp_path):
     first, *others = FLEET.feeders
     sites = (msgspec.structs.replace(first.sites[0], installed=False), *first.sites[1:])
     settings = {"safety": 1.5, "design_rise": 0.3, "design_shift_h": 0.25, "uninstalled_peak_kw": 7.0}
+    settings |= {"losses": 0.04, "guard": "declared"}
     fleet = replace(
         FLEET, feeders=(msgspec.structs.replace(first, sites=sites, firm_cap_kw=9.0, **settings), *others)
     )
@@ -139,12 +142,27 @@ def test_the_checks_settings_and_uninstalled_sites_are_read_back(tmp_path):
 
 @pytest.mark.parametrize(
     ("column", "text"),
-    [("safety", "0"), ("design_rise", "20"), ("design_shift_h", "0.3"), ("firm_cap_kw", "1e8")],
+    [
+        ("safety", "0"),
+        ("design_rise", "20"),
+        ("design_shift_h", "0.3"),
+        ("firm_cap_kw", "1e8"),
+        ("losses", "3"),
+        ("guard", "none"),
+    ],
 )
 def test_a_setting_out_of_its_range_is_refused(folder, column, text):
     set_cell(folder / "feeders.csv", 2, column, text)
     with pytest.raises(BadInput, match=f"row 2, column {column}: found"):
         read_fleet(folder)
+
+
+def test_a_simulated_feeder_has_no_losses_unless_they_are_stated_but_a_real_one_has(folder):
+    set_cell(folder / "feeders.csv", 2, "losses", "")
+    set_cell(folder / "feeders.csv", 3, "losses", "0.1")
+    assert [feeder.losses for feeder in read_fleet(folder).feeders] == [0, 0.1]
+    _, real = read_rosters(folder / "feeders.csv", folder / "sites.csv", is_real=True)
+    assert [feeder.losses for feeder in real] == [ASSUMED_LOSSES, 0.1]
 
 
 def test_missing_rows_a_silent_site_and_traces_inside_a_longer_tariff(folder):

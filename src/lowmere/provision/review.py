@@ -25,6 +25,7 @@ from lowmere.provision.rosters import (
     FEEDER_COLUMNS,
     INSTALLED,
     LIMIT_COLUMNS,
+    LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
     read_rosters,
@@ -33,7 +34,7 @@ from lowmere.provision.tables import BadInput, read_header, read_rows
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
 
 # Every column that the formats name, whether or not it is used yet.
-KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS)
+KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS)
 KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")

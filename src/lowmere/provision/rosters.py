@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 from msgspec.structs import replace
 
@@ -11,12 +11,14 @@ from lowmere.core.grid.site import (
     MAX_AMOUNT,
     MAX_DESIGN_RISE,
     MAX_DESIGN_SHIFT_H,
+    MAX_LOSSES,
     MAX_METERS,
     MAX_RESPONSE_S,
     SAFETY_RANGE,
     SHARE_ROUNDING,
     Battery,
     Feeder,
+    Guard,
     Site,
 )
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
@@ -26,6 +28,7 @@ from lowmere.provision.tables import BadInput, bad_cell, read_rows
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
 CHECK_COLUMNS = ("safety", "design_rise", "design_shift_h", "firm_cap_kw", "uninstalled_peak_kw")  # likewise
+LIVE_SUM_COLUMNS = ("losses", "guard")  # likewise
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 INSTALLED = "installed"  # likewise
@@ -37,16 +40,17 @@ def read_rosters(
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong.
 
-    A real farm must state its `import_kw`, which is also its `export_kw` if that is left out.
+    A real farm must state its `import_kw`, which is also its `export_kw` if that is left out. A simulated
+    feeder has no `losses` unless they are stated.
     """
-    site_ids, rosters = _read_sites(sites, _read_feeders(feeders, parse_id), parse_id, is_real)
+    site_ids, rosters = _read_sites(sites, _read_feeders(feeders, parse_id, is_real), parse_id, is_real)
     for roster in rosters:
         if part_of_sum_room(roster) > 1:
             raise BadInput(f"{sites}: {too_large_to_sum(roster)}")
     return site_ids, rosters
 
 
-def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feeder]:
+def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> dict[str, Feeder]:
     feeders: dict[str, Feeder] = {}
     parsers: dict[str, Any] = {
         "metered": _flag,
@@ -57,6 +61,8 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
         "design_shift_h": _design_shift_h,
         "firm_cap_kw": _amount,
         "uninstalled_peak_kw": _amount,
+        "losses": tables.between(0, MAX_LOSSES),
+        "guard": _guard,
     }
     for row in read_rows(path, FEEDER_COLUMNS):
         feeder_id = row.get("feeder_id", parse_id)
@@ -68,6 +74,8 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
             raise row.bad(
                 "firm_cap_kw", f"found {given['firm_cap_kw']:g}; expected at most the cap of {cap_kw:g}"
             )
+        if not is_real:
+            given.setdefault("losses", 0.0)
         feeders[feeder_id] = Feeder(feeder_id, cap_kw, (), **given)
     if not feeders:
         raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
@@ -143,6 +151,12 @@ def _design_shift_h(text: str) -> float:
     if (value := tables.between(0, MAX_DESIGN_SHIFT_H)(text)) * INTERVALS_PER_HOUR % 1:
         raise ValueError(f"found {text}; expected whole quarters of an hour, such as 0.75")
     return value
+
+
+def _guard(text: str) -> str:
+    if text.strip() not in get_args(Guard):
+        raise ValueError(f"found {text!r}; expected {' or '.join(get_args(Guard))}")
+    return text.strip()
 
 
 def _meters(text: str) -> int:

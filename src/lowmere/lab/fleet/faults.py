@@ -13,6 +13,8 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.learning.update import LocalUpdate
 from lowmere.provision.tables import BadInput, read_text
@@ -36,6 +38,7 @@ CUTTING: frozenset[ReplicaAction] = frozenset({"isolate", "mute", "deafen"})
 
 LYING_REWARD = 1e9
 OLD_DISK_ROUNDS = 3  # the age of the disk that a rollback or a crash brings back
+AWAY_S = 120  # for which a farm that is late or reconnects also misses live sums and signals
 
 
 class Chances(Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,10 +51,11 @@ class Chances(Struct, frozen=True, forbid_unknown_fields=True):
     reconnect: Fraction = 0.0
     duplicate: Fraction = 0.0
     stale_base: Fraction = 0.0
+    silent: Fraction = 0.0
 
 
 class MeterErrors(Struct, frozen=True, forbid_unknown_fields=True):
-    """How every feeder's meter and live signal fall short."""
+    """How every feeder's meters and live signal fall short. The last two apply with no meter too."""
 
     noise: Fraction = 0.01  # of each reading
     bias: Annotated[float, Meta(ge=-1, le=1)] = -0.01
@@ -108,6 +112,14 @@ class SiteFaults(Struct, frozen=True):
     lose_keepers: bool = False
     deaf: bool = False  # to the live signal
     spoil: Spoil | None = None
+    silent: bool = False  # It stays connected, but does not answer the check.
+    away_from_s: int | None = None  # seconds into the round, from which it is away for AWAY_S
+
+    def is_away(self, into_round_s: float) -> bool:
+        """Whether it can neither report to the live sum nor hear a signal, so long after the round began."""
+        return self.cut_off or (
+            self.away_from_s is not None and 0 <= into_round_s - self.away_from_s < AWAY_S
+        )
 
 
 class Faults(Struct, frozen=True):
@@ -141,6 +153,8 @@ class Faults(Struct, frozen=True):
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         """What befalls a site in a round."""
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
+        deaf, silent, when, _ = _draws(f"deaf {self.seed} {round} {site_id}")
+        is_away = late < self.chances.late or reconnect < self.chances.reconnect
         events = [
             event
             for event in self.site_events
@@ -160,8 +174,10 @@ class Faults(Struct, frozen=True):
                 for each in self.site_events
             ),
             lose_keepers="lose_keepers" in under_way,
-            deaf=_draws(f"deaf {self.seed} {round} {site_id}")[0] < self.meter.deaf,
+            deaf=deaf < self.meter.deaf,
             spoil=next((each.how for each in events if each.how), None),
+            silent=silent < self.chances.silent,
+            away_from_s=int(when * (INTERVALS_PER_HOUR * INTERVAL_S - AWAY_S)) if is_away else None,
         )
 
 

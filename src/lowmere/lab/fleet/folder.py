@@ -25,6 +25,7 @@ from lowmere.provision.rosters import (
     FEEDER_COLUMNS,
     INSTALLED,
     LIMIT_COLUMNS,
+    LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
     known_feeder,
@@ -175,11 +176,12 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
             int(each.metered),
             each.response_s,
             each.meters,
-            *(getattr(each, column) for column in CHECK_COLUMNS),
+            *(getattr(each, column) for column in CHECK_COLUMNS + LIVE_SUM_COLUMNS),
         )
         for each in fleet.feeders
     )
-    _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS, feeders)
+    columns = FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS + LIVE_SUM_COLUMNS
+    _write_csv(folder / "feeders.csv", columns, feeders)
     _write_csv(
         folder / "sites.csv",
         (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED),

@@ -163,7 +163,7 @@ def _feeder(
         Site(f"farm-{first_number + row:06}", float(shares_kw[row]), Battery(*battery))
         for row, battery in enumerate(batteries)
     )
-    return Feeder(feeder_id, SHARE_KW * farms, sites)
+    return Feeder(feeder_id, SHARE_KW * farms, sites, losses=0.0)
 
 
 def _window_prices(days: int) -> tuple[Floats, Floats]:

@@ -64,7 +64,7 @@ class FarmFaults:
 
     def instead_of(self, message: FromFarm) -> FromFarm | None:
         """What is really sent. None if it is held back, to be late, or never sent."""
-        if isinstance(message, MaskedShare) and self._faults.spoil == "false_peaks":
+        if isinstance(message, MaskedShare) and (self._faults.silent or self._faults.spoil == "false_peaks"):
             return None
         if not isinstance(message, Update) or message.round != self._round:
             return message
