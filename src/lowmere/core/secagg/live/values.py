@@ -1,0 +1,197 @@
+"""What the live sum computes, apart from the masking: ranges, rounding, carrying and noise.
+
+    value = low + (high - low) * level / TOP_LEVEL,    level from 0 to TOP_LEVEL
+
+`low` and `high` are whole kW, so sums are exact in units of 1 / TOP_LEVEL kW. The protocol and `PlainSum`
+both use these functions. Those that are compiled can be called from other compiled code.
+"""
+
+import math
+from enum import IntEnum
+from typing import NamedTuple
+
+import numba
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.secagg.keepers import GROUPS, MIN_SUM
+from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, Integers
+
+TICK_S = 10.0
+BITS = 7
+TOP_LEVEL = 2**BITS - 1
+LATE_TICKS = 2  # A farm whose last report is older than this is absent, and must be reserved for.
+# A farm that is dropped from the sum shows its draw as a step. So its last report stands in for this long,
+# which covers a reconnection. Meanwhile it is counted and reserved for too, which costs room.
+CARRY_TICKS = 18
+NOT_COUNTED = 255  # as an age
+BEYOND_STEPS = 4  # Load beyond a connection is told as 1/8, 1/4, 1/2 or all of that connection.
+NOISE_WORDS = 4  # for each group of keepers; twelve uniform numbers add up to a bell with a variance of 1
+
+
+class Quantity(IntEnum):
+    """What a live sum adds up."""
+
+    DRAW = 0  # each farm's draw from the grid, on a feeder with fewer than two meters
+    BATTERY = 1  # its battery's power alone: a sum of draws less a meter would show a missing farm
+
+
+class Ranges(NamedTuple):
+    """The least and the most that each farm can report, in whole kW and in the roster's order."""
+
+    quantity: Quantity
+    low_kw: Integers
+    high_kw: Integers
+
+    @classmethod
+    def of_draws(cls, floor_kw: ArrayLike, import_kw: ArrayLike) -> "Ranges":
+        """From each farm's floor, which is negative where it may export, to its connection."""
+        high_kw = _whole_kw(import_kw)
+        return cls(Quantity.DRAW, np.minimum(_whole_kw(floor_kw), high_kw), high_kw)
+
+    @classmethod
+    def of_batteries(cls, battery_kw: ArrayLike) -> "Ranges":
+        """From each battery's full discharge to its full charge."""
+        return cls(Quantity.BATTERY, -_whole_kw(battery_kw), _whole_kw(battery_kw))
+
+    def equals(self, other: "Ranges") -> bool:
+        """Whether both are of the same quantity, with the same figures."""
+        return self.quantity == other.quantity and np.array_equal(self[1:], other[1:])
+
+
+class SumReading(NamedTuple):
+    """One tick's sum. Arrays are by farm, in the roster's order."""
+
+    quantity: Quantity
+    tick: int
+    taken_s: float  # when the farms were polled, on the feeder's clock
+    total_kw: float  # of each counted farm's last report, with noise
+    noise_kw: float  # the standard deviation of the keepers' noise and the farms' rounding together
+    age: NDArray[np.uint8]  # the farm's counted report answers poll `tick - age`; or NOT_COUNTED
+    least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
+    beyond_kw: Floats  # load beyond the top of its range, which is not in the total
+
+    @property
+    def absent(self) -> NDArray[np.bool_]:
+        """The farms whose present value the total says nothing of."""
+        return self.age > LATE_TICKS
+
+
+@numba.njit(cache=True)
+def level_of(kw, low_kw, high_kw, dither):  # type: ignore[no-untyped-def]
+    """The level of a value, clipped to its range. `dither` is uniform from 0 to 1, so no bias is left."""
+    exact = (min(max(kw, low_kw), high_kw) - low_kw) * TOP_LEVEL / max(high_kw - low_kw, 1)
+    return min(int(exact + dither), TOP_LEVEL)
+
+
+@numba.njit(cache=True)
+def steps_beyond(kw, high_kw):  # type: ignore[no-untyped-def]
+    """How a farm tells of load beyond its connection: 0 for none, or 1 to BEYOND_STEPS. It is not masked."""
+    steps = 0
+    while steps < BEYOND_STEPS and kw > high_kw + kw_beyond(steps, high_kw):
+        steps += 1
+    return steps
+
+
+@numba.njit(cache=True)
+def kw_beyond(steps, high_kw):  # type: ignore[no-untyped-def]
+    """The most that `steps_beyond` stands for. It ends at the connection, which bounds a false report."""
+    return high_kw * 2.0 ** (steps - BEYOND_STEPS) if steps else 0.0
+
+
+@numba.njit(cache=True)
+def is_summable(fresh, counted):  # type: ignore[no-untyped-def]
+    """Whether a sum may be opened over so many farms, of which `fresh` answered this tick's poll."""
+    return fresh >= MIN_SUM and 2 * fresh >= counted
+
+
+@numba.njit(cache=True)
+def noise_units(words, noise_kw):  # type: ignore[no-untyped-def]
+    """One group's part of the noise, from NOISE_WORDS uniform words of 31 bits.
+
+    It is worked out in integers, so that the group's members agree on it on any machine.
+    """
+    centred = 0
+    for word in words:
+        centred += (np.int64(word) >> 11) - (1 << 19)
+    return (centred * int(noise_kw * TOP_LEVEL + 0.5) + (1 << 19)) >> 20
+
+
+@numba.njit(cache=True)
+def ages_at(tick, reported):  # type: ignore[no-untyped-def]
+    """Each farm's age in this tick's sum, given the tick of its last report, which is negative for none."""
+    ages = np.full(len(reported), NOT_COUNTED, np.uint8)
+    for farm in range(len(reported)):
+        if reported[farm] >= max(tick - CARRY_TICKS, 0):
+            ages[farm] = tick - reported[farm]
+    return ages
+
+
+def reading_of(
+    ranges: Ranges,
+    noise_kw: float,
+    tick: int,
+    taken_s: float,
+    units: int,
+    ages: NDArray[np.uint8],
+    beyond: Integers,
+) -> SumReading:
+    """A tick's reading, given `units`, the noisy sum of span * level, and each farm's `steps_beyond`."""
+    low_kw, rounding, least_kw, beyond_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages, beyond)
+    total_kw, deviation_kw = low_kw + units / TOP_LEVEL, math.sqrt(noise_kw**2 + rounding)
+    return SumReading(ranges.quantity, tick, taken_s, total_kw, deviation_kw, ages, least_kw, beyond_kw)
+
+
+class PlainSum:
+    """The live sum without pads or proofs, for studies. `ranges` and `noise_kw` may be set between ticks."""
+
+    def __init__(self, ranges: Ranges, noise_kw: float, rng: np.random.Generator) -> None:
+        self.ranges, self.noise_kw, self._rng = ranges, noise_kw, rng
+        self._reported = np.full(len(ranges.low_kw), -1, np.int64)
+        self._kw, self._dither = np.zeros((2, len(ranges.low_kw)))
+
+    def tick(self, tick: int, taken_s: float, kw: Floats, dither: Floats | None = None) -> SumReading | None:
+        """The sum of the farms' `kw`, which is NaN where no report came; None if too few came.
+
+        Ticks count up from 0 or more. `dither` rounds each value, and by default is drawn here.
+        """
+        dither = self._rng.random(len(kw)) if dither is None else dither
+        fractions = self._rng.random((GROUPS, NOISE_WORDS))
+        held, ranges = (self._reported, self._kw, self._dither), self.ranges
+        is_open, units, ages, beyond = _plain_tick(
+            tick, kw, dither, *held, *ranges[1:], fractions, self.noise_kw
+        )
+        if not is_open:
+            return None
+        return reading_of(ranges, self.noise_kw, tick, taken_s, units, ages, beyond * (not ranges.quantity))
+
+
+@numba.njit(cache=True)
+def _plain_tick(tick, kw, dither, reported, held_kw, held_dither, low_kw, high_kw, fractions, noise_kw):  # type: ignore[no-untyped-def]
+    for farm in range(len(kw)):
+        if not np.isnan(kw[farm]):
+            reported[farm], held_kw[farm], held_dither[farm] = tick, kw[farm], dither[farm]
+    ages, beyond, units = ages_at(tick, reported), np.zeros(len(kw), np.int64), 0
+    for farm in np.flatnonzero(ages != NOT_COUNTED):
+        low, high = low_kw[farm], high_kw[farm]
+        units += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
+        beyond[farm] = steps_beyond(held_kw[farm], high)
+    for group in fractions:
+        units += noise_units((group * 2**31).astype(np.int64), noise_kw)
+    return is_summable((ages == 0).sum(), (ages != NOT_COUNTED).sum()), units, ages, beyond
+
+
+@numba.njit(cache=True)
+def _public_parts(low_kw, high_kw, ages, beyond):  # type: ignore[no-untyped-def]
+    least_kw, beyond_kw, rounding = np.zeros(len(ages)), np.zeros(len(ages)), 0.0
+    for farm in range(len(ages)):
+        if ages[farm] != NOT_COUNTED:
+            least_kw[farm], beyond_kw[farm] = low_kw[farm], kw_beyond(beyond[farm], high_kw[farm])
+            rounding += ((high_kw[farm] - low_kw[farm]) / TOP_LEVEL) ** 2 / 6
+    return least_kw.sum(), rounding, least_kw, beyond_kw
+
+
+def _whole_kw(kw: ArrayLike) -> Integers:
+    whole: Integers = np.ceil(np.clip(kw, -MAX_CONNECTION_KW, MAX_CONNECTION_KW)).astype(np.int64)
+    return whole
