@@ -129,9 +129,10 @@ def study(folder, metered: tuple[bool, ...], rounds: int, faults=NO_FAULTS):
 
 
 def test_headroom_is_counted_only_where_it_was_measured():
-    draw_kw, level, signalled = [60, 90, 104, np.nan], [np.nan, 0.5, -0.2, 0.5], [0, 1, 1, 0.5]
-    measured = Measured(*(np.array([each], float) for each in (draw_kw, level, signalled)))
-    assert totals(measured, 0, np.full(4, 100.0)) == MeterTotals(0.75, 1.04, 1, 0.625, 0.75, 12.5, 0.05)
+    draw_kw, signalled, held_back = [60, 90, 104, np.nan], [0, 1, 1, 0.5], [0.25, 1, 1, 0.75]
+    grids = (np.array([each], float) for each in (draw_kw, signalled, held_back, [0] * 4, [0] * 4))
+    got = totals(Measured(*grids, {}), 0, np.full(4, 100.0))
+    assert got == MeterTotals(0.75, 1.04, 1, 0.625, 0.75, 12.5, 0.05)
 
 
 def test_with_no_meter_the_report_says_that_the_draw_is_not_measured(tmp_path):
@@ -161,7 +162,7 @@ def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
     assert "Peak 125.0% of the cap. 1 interval over the cap." in printed
     assert "0.25 of 24 hours had no readings. The draw of 1 feeder is not measured." in printed
     page = (run / "report.html").read_text()
-    assert 'aria-label="Measured draw on' in page and 'aria-label="The live signal"' in page
+    assert 'aria-label="Measured draw on' in page
 
 
 def test_a_run_is_not_scored_on_a_fleet_that_has_changed_since(tmp_path):

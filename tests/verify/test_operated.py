@@ -114,14 +114,10 @@ def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tm
     assert result.exit_code == 5
     assert result.output.startswith("Operated     round 2: capped ")
     assert all(verdict in result.output for verdict in ("P2  kept", "P3  in part", "Cap in part"))
-    assert (
-        f"not judged: {Invariant.UNDER_CAP.text}, from round 2, since an operator changed the caps"
-        in result.output
-    )
-    assert (
-        f"not judged: {Invariant.SUM.text}, from round 4, since an operator changed the roster"
-        in result.output
-    )
+    of_caps, of_roster = result.output.split("P3 ")[1].split("P4 ")[0].split("not judged ")[1:]
+    assert of_caps.startswith("from round 2, since an operator changed the caps")
+    assert of_roster.startswith("from round 4, since an operator changed the roster")
+    assert Invariant.UNDER_CAP.text in of_caps and Invariant.SUM.text in of_roster
 
 
 def test_a_farm_that_is_revoked_or_removed_is_not_waited_for(tmp_path):

@@ -79,8 +79,8 @@ def verify(
 ) -> None:
     """Check a run's recorded history against each promise.
 
-    Exits with 1 if any is broken, or else with 5 if part of one is unjudged, after an operator's change or
-    for a gap in the record.
+    Exits with 1 if any is broken, or else with 5 if part of one is unjudged, after an operator's change,
+    for a gap in the record, or because an earlier release made the run.
     """
     from lowmere.lab.checker.invariants import PROMISES, Invariant
     from lowmere.lab.checker.run import verify_run
@@ -97,9 +97,11 @@ def verify(
             typer.echo(f"{tally.checked[claim]:>16,} {claim.text}{but}")
             for example in tally.examples.get(claim, ()):
                 typer.echo(f"{'':>19}! {example}")
-        for claim, (round, why) in tally.unjudged.items():
-            if claim.promise == promise:
-                typer.echo(f"{'not judged:':>16} {claim.text}, from round {round}, since {why}")
+        unjudged = {claim: each for claim, each in tally.unjudged.items() if claim.promise == promise}
+        for round, why in dict.fromkeys(unjudged.values()):
+            typer.echo(f"{'not judged':>16} from round {round}, since {why}:")
+            for claim in (claim for claim, each in unjudged.items() if each == (round, why)):
+                typer.echo(f"{'':>19}{claim.text}")
     for title, counts in ("Notes", tally.notes), ("Gaps", +tally.gaps):
         for index, (note, count) in enumerate(sorted(counts.items())):
             typer.echo(f"{'' if index else title:<5}{count:>11,} {note}")

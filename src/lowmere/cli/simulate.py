@@ -160,9 +160,10 @@ def telling_what_is_left(folder: "RunFolder") -> Iterator[None]:
 
 
 def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
+    export = f"; export reached {summary.peak_export_over_cap:.1%} of it" * (summary.peak_export_over_cap > 0)
     lines = [
         ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
-        ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}"),
+        ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}{export}"),
         (
             "Saving",
             f"{fleet.money(summary.saving)} against idle batteries; {summary.fallback_share:.1%} in fallback",

@@ -126,7 +126,7 @@ class Invariant(Enum):
     ENERGY = "P8", FLEET, "steps account for the battery's charge"
     MEANS = "P8", FLEET, "intervals' mean and cycled power are those of their steps"
 
-    NO_BREACH = "Cap", FLEET | CAPS, "feeder intervals have no breach"
+    NO_BREACH = "Cap", FLEET | ROSTER, "feeder intervals have no breach"
 
     # What docs/operating.md, docs/enrolment.md and docs/backup.md promise an operator.
     PAUSE = "Ops", CALLS, "rounds under a pause publish nothing"

@@ -4,26 +4,27 @@ import gc
 import os
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.protocol.messages import Signal
+from lowmere.lab.checker.breaches import judge_breaches
 from lowmere.lab.checker.dispatch import SteppedRun
 from lowmere.lab.checker.farm_history import FarmHistory
-from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
+from lowmere.lab.checker.invariants import CheckReport, Events
 from lowmere.lab.checker.observations import Observations
+from lowmere.lab.checker.older_run import verify_older_run
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signals import Broadcasts
 from lowmere.lab.checker.sums import Sums
 from lowmere.lab.checker.updates import Updates
 from lowmere.lab.checker.versions import Versions
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.folder import is_older, read_manifest
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_with_holes
 from lowmere.lab.run.pool import process_pool
 
@@ -42,6 +43,8 @@ class Replayed(NamedTuple):
 
 def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> CheckReport:
     """Checks a run folder against the invariants. The defaults are the run's own fleet, and every core."""
+    if is_older(read_manifest(run)):
+        return verify_older_run(run, fleet, RECORDED)
     data = RunData(run, fleet)
     report, feeders, site_ids = _replay_all(data, processes or len(os.sched_getaffinity(0)))
     for site_id in set(data.fleet.site_ids) - site_ids:
@@ -54,7 +57,8 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         sums.judge_sets()
         for _, evidence in sorted(data.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
-    _judge_draws(data, [feeders[feeder.feeder_id] for feeder in data.fleet.feeders], report)
+    battery_kw = [feeders[feeder.feeder_id].battery_kw for feeder in data.fleet.feeders]
+    judge_breaches(data.fleet, data.operations, battery_kw, report)
     _compare_rounds(data, report)
     report.changes = tuple(f"round {each.round}: {each.change.what}" for each in data.operations)
     return report
@@ -135,16 +139,3 @@ def _compare_rounds(data: RunData, report: CheckReport) -> None:
     report.gaps["rounds on which rounds.parquet and the evidence differ"] += len(
         {each[:2] for each in differing}
     )
-
-
-def _judge_draws(data: RunData, feeders: Sequence[Observations], report: CheckReport) -> None:
-    accounting = Accounting(data.fleet, data.rounds * INTERVALS_PER_HOUR)
-    draw_kw = accounting.idle_kw + np.array([each.battery_kw for each in feeders])
-    for (row, column), breached in np.ndenumerate(accounting.breached(draw_kw)):
-        feeder_id, round = data.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
-        if np.isnan(draw_kw[row, column]):
-            continue
-        if data.operated[feeder_id].can_judge(report, Invariant.NO_BREACH, round, not breached):
-            figures = draw_kw[row, column], accounting.cap_kw[row, column]
-            example = "feeder {}, round {}: {:.0f} of {:.0f} kW"
-            report.expect(Invariant.NO_BREACH, not breached, example, feeder_id, round, *figures)

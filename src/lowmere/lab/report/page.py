@@ -7,16 +7,28 @@ from statistics import fmean
 from string import Template
 from typing import Any, NamedTuple
 
+import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.report import plots
+from lowmere.lab.report.events import chances_of, changes_of, effect_of, faults_of
 from lowmere.lab.report.plots import styled, svg
 from lowmere.lab.report.run import MeterTotals
 from lowmere.lab.report.score import WORSE_OFF, Findings, scored
+from lowmere.store.audit import AuditKind
 
 MOST_ROWS = 1000  # in a folded table; the run folder has the rest
+_CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
+_RESERVES = {
+    "guard": "Guard: the most that one farm can hide",
+    "absent": "Absent farms",
+    "losses": "Line losses",
+    "uninstalled": "Sites that are not installed",
+    "never_heard": "Farms that were never heard",
+    "over_listing": "Load beyond listed connections",
+}
 
 
 class Headline(NamedTuple):
@@ -29,8 +41,8 @@ class Headline(NamedTuple):
 
 
 def answers(found: Findings) -> list[Headline]:
-    """The report's headlines: the cap, the meter, the saving, the farms and the rounds."""
-    answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer
+    """The report's headlines: the cap, the readings, the saving, the farms, the rounds and the faults."""
+    answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer, _faults_answer
     return [answer(found) for answer in answered]
 
 
@@ -41,18 +53,26 @@ def _cap_answer(found: Findings) -> Headline:
     )
     hours = found.accounts.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
     detail += f", and be in breach for {hours:,g} h." if hours else "."
+    if export := found.accounts.export_over_cap(ours.draw_kw).max():
+        detail += f" Export reached {export:.1%} of the cap, which limits only import."
+    if operated := sum(each.change.kind in _CAP_CHANGES for each in found.run.operations):
+        detail += f" This counts {_count(operated, 'change')} that the operator made to the cap."
+    question, over = "Did the cap hold?", int((found.accounts.over_cap(ours.draw_kw).round(4) > 1).sum())
     if ours.breaches:
-        return Headline("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
-    if round(ours.peak_over_cap, 4) > 1:
-        return Headline("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
-    return Headline("Did the cap hold?", "No breaches", detail, "good")
+        return Headline(question, _count(ours.breaches, "breach", "breaches"), detail, "bad")
+    if over:
+        detail = f"Load alone was over it, and batteries added nothing. {detail}"
+        return Headline(question, f"Over it for {_count(over, 'quarter-hour')}", detail, "watch")
+    if export > 1:
+        return Headline(question, "No breaches, but export was higher than the cap", detail, "watch")
+    return Headline(question, "No breaches", detail, "good")
 
 
 def _meter_answer(found: Findings) -> Headline:
     question, meters = "What was measured?", found.meters.values()
     if not meters:
         detail = (
-            "No feeder has a meter. The draw here is the farms' traces and batteries, added up afterwards."
+            "The run has no readings. The draw here is the farms' traces and batteries, added up afterwards."
         )
         return Headline(question, "Draw not measured", detail, "plain")
     peaks = [each.peak_over_cap for each in meters if each.peak_over_cap is not None]
@@ -65,6 +85,8 @@ def _meter_answer(found: Findings) -> Headline:
         detail += f" While the signal held charging back, {fmean(unused):.1%} of the cap was left unused."
     if missing_hours:
         detail += f" {missing_hours:,g} of {_count(hours, 'hour')} had no readings."
+    if summed := sum(not found.run.fleet.feeders[each].metered for each in found.meters):
+        detail += f" On {_count(summed, 'feeder')} with no meter, this is the farms' live sum."
     if unmetered := len(found.run.fleet.feeders) - len(meters):
         detail += f" The draw of {_count(unmetered, 'feeder')} is not measured."
     tone = "bad" if over else "watch" if missing_hours else "good"
@@ -110,6 +132,17 @@ def _rounds_answer(found: Findings) -> Headline:
     return Headline("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
 
 
+def _faults_answer(found: Findings) -> Headline:
+    faults, chances = faults_of(found.run), chances_of(found.run)
+    texts = [f"{each.what} in round {each.round}." for each in faults[:3]]
+    texts += [f"And {len(faults) - 3:,} more."] * (len(faults) > 3)
+    texts += [f"Farms in each round: {chances}."] * bool(chances)
+    if "faults" not in found.run.manifest:
+        texts.append("This run did not record every fault of farms and meters.")
+    answer = _count(len(faults), "fault") if faults else "Only farms' links" if chances else "None"
+    return Headline("Were there faults?", answer, " ".join(texts) or "No fault was injected.", "plain")
+
+
 def page(found: Findings, name: str) -> str:
     """The whole report as HTML, from page.html and page.css. `name` is for its title."""
     cards = "".join(
@@ -125,6 +158,8 @@ def page(found: Findings, name: str) -> str:
         answers=cards,
         cap="\n".join(_cap_section(found)),
         meter="\n".join(_meter_section(found)),
+        reserves="\n".join(_reserves_section(found)),
+        events="\n".join(_events_section(found)),
         saving="\n".join(_saving_section(found)),
         rounds="\n".join(_rounds_section(found)),
     )
@@ -157,11 +192,17 @@ def _cap_section(found: Findings) -> Iterable[str]:
         "Idle batteries": accounts.idle_kw,
     }
     rows = [
-        (name, f"{accounts.over_cap(draw_kw).max():.1%}", f"{accounts.breaches(draw_kw):,}", f"{hours:,g}")
+        (
+            name,
+            f"{accounts.over_cap(draw_kw).max():.1%}",
+            f"{accounts.breaches(draw_kw):,}",
+            f"{(accounts.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR:,g}",
+            f"{accounts.export_over_cap(draw_kw).max():.1%}",
+        )
         for name, draw_kw in draws_kw.items()
-        for hours in [(accounts.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR]
     ]
-    yield _table(["All feeders" if many else "", "Peak, of the cap", "Breaches", "Hours over the cap"], rows)
+    columns = ["Peak, of the cap", "Breaches", "Hours over the cap", "Peak export, of the cap"]
+    yield _table(["All feeders" if many else "", *columns], rows)
     if many:
         yield _feeder_table(found)
     if gaps := int((~accounts.metered).sum()):
@@ -169,8 +210,8 @@ def _cap_section(found: Findings) -> Iterable[str]:
             f"<p>{gaps:,} of {accounts.metered.size:,} meter readings were missing. A gap hides real load, "
             "so it is filled from the readings on either side.</p>"
         )
-    if found.run.fleet.caps:
-        yield "<p>Where a temporary cap was in force, the draw is measured against that.</p>"
+    if accounts.fleet.caps:
+        yield "<p>Where a temporary cap or an operator's was in force, the draw is measured against that.</p>"
 
 
 def _feeder_table(found: Findings) -> str:
@@ -186,17 +227,15 @@ def _feeder_table(found: Findings) -> str:
 
 def _meter_section(found: Findings) -> Iterable[str]:
     if not found.meters:
-        yield (
-            "<p>No feeder has a meter, so the draw is not measured, and no live signal is sent. The farms "
-            "keep to the firm allowance. In a real deployment nobody would see the draw shown above.</p>"
-        )
+        yield "<p>The run has no readings, from a meter or from the live sum.</p>"
         return
     yield (
-        "<p>This is what the coordinator saw: each interval's mean of the meter's readings, with the meter's "
-        "errors and faults. The section above adds up the farms' own draws instead.</p>"
+        "<p>This is what the coordinator saw: each interval's mean of the meters' readings or of the live "
+        "sum, with their errors and faults. The section above adds up the farms' own draws instead.</p>"
     )
     yield _figure(plots.measured_draw, found)
-    yield _figure(plots.signal_level, found, 2.4)
+    if np.isfinite(found.run.measured.cut).any():
+        yield _figure(plots.grants, found, 2.8)
 
     def percent(part: float | None) -> str:
         return "none" if part is None else f"{part:.1%}"
@@ -206,10 +245,12 @@ def _meter_section(found: Findings) -> Iterable[str]:
         "Measured peak, of the cap": lambda each: percent(each.peak_over_cap),
         "Intervals over the cap": lambda each: f"{each.intervals_over_cap:,}",
         "Hours with a signal": lambda each: f"{each.signalled_hours:,.1f}",
-        "Hours held back": lambda each: f"{each.held_back_hours:,g}",
+        "Hours held back": lambda each: f"{each.held_back_hours:,.1f}",
         "Unused while held back, of the cap": lambda each: percent(each.held_back_unused),
         "Unused in all, kWh": lambda each: f"{each.unused_kwh:,.0f}",
     }
+    if np.isnan(found.run.measured.held_back).all():  # An earlier release did not record it.
+        cells = {name: cell for name, cell in cells.items() if "held back" not in name}
     rows = [
         (found.run.fleet.feeders[feeder].feeder_id, *(cell(each) for cell in cells.values()))
         for feeder, each in found.meters.items()
@@ -217,13 +258,60 @@ def _meter_section(found: Findings) -> Iterable[str]:
     if len(rows) == 1:
         yield _table(["", rows[0][0]], zip(cells, rows[0][1:], strict=True))
     else:
-        yield _folded("Every metered feeder", ["Feeder", *cells], rows)
+        yield _folded("Every measured feeder", ["Feeder", *cells], rows)
     cycled_kwh = found.run.cycled_kw.sum(1) / INTERVALS_PER_HOUR
     wear = found.run.fleet.money(cycled_kwh @ found.accounts.batteries[:, 3])
     yield (
         f"<p>Following the signal, batteries took in and gave back {cycled_kwh.sum():,.0f} kWh within single "
         f"intervals. The savings below count its losses, and its wear of {escape(wear)}.</p>"
     )
+
+
+def _reserves_section(found: Findings) -> Iterable[str]:
+    reserves_kw = {name: kw for name, kw in found.run.measured.reserves_kw.items() if np.nan_to_num(kw).any()}
+    if not reserves_kw:
+        yield "<p>The run records no reserve. A feeder needs none while two meters report.</p>"
+        return
+    cap_kw, totals_kw = (
+        found.accounts.cap_kw.sum(0),
+        {name: np.nansum(kw, 0) for name, kw in reserves_kw.items()},
+    )
+    labelled_kw = {
+        _RESERVES.get(name, name.replace("_", " ").capitalize()): kw for name, kw in totals_kw.items()
+    }
+    labelled_kw["All reserves"] = np.sum(list(totals_kw.values()), 0)
+    rows = [
+        (name, f"{kw.mean():,.0f}", f"{kw.max():,.0f}", f"{kw.sum() / cap_kw.sum():.1%}")
+        for name, kw in labelled_kw.items()
+    ]
+    yield _table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
+    if found.meters_worth is not None:
+        money, hours = found.run.fleet.money, len(found.lowmere.optimum) / INTERVALS_PER_HOUR
+        yearly = money(found.meters_worth * 365 * 24 / hours)
+        yield (
+            "<p>Two meters at a feeder's head free this room. With it, the optimum is higher by "
+            f"{escape(money(found.meters_worth))} in {hours:,g} hours. If those hours are typical, meters "
+            f"pay when they cost less than about <b>{escape(yearly)} a year</b>.</p>"
+        )
+
+
+def _events_section(found: Findings) -> Iterable[str]:
+    run = found.run
+    if chances := chances_of(run):
+        yield f"<p>In every round, farms had random faults: {escape(chances)}.</p>"
+    if not (events := sorted([*faults_of(run), *changes_of(run)])):
+        yield "<p>No other fault and no operator's change was recorded.</p>"
+        return
+    rows = [
+        (each.what, _time_of(found, each.round, each.into_s), each.round, each.rounds, effect_of(run, each))
+        for each in events[:MOST_ROWS]
+    ]
+    yield _table(["Event", "Time", "Round", "Rounds", "Then, and in the next round"], rows)
+
+
+def _time_of(found: Findings, round: int, into_s: float = 0.0) -> str:
+    time = found.times[0] + np.timedelta64(3600 * (round - 1) + int(into_s), "s")
+    return str(time)[:16].replace("T", " ")
 
 
 def _saving_section(found: Findings) -> Iterable[str]:
@@ -249,12 +337,15 @@ def _rounds_section(found: Findings) -> Iterable[str]:
     in_order = sorted(found.run.rounds, key=lambda row: row["round"])
     for thing in ("refusal", "alarm", "notice"):
         events = [(kind, text, row) for row in in_order for kind, text in _kinds_and_texts(thing, row)]
-        yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>There were no {thing}s.</p>"
+        yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>The rounds had no {thing}s.</p>"
         if events:
             columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
             yield _table(columns, _by_kind(events))
-            rows = [(text, row["feeder_id"], row["round"], row["sites_checked"]) for _, text, row in events]
-            yield _folded(f"Every {thing}", ["Reason", "Feeder", "Round", "Farms checked"], rows)
+            rows = [
+                (text, row["feeder_id"], _time_of(found, row["round"]), row["round"], row["sites_checked"])
+                for _, text, row in events
+            ]
+            yield _folded(f"Every {thing}", ["Reason", "Feeder", "Time", "Round", "Farms checked"], rows)
 
 
 def _kinds_and_texts(thing: str, row: dict[str, Any]) -> Iterable[tuple[object, str]]:

@@ -20,6 +20,8 @@ from lowmere.lab.report.score import Findings, Score, scored
 LOWMERE, ALONE, UNCOORDINATED = "#0072b2", "#009e73", "#e69f00"
 IDLE, INK, RED = "#c5cad1", "#1c2430", "#c1272d"
 
+NAMED_FEEDERS = 8  # More names than this don't fit under a plot.
+
 _STYLE: dict[str, Any] = {
     "font.size": 10,
     "text.color": INK,
@@ -87,7 +89,7 @@ def _steps(values: Floats, span: slice) -> Floats:
 
 
 def measured_draw(axes: Axes, found: Findings) -> None:
-    """Draws the meter's means and the headroom left unused, for two days around their peak."""
+    """Draws the measured means and the headroom left unused, for two days around their peak."""
     feeder, peak = found.tightest_metered
     span, (unit, kw) = _days_around(found, peak, 2), _unit(found.accounts.cap_kw[feeder])
     times = found.times[span.start : span.stop + 1]
@@ -107,18 +109,26 @@ def measured_draw(axes: Axes, found: Findings) -> None:
     head(axes, f"Measured draw on {name}, around its peak")
 
 
-def signal_level(axes: Axes, found: Findings) -> None:
-    """Draws the signal over the same days as `measured_draw`."""
-    feeder, peak = found.tightest_metered
-    span = _days_around(found, peak, 2)
-    times, level = found.times[span.start : span.stop + 1], _steps(found.run.measured.level[feeder], span)
-    sent = _steps(found.run.measured.signalled[feeder], span)
+def grants(axes: Axes, found: Findings) -> None:
+    """Draws the grants, the charging and the reserves over the same days as `measured_draw`."""
+    (feeder, peak), measured = found.tightest_metered, found.run.measured
+    span, (unit, kw) = _days_around(found, peak, 2), _unit(found.accounts.cap_kw[feeder])
+    times = found.times[span.start : span.stop + 1]
+    charging_kw = found.run.battery_kw[found.accounts.rows[feeder]].clip(min=0).sum(0)
     axes.fill_between(
-        times, sent, step="post", color=IDLE, alpha=0.6, lw=0, label="Part of the interval sent"
+        times, _steps(charging_kw, span) / kw, step="post", color="#cfe3f1", lw=0, label="Charging"
     )
-    axes.step(times, level, where="post", color=LOWMERE, lw=1.6, label="Mean level")
-    axes.set(ylabel="Level", xlim=times[[0, -1]], ylim=(np.nanmin([*level, 0]) - 0.05, 1.05))
-    head(axes, "The live signal")
+    reserved_kw = sum((each[feeder] for each in measured.reserves_kw.values()), np.zeros(len(charging_kw)))
+    lines = (measured.granted_kw[feeder], LOWMERE, "Granted"), (reserved_kw, UNCOORDINATED, "Reserved")
+    for values_kw, colour, label in lines:
+        if np.nan_to_num(values_kw).any():
+            axes.step(times, _steps(values_kw, span) / kw, where="post", color=colour, lw=1.6, label=label)
+    if (is_cut := measured.cut[feeder, span] > 0).any():
+        axes.plot(
+            times[:-1][is_cut], np.zeros(is_cut.sum()), "|", color=INK, clip_on=False, label="A cut was sent"
+        )
+    axes.set(ylabel=f"Power, {unit}", xlim=times[[0, -1]], ylim=(0, None))
+    head(axes, "What the live signal granted")
 
 
 def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
@@ -162,7 +172,10 @@ def feeder_peaks(axes: Axes, found: Findings) -> None:
     )
     axes.set_ylim(0, min(axes.get_ylim()[1], 4))  # A cap near zero would flatten all the rest.
     axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
-    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    if len(peaks) <= NAMED_FEEDERS:
+        axes.set_xticks(places, [found.run.fleet.feeders[each].feeder_id for each in order])
+    else:
+        axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     head(axes, "Each feeder's peak")
 
 

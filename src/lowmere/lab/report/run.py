@@ -1,5 +1,8 @@
 """A finished run folder, read back: its dispatch, its rounds, and what its feeders' meters measured."""
 
+import math
+import re
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,24 +16,30 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.folder import SIGNAL, fleet_of, read_manifest
+from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.folder import SIGNAL, another_fleet, fleet_of, is_older, read_manifest, stored_operations
 from lowmere.lab.run.scenario import first_interval_of
+from lowmere.lab.run.store_records import OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
 
-HOLDS_BACK = 0.99  # a mean level under this withheld charging
+THROUGHOUT = 0.75  # of an interval
+_RESERVE_COLUMN = re.compile(r"reserve_(\w+)_kw")
 
 
 @dataclass(frozen=True, eq=False)
 class Measured:
-    """What the feeders' meters read and their live signals did. Each array is feeder x interval."""
+    """What the feeders' owners measured and signalled. Each array is feeder x interval, NaN if unrecorded."""
 
-    draw_kw: Floats  # the meter's mean; NaN with no meter, or no readings
-    level: Floats  # the signal's mean; NaN where none was sent
-    signalled: Floats  # the part of the interval in which one was
+    draw_kw: Floats  # the mean of the meters' readings, or of the live sum
+    signalled: Floats  # the part of the interval in which a signal was sent
+    held_back: Floats  # and in which it held charging back
+    cut: Floats  # the mean part of the charging that it took back
+    granted_kw: Floats  # the mean of the farms' summed grants
+    reserves_kw: dict[str, Floats]  # by name
 
 
 class MeterTotals(NamedTuple):
-    """One metered feeder's run. Headroom is the cap less the measured mean, where that is positive."""
+    """One feeder's measured run. Headroom is the cap less the measured mean, where that is positive."""
 
     measured_hours: float
     peak_over_cap: float | None
@@ -38,12 +47,13 @@ class MeterTotals(NamedTuple):
     signalled_hours: float
     held_back_hours: float
     unused_kwh: float  # headroom, over all measured intervals
-    held_back_unused: float | None  # headroom as a part of the cap, while the signal held charging back
+    held_back_unused: float | None  # headroom as a part of the cap, in intervals held back throughout
 
 
 def read_measured(path: Path, fleet: Fleet, intervals: int) -> Measured:
-    """The run folder's record of its meters and signals. A run with no meter has none, and is all NaN."""
-    draw_kw, level, signalled = np.full((3, len(fleet.feeders), intervals), np.nan)
+    """The run folder's record of its readings and signals."""
+    shape = len(fleet.feeders), intervals
+    grids = defaultdict[str, Floats](lambda: np.full(shape, np.nan))
     if (path / SIGNAL).exists():
         try:
             table = pq.read_table(path / SIGNAL)
@@ -54,24 +64,33 @@ def read_measured(path: Path, fleet: Fleet, intervals: int) -> Measured:
         columns = _columns(table, fleet)
         if ((rows < 0) | (columns < 0) | (columns >= intervals)).any():
             raise UserError(f"{path / SIGNAL} is not of this run: the feeders or the dates differ")
-        for grid, name in (draw_kw, "measured_kw"), (level, "level"), (signalled, "signalled"):
-            grid[rows, columns] = table[name].cast(pa.float64()).to_numpy()
-    signalled = np.nan_to_num(signalled)
-    return Measured(draw_kw, np.where(signalled > 0, level, np.nan), signalled)
+        for name in set(table.column_names) - {"feeder_id", "time"}:
+            grids[name][rows, columns] = table[name].cast(pa.float64()).to_numpy()
+    reserves_kw = {
+        found[1]: grids[name] for name in sorted(grids) if (found := _RESERVE_COLUMN.fullmatch(name))
+    }
+    return Measured(
+        grids["measured_kw"],
+        grids["signalled"],
+        grids["held_back"],
+        grids["cut"],
+        grids["granted_kw"],
+        reserves_kw,
+    )
 
 
 def totals(measured: Measured, feeder: int, cap_kw: Floats) -> MeterTotals:
     """The totals of the feeder with this number, whose cap in each interval is `cap_kw`."""
     is_known = np.isfinite(measured.draw_kw[feeder])
     draw_kw, cap_kw = measured.draw_kw[feeder, is_known], np.maximum(cap_kw[is_known], 0.01)
-    is_held_back = measured.level[feeder] < HOLDS_BACK
-    unused_kw, held = (cap_kw - draw_kw).clip(min=0), is_held_back[is_known]
+    # An interval's mean draw says nothing about a few seconds of it, so only whole intervals count.
+    unused_kw, held = (cap_kw - draw_kw).clip(min=0), measured.held_back[feeder, is_known] >= THROUGHOUT
     return MeterTotals(
         measured_hours=len(draw_kw) / INTERVALS_PER_HOUR,
         peak_over_cap=float((draw_kw / cap_kw).max()) if len(draw_kw) else None,
         intervals_over_cap=int((draw_kw > cap_kw).sum()),
-        signalled_hours=float(measured.signalled[feeder].sum()) / INTERVALS_PER_HOUR,
-        held_back_hours=int(is_held_back.sum()) / INTERVALS_PER_HOUR,
+        signalled_hours=float(np.nansum(measured.signalled[feeder])) / INTERVALS_PER_HOUR,
+        held_back_hours=float(np.nansum(measured.held_back[feeder])) / INTERVALS_PER_HOUR,
         unused_kwh=float(unused_kw.sum()) / INTERVALS_PER_HOUR,
         held_back_unused=float(unused_kw[held].sum() / cap_kw[held].sum()) if held.any() else None,
     )
@@ -88,6 +107,7 @@ class Run:
     fallback_share: Floats  # of the farms, by interval
     rounds: list[dict[str, Any]]  # the rows of rounds.parquet
     measured: Measured
+    operations: OperatorActionLog
 
     @property
     def hours(self) -> int:
@@ -118,7 +138,23 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
         raise UserError(f"{path} is damaged: {error}") from None
     battery_kw, cycled_kw, fallback_share = _grids(path, dispatch, fleet)
     measured = read_measured(path, fleet, battery_kw.shape[1])
-    return Run(fleet, manifest, battery_kw, cycled_kw, fallback_share, rounds, measured)
+    if is_older(manifest) and not _gives_summary(fleet, battery_kw, cycled_kw, manifest["summary"]):
+        raise another_fleet(path, fleet)
+    return Run(
+        fleet, manifest, battery_kw, cycled_kw, fallback_share, rounds, measured, stored_operations(path)
+    )
+
+
+def _gives_summary(fleet: Fleet, battery_kw: Floats, cycled_kw: Floats, summary: dict[str, Any]) -> bool:
+    """Whether this fleet gives an older run's peak and saving. That stands in for the fleet's digest."""
+    accounts = Accounting(fleet, battery_kw.shape[1])
+    peak, saving = (
+        accounts.over_cap(accounts.draw_kw(battery_kw)).max(),
+        accounts.savings(battery_kw, cycled_kw),
+    )
+    return math.isclose(peak, summary["peak_over_cap"], abs_tol=1e-9) and math.isclose(
+        saving.sum(), summary["saving"], abs_tol=1e-6
+    )
 
 
 def _columns(table: pa.Table, fleet: Fleet) -> NDArray[np.int64]:

@@ -3,6 +3,7 @@
 Breaches and savings count over the whole run, and the optimum over the span that `scored` gives.
 """
 
+from copy import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +15,7 @@ from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinate
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
 from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.operated_caps import with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -79,6 +81,7 @@ class Findings:
     fixed_part: float
     alone_kw: Floats  # feeder x interval, with whole shares
     uncoordinated_kw: Floats  # likewise
+    meters_worth: float | None  # what the optimum loses to reserves that meters would free; None with none
 
     @property
     def times(self) -> NDArray[np.datetime64]:
@@ -101,13 +104,14 @@ class Findings:
 
     @property
     def meters(self) -> dict[int, MeterTotals]:
-        """The totals of each metered feeder, by its number in the fleet."""
-        numbers = [number for number, feeder in enumerate(self.run.fleet.feeders) if feeder.metered]
+        """The totals of each feeder that has a meter or a live sum, by its number in the fleet."""
+        is_read = [np.isfinite(each).any() for each in self.run.measured.draw_kw]
+        numbers = [n for n, feeder in enumerate(self.run.fleet.feeders) if feeder.metered or is_read[n]]
         return {each: totals(self.run.measured, each, self.accounts.cap_kw[each]) for each in numbers}
 
     @property
     def tightest_metered(self) -> tuple[int, int]:
-        """The metered feeder and the interval in which the measured draw was the largest part of the cap."""
+        """The feeder and the interval in which the measured draw was the largest part of the cap."""
         strain = np.nan_to_num(self.accounts.over_cap(self.run.measured.draw_kw), nan=-1e9)
         feeder = max(self.meters, key=lambda each: strain[each].max())
         return feeder, int(strain[feeder].argmax())
@@ -115,10 +119,23 @@ class Findings:
 
 def examine(run: Run) -> Findings:
     """Scores a run and its rivals."""
-    accounts = Accounting(run.fleet, run.battery_kw.shape[1])
+    accounts = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
     lowmere, part = score(accounts, run.battery_kw, run.cycled_kw), safe_part(run.fleet)
     alone_kw, uncoordinated_kw = (
         accounts.draw_kw(each(accounts)) for each in (planning_alone, uncoordinated)
     )
     fixed = score(accounts, planning_alone(accounts, part))
-    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw)
+    worth = _meters_worth(run, accounts, lowmere)
+    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw, worth)
+
+
+def _meters_worth(run: Run, accounts: Accounting, lowmere: Score) -> float | None:
+    """The optimum, less the optimum under a cap that is lower by the reserves, which two meters free."""
+    reserved_kw = np.nansum([np.zeros(accounts.cap_kw.shape), *run.measured.reserves_kw.values()], axis=0)
+    reserved_kw[[feeder.metered and feeder.meters > 1 for feeder in run.fleet.feeders]] = 0
+    if not reserved_kw.any():
+        return None
+    reserved = copy(accounts)
+    reserved.cap_kw = accounts.cap_kw - reserved_kw
+    best = optimum(reserved, run.battery_kw, scored(accounts.intervals), cycled_kw=run.cycled_kw)
+    return max(float(lowmere.optimum.sum() - best.sum()), 0.0)

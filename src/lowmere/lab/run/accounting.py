@@ -41,6 +41,12 @@ class Accounting:
         cap_kw: Floats = np.maximum(self.cap_kw, SLACK_KW)
         return draw_kw / cap_kw
 
+    def export_over_cap(self, draw_kw: Floats) -> Floats:
+        """The export as a fraction of the nominal cap, which limits only import: feeder x interval."""
+        nominal_kw = np.array([[max(feeder.cap_kw, SLACK_KW)] for feeder in self.fleet.feeders])
+        part: Floats = (-draw_kw).clip(min=0) / nominal_kw
+        return part
+
     def breached(self, draw_kw: Floats) -> NDArray[np.bool_]:
         """Where the draw is over the cap, and the batteries caused that or made it worse."""
         most_kw: Floats = np.maximum(self.cap_kw, self.idle_kw) + SLACK_KW

@@ -35,6 +35,7 @@ from lowmere.lab.run.store_records import FinalStoreState, OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
+RUN_FORMAT = 2  # of the evidence, the history and the fleet's digest. Up to 0.4.1 a run stated none.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
 SIGNAL = "signal.parquet"  # a `SignalRow` for each interval of each metered feeder
 LOGS = "logs"
@@ -113,7 +114,7 @@ class RunFolder:
         self._signal: list[tuple[object, ...]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
         source = (str(fleet.folder), fleet.sha256()) if fleet.folder else (None, None)
-        self._manifest = {"fleet": source[0], "fleet_sha256": source[1], **manifest}
+        self._manifest = {"format": RUN_FORMAT, "fleet": source[0], "fleet_sha256": source[1], **manifest}
         try:
             self.release = weakref.finalize(self, os.close, _lock(path))  # lets another run have the folder
             _take_over(path)  # in case the last run was stopped just as it did this
@@ -220,22 +221,34 @@ def read_manifest(run: Path) -> dict[str, Any]:
     """The contents of a run's run.json. Raises UserError if there is none."""
     if not (manifest := _manifest_in(run)):
         raise UserError(f"{run} is not a run folder; `lowmere simulate` or `study` makes one")
+    if manifest.get("format", 1) > RUN_FORMAT:
+        raise UserError(f"{run} was made by a later release of Lowmere; open it with that one")
     return manifest
 
 
 def fleet_of(run: Path, folder: Path | None = None) -> Fleet:
     """The fleet that a run was made on, from `folder` or else from where it was then. Raises UserError."""
     manifest = read_manifest(run)
-    sha256 = manifest.get("fleet_sha256")
-    if not (folder or sha256):
+    sha256 = None if is_older(manifest) else manifest.get("fleet_sha256")
+    if not (folder or manifest["fleet"]):
         raise UserError(f"{run} does not say which fleet it was run on; give the folder with --fleet")
     fleet = read_fleet(folder or manifest["fleet"])
     if sha256 and sha256 != fleet.sha256():
-        raise UserError(
-            f"{run} was not run on this fleet: the sites, traces, prices or caps in {fleet.folder} differ; "
-            "give the run's own with --fleet, or run it again"
-        )
+        raise another_fleet(run, fleet)
     return fleet
+
+
+def another_fleet(run: Path, fleet: Fleet) -> UserError:
+    """The error for a run that was not made on this fleet."""
+    return UserError(
+        f"{run} was not run on this fleet: the sites, traces, prices or caps in {fleet.folder} differ; "
+        "give the run's own with --fleet, or run it again"
+    )
+
+
+def is_older(manifest: Mapping[str, Any]) -> bool:
+    """Whether an earlier release made the run. Its tables can be read, but not its evidence or history."""
+    return bool(manifest.get("format", 1) < RUN_FORMAT)
 
 
 def stored_evidence(run: Path) -> Iterator[Evidence]:

@@ -7,6 +7,7 @@ import numpy as np
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.folder import RunFolder
+from lowmere.lab.run.operated_caps import with_operated_caps
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,7 @@ class Summary:
     refused: int
     missed: int  # never opened, or never decided
     peak_over_cap: float
+    peak_export_over_cap: float
     breaches: int  # intervals over the cap that the batteries caused or made worse
     saving: float  # against idle batteries
     fallback_share: float  # of all farms' intervals
@@ -26,7 +28,7 @@ class Summary:
 
 def summarise(run: RunFolder) -> Summary:
     """The figures of a run whose every hour is filed."""
-    accounting = Accounting(run.fleet, run.battery_kw.shape[1])
+    accounting = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
     draw_kw = accounting.draw_kw(run.battery_kw)
     outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
     return Summary(
@@ -34,6 +36,7 @@ def summarise(run: RunFolder) -> Summary:
         refused=outcomes.count("refused"),
         missed=len(run.fleet.feeders) * accounting.intervals // INTERVALS_PER_HOUR - len(outcomes),
         peak_over_cap=float(accounting.over_cap(draw_kw).max()),
+        peak_export_over_cap=float(accounting.export_over_cap(draw_kw).max()),
         breaches=accounting.breaches(draw_kw),
         saving=float(accounting.savings(run.battery_kw, run.cycled_kw).sum()),
         fallback_share=float(run.fallback.mean()),
