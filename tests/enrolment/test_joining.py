@@ -240,3 +240,14 @@ async def test_connections_that_have_ended_do_not_cost_a_farm_its_live_one(coop)
         await wire.send(Ping())
         while not isinstance(await wire.receive(), Pong):
             pass
+
+
+def test_a_farms_name_is_no_formula_in_the_file_of_tokens(coop):
+    names = ["=cmd()", "@SUM(A1)", "+1+1", "-2+3"]
+    for name in names:
+        added = coop.run("farms", "add", "--feeder=all", "--share-kw=0", "--import-kw=69", "--", name)
+        assert added.returncode == 0, added.stderr
+    coop.ask("farms", "invite", "--all", "names.csv")
+    tokens = dict(csv.reader((coop.folder / "names.csv").read_text().splitlines()))
+    assert not [cell for row in tokens.items() for cell in row if cell[0] in "=@+-"]
+    assert [Token.parse(tokens[f"'{name}"]).invitation.site_id for name in names] == names
