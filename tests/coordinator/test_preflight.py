@@ -80,7 +80,7 @@ def overlap(path: Path) -> None:
         (edit("^cluster_id = .*", 'cluster_id = "other"'), "`member.data_dir`.*holds the data of"),
         (edit(r"^\[member\]", '[member]\netcd = "/missing"'), "`member.etcd`.*install-etcd"),
         (write("founding", b"\x01junk"), "`founding`.*can't be read"),
-        (write("founding", b"\x02"), "`founding`.*format 2.*upgrade"),
+        (write("founding", b"\x09"), "`founding`.*format 9.*upgrade"),
         (write("data/owner.json", b'{"format": 2}'), "`member.data_dir`.*format 2.*upgrade"),
         (write("member-list.json", b'{"format": 2}'), "`member.member_list_file`.*format 2.*upgrade"),
     ],

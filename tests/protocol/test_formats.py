@@ -1,6 +1,8 @@
-"""Format 1 is frozen in formats.json. Fields may be added at the end, with defaults, and nothing else.
+"""A type's bytes change only with its format, so that no earlier release misreads a record or drops a field.
 
-For a new kind of message or record, add it to KINDS and run `python tests/protocol/test_formats.py`.
+formats.json has a sample of each type in every layout that was released, oldest first. To change a stored
+type, raise its `FORMAT` and give it a converter. To change a message between farm and owner, raise `Hello`'s.
+At a release, run `python tests/protocol/test_formats.py` to add that release's samples.
 """
 
 import json
@@ -8,25 +10,26 @@ import typing
 import zlib
 from pathlib import Path
 
-import msgspec
 import pytest
 from msgspec import inspect
 
-from lowmere.core.limits.state import CheckState
-from lowmere.core.protocol.codec import NewerFormat, decode, decode_json, encode, encode_json
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
-from lowmere.core.protocol.messages import FromFarm, ToFarm
+from lowmere.core.protocol.messages import FromFarm, Hello, SignedOutcome, SignedReplicaList, ToFarm
 from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Entry
+from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.records import Entry, Evidence, Head
 from lowmere.core.protocol.replica_list import ReplicaList
-from lowmere.core.protocol.settings import Prices, TemporaryCap, Timings
+from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap, Timings
 from lowmere.core.protocol.signer import Digest, Vote
 from lowmere.farm.keys import NewKeys
 from lowmere.replica.coordinator.heartbeat import Heartbeat
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import Backup
@@ -38,32 +41,20 @@ from lowmere.store.etcd.status import Status
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
 
-GOLDEN = Path(__file__).with_name("formats.json")
-UNIONS = [
-    kind
-    for union in (FromFarm, ToFarm, FromMeter, ToMeter, Entry, SupervisorCommand)
-    for kind in typing.get_args(union)
-]
-# With all that they hold: Founding has the settings, rosters and operators, and Status has the member list.
-RECORDS = [
-    Backup,
-    Heartbeat,
-    AuditEntry,
-    Enrolment,
-    Bootstrap,
-    RecoveryMarker,
-    Overrides,
-    Outcome,
-    Prices,
-    FeederProgress,
-    MissingFarms,
-]
-RECORDS += [Saved, CheckState, Status, TemporaryCap, Tip, Token]
-RECORDS += [ReportCounts, ReportGroup]
-RECORDS += [MeterEnrolment, MeterToken]
-RECORDS += [NewKeys]
-RECORDS += [Digest, ReplicaList, Vote]
-KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
+SAMPLES = Path(__file__).with_name("formats.json")
+
+
+def by_name(*kinds: object) -> dict[str, type]:
+    return {each.__name__: each for kind in kinds for each in typing.get_args(kind) or [kind]}
+
+
+FARM_MESSAGES = by_name(FromFarm, ToFarm)
+# With all that they hold: Bootstrap has the settings, rosters and operators, and Status has the member list.
+KINDS = by_name(FromMeter, ToMeter, SupervisorCommand, Status, Token, MeterToken, NewKeys, Saved)
+KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, Vote, Tip, Overrides)
+KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
+KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
+KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
     Timings: Timings(4.0, 5.0, 1.0, 2.0, 0.5),
@@ -109,61 +100,51 @@ def sample(kind: inspect.Type, field: str = "") -> object:
     return plain[type(kind)]
 
 
-def written(name: str) -> bytes:
-    return encode(sample(inspect.type_info(KINDS[name])))
+def written(kind: type) -> bytes:
+    return encode(sample(inspect.type_info(kind)))
 
 
-def golden(name: str) -> bytes:
-    return bytes.fromhex(json.loads(GOLDEN.read_text())[name])
-
-
-def extends(new: object, old: object) -> bool:
-    if isinstance(old, dict) and isinstance(new, dict):
-        return all(key in new and extends(new[key], old[key]) for key in old)
-    if isinstance(old, list) and isinstance(new, list):
-        return len(new) >= len(old) and all(map(extends, new, old))
-    return type(new) is type(old) and new == old
-
-
-def with_later_fields(value: object) -> object:
-    """As a later Lowmere might write it, with one more field in every struct at every depth."""
-    if isinstance(value, msgspec.Struct) and not isinstance(value, Peer):
-        config = value.__struct_config__
-        values = [with_later_fields(each) for each in msgspec.structs.astuple(value)]
-        tag = {config.tag_field: config.tag} if config.tag else {}
-        fields = tag | dict(zip(value.__struct_encode_fields__, values, strict=True)) | {"later": [1, "a"]}
-        return list(fields.values()) if config.array_like else fields
-    if isinstance(value, dict):
-        return {key: with_later_fields(each) for key, each in value.items()}
-    return [with_later_fields(each) for each in value] if isinstance(value, list | tuple) else value
+def released(name: str) -> list[bytes]:
+    return [bytes.fromhex(each) for each in json.loads(SAMPLES.read_text()).get(name, ())]
 
 
 @each_kind
-def test_what_was_written_can_be_read_and_what_is_written_only_adds_to_it(name: str) -> None:
-    old, new = golden(name), written(name)
-    decode(old, KINDS[name])
-    assert new[0] == old[0]
-    assert extends(msgspec.msgpack.decode(new[1:]), msgspec.msgpack.decode(old[1:]))
+def test_a_type_is_written_as_it_was_released_unless_its_format_is_higher(name: str) -> None:
+    new = written(KINDS[name])
+    for old in released(name)[-1:]:
+        assert new == old or new[0] > old[0]
 
 
-@each_kind
-def test_later_fields_are_skipped(name: str) -> None:
-    value = decode(golden(name), KINDS[name])
-    assert decode(encode(with_later_fields(value)), KINDS[name]) == value
+@pytest.mark.parametrize("name", sorted(KINDS.keys() - {"DrawRecord"}))
+def test_every_released_layout_can_be_read(name: str) -> None:
+    """The live record is left out: its owner writes it afresh every second."""
+    for old in released(name):
+        assert decode(old, Entry if name in by_name(Entry) else KINDS[name])
+
+
+def test_farms_messages_are_as_they_were_released_unless_the_greeting_has_a_higher_format() -> None:
+    changed = [name for name, kind in FARM_MESSAGES.items() if [written(kind)] != released(name)[-1:]]
+    assert not changed or written(Hello)[0] > released("Hello")[-1][0]
+
+
+def test_an_earlier_farms_greeting_is_refused_in_so_many_words() -> None:
+    with pytest.raises(Malformed, match="written in format 1 by an earlier Lowmere, which must be upgraded"):
+        decode(released("Hello")[0], FromFarm)
 
 
 def test_a_later_format_is_refused_in_so_many_words() -> None:
     sentence = "written in format 2, but this Lowmere reads format 1: upgrade it"
     with pytest.raises(NewerFormat, match=sentence):
-        decode(b"\x02" + golden("Tip")[1:], Tip)
-    status = decode(golden("Status"), Status)
+        decode(b"\x02" + written(Tip)[1:], Tip)
+    status = decode(written(Status), Status)
     assert decode_json(encode_json(status), Status) == status
     with pytest.raises(NewerFormat, match=sentence):
         decode_json(encode_json(status).replace(b'"format":1', b'"format":2'), Status)
 
 
 if __name__ == "__main__":
-    frozen = json.loads(GOLDEN.read_text()) if GOLDEN.exists() else {}
-    GOLDEN.write_text(
-        json.dumps({name: written(name).hex() for name in sorted(KINDS)} | frozen, indent=0) + "\n"
-    )
+    rows = [
+        f'"{name}": ' + json.dumps([each.hex() for each in dict.fromkeys([*released(name), written(kind)])])
+        for name, kind in sorted((FARM_MESSAGES | KINDS).items())
+    ]
+    SAMPLES.write_text("{\n" + ",\n".join(rows) + "\n}\n")

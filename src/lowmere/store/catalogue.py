@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -23,6 +24,8 @@ _DAYS_PER_WRITE = 100
 
 class Bootstrap(Struct, frozen=True):
     """What a new cluster starts with."""
+
+    FORMAT: ClassVar[int] = 2
 
     settings: Settings
     feeders: tuple[Feeder, ...]

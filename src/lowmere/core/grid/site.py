@@ -1,6 +1,6 @@
 """The public figures of farms and feeders: batteries, connections, shares and caps."""
 
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -91,6 +91,8 @@ def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
 
 class Feeder(msgspec.Struct, frozen=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
+
+    FORMAT: ClassVar[int] = 2
 
     feeder_id: str
     cap_kw: float

@@ -1,8 +1,11 @@
 """The bytes of everything sent or stored: one byte of format version, then MessagePack.
 
 Each type has its own version: 1, unless the class sets `FORMAT`. Signatures and digests are taken over these
-bytes, so raising one type's version must leave the others' as they are. `format1` converts stored values of
-the types that have moved on. What an operator may have to read is JSON, with the version in `format`.
+bytes, so raising one type's version must leave the others' as they are. Any change to a stored type raises
+it, so that an earlier release refuses the value, and can't write it back without its new fields.
+
+Earlier bytes are read by the type's converter in `format1`, or as they are if it has only gained fields.
+What an operator may have to read is JSON instead, with the version in its field `format`.
 """
 
 from collections.abc import Callable
@@ -14,7 +17,6 @@ from msgspec import Meta, Struct
 
 from lowmere.errors import UserError
 
-FORMAT = 2  # the highest that any type has
 JSON_FORMAT = 1
 
 T = TypeVar("T")
@@ -22,7 +24,7 @@ Number = Annotated[int, Meta(ge=0, lt=2**31)]
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):
-    """A message on the wire. A later format may add fields at the end, which this one skips."""
+    """A message on the wire. One of an earlier format is refused: farms and replicas upgrade together."""
 
 
 class Malformed(Exception):
@@ -34,10 +36,6 @@ class NewerFormat(Malformed, UserError):
 
     def __init__(self, found: int, known: int) -> None:
         super().__init__(f"written in format {found}, but this Lowmere reads format {known}: upgrade it")
-
-
-class OlderFormat(Malformed):
-    """The bytes are from an earlier Lowmere, and are of a type that is never kept, so nothing converts it."""
 
 
 class _Versioned(Struct):
@@ -52,7 +50,7 @@ def encode(value: object) -> bytes:
 def decode(data: bytes, kind: type[T]) -> T:
     """The value of this type that `encode` made, in this release or an earlier one. Raises Malformed."""
     if not data or not data[0]:
-        raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 to {FORMAT:02x}")
+        raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 or higher")
     if data[0] > (known := _latest_format(kind)):  # type: ignore[arg-type]
         raise NewerFormat(data[0], known)
     body = memoryview(data)[1:]
@@ -63,10 +61,10 @@ def decode(data: bytes, kind: type[T]) -> T:
         value = _decoder(kind).decode(body)  # type: ignore[arg-type]
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Malformed(str(error)[:200]) from None
-    if data[0] != (known := _format_of(value)):
-        if data[0] > known:
-            raise NewerFormat(data[0], known)
-        raise OlderFormat(f"written in format {data[0]} by an earlier Lowmere, which must be upgraded")
+    if data[0] > (known := _format_of(value)):  # of this member of a union
+        raise NewerFormat(data[0], known)
+    if data[0] < known and isinstance(value, Message):
+        raise Malformed(f"written in format {data[0]} by an earlier Lowmere, which must be upgraded")
     return value
 
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from typing import Annotated, Literal, cast, get_args
+from typing import Annotated, ClassVar, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
@@ -53,6 +53,8 @@ class KeyChange(Struct, frozen=True, array_like=True):
 
 class Hello(Message, frozen=True):
     """A farm's first message on a connection."""
+
+    FORMAT: ClassVar[int] = 2
 
     card: SignedMaskKey
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
