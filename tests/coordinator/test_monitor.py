@@ -196,6 +196,17 @@ async def test_fallback_is_known_across_a_failover_and_comes_with_no_owner_at_al
         assert await scene.in_fallback() == fallen
 
 
+async def test_farms_are_not_in_fallback_just_because_the_owner_has_yet_to_record_their_answers(scene):
+    await scene.decide(2)
+    scene.owner.acknowledged |= dict.fromkeys(FARMS, 1)
+    await scene.recorder.record()
+    scene.owner.acknowledged |= dict.fromkeys(FARMS, 2)
+    await scene.decide(3)
+    assert await scene.in_fallback() == ()
+    await scene.decide(5)
+    assert await scene.in_fallback() == FARMS
+
+
 async def test_farms_that_hold_a_round_from_the_future_are_in_fallback(scene):
     await scene.decide(2)
     scene.owner.acknowledged |= dict.fromkeys(FARMS, 2)

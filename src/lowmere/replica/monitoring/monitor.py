@@ -60,6 +60,9 @@ T = TypeVar("T")
 DEADLINE_S = 3.0
 FRESH_S = 1.0  # for how long one look serves those who need no login
 MOST_NAMED = 20
+MOST_ROUNDS_BEHIND = (
+    2  # that a progress record may be, and still be taken for one that is about to be replaced
+)
 
 
 class NoQuorum(StoreUnavailable):
@@ -109,6 +112,7 @@ class Monitor:
         self._source = self._member.local_client_url  # the member that last answered
         self._decisions: dict[str, _LastDecision] = {}
         self._draws: dict[str, DrawRecord] = {}
+        self._acks_known_s: dict[str, float] = {}
         self._caps: dict[str, _Caps] = {}
         self._caps_notice = -1  # the operator's last change when they were read
         self._tariff: tuple[tuple[int, int], float | None] | None = None
@@ -155,11 +159,15 @@ class Monitor:
         settings = decode(stored.value, Settings)
         missing = value_of(records, MissingFarms, MissingFarms(feeder.last.round if feeder.last else 0))
         acknowledged = missing.behind
-        if self._means_fallback(settings, missing.round):
+        known_s = max(self._acks_known_s[feeder.feeder_id], settings.start_of(missing.round))
+        known_s = min(known_s, self._clock.now_s())  # The second record was read later, and may be newer.
+        if _means_fallback(settings, known_s, missing.round):
             (rosters,) = await client.read(Get(keys.roster))
             sites = [site for each in rosters for site in decode(each.value, Feeder).installed_sites]
             acknowledged = {site.site_id: missing.round for site in sites}
-        fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
+        fallen = sorted(
+            each for each, round in acknowledged.items() if _means_fallback(settings, known_s, round)
+        )
         feeder = replace(feeder, late=len(missing.late), silent=len(missing.silent), in_fallback=len(fallen))
         reports = sorted((await read_reports(client, feeder.feeder_id)).items())
         replicas = self._health.replicas if self._health else ()
@@ -251,7 +259,9 @@ class Monitor:
             progress = progresses.get(
                 feeder_id, FeederProgress(None, 0, 0, {last.round if last else 0: farms})
             )
-            fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
+            known_s = self._acks_known_s[feeder_id] = _acks_known_s(settings, now_s, progress, tip)
+            acks = progress.acknowledged
+            fallen = [count for round, count in acks.items() if _means_fallback(settings, known_s, round)]
             reports = report_counts.get(feeder_id, ReportCounts())
             others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
             problem = clock_problem(settings, now_s, tip.round, version, gap, progress)
@@ -362,10 +372,6 @@ class Monitor:
             self._tariff = (interval, notice), end * INTERVAL_S if end > interval else None
         return self._tariff[1]
 
-    def _means_fallback(self, settings: Settings, acknowledged_round: int) -> bool:
-        silent_s = self._clock.now_s() - settings.start_of(acknowledged_round)
-        return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
-
     def _client(self, url: str) -> Client:
         if url not in self._clients:
             member = self._member
@@ -388,6 +394,22 @@ async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Reco
         marker_in(gap),
         revision,
     )
+
+
+def _acks_known_s(settings: Settings, now_s: float, progress: FeederProgress, tip: Tip) -> float:
+    """The time at which to judge the farms' acknowledgements in a progress record.
+
+    An owner writes one each second, so with short rounds it may have run another since. What farms have
+    acknowledged meanwhile is not known yet, and must not pass for silence.
+    """
+    if progress.round and 0 < tip.round - progress.round.round <= MOST_ROUNDS_BEHIND:
+        return min(now_s, settings.start_of(progress.round.round + 1) - 1)
+    return now_s
+
+
+def _means_fallback(settings: Settings, now_s: float, acknowledged_round: int) -> bool:
+    silent_s = now_s - settings.start_of(acknowledged_round)
+    return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
 
 
 def _age_s(decision: _LastDecision, now_s: float) -> float:
