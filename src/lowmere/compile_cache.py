@@ -6,10 +6,15 @@ name under /tmp can be taken by another user, before we make it or after it is c
 """
 
 import contextlib
+import logging
 import os
 import tempfile
 from pathlib import Path
 from typing import Any
+
+log = logging.getLogger(__name__)
+
+COMPILED_LATE = "is missing from the warm-up, so it is compiled in mid-run"
 
 
 def has_cache_folder() -> bool:
@@ -65,6 +70,22 @@ def survive_a_bad_cache(is_trusted: bool = True) -> None:
             save(self, signature, compiled)
 
     Cache.load_overload, Cache.save_overload = load_or_miss, save_if_possible
+
+
+def log_late_compiling() -> None:
+    """From now on, log each function that numba compiles or loads. Call it after a process's warm-up.
+
+    Such a function stalls a round for seconds, since every farm meets it at once.
+    """
+    from numba.core.dispatcher import Dispatcher
+
+    compile_function = Dispatcher.compile
+
+    def log_and_compile(self: Any, signature: Any) -> Any:
+        log.warning("%s%s %s", self.py_func.__qualname__, signature, COMPILED_LATE)
+        return compile_function(self, signature)
+
+    Dispatcher.compile = log_and_compile  # type: ignore[method-assign, assignment]
 
 
 def _is_writable(folder: Path) -> bool:

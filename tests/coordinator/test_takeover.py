@@ -34,6 +34,9 @@ class Farm:
         self.site_id, self.fingerprint, self.heard = site_id, bytes(32), []
         self._unsaid = [Hello(workload.card(site_id), rebooted, OWNER.address)]
 
+    def count_rate_by(self, uptime_s):
+        pass
+
     async def receive(self):
         return self._unsaid.pop() if self._unsaid else await asyncio.Future()
 

@@ -20,7 +20,7 @@ import pytest
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.control_messages import Adoption, Channel, SetTime
+from lowmere.lab.cluster.control_messages import Adoption, Channel, Exchange, SetTime
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
 from lowmere.lab.cluster.ports import BLOCK, blocks_below
 from lowmere.lab.cluster.processes import ProcessGroup
@@ -89,13 +89,14 @@ async def test_a_reset_leaves_no_exception_for_asyncio_to_log():
     assert not writer._protocol._closed._log_traceback
 
 
-async def test_the_clock_of_a_paused_worker_or_a_standby_runs_on(tmp_path):
+async def test_a_paused_worker_is_asked_nothing_more_but_its_clock_runs_on(tmp_path):
     server, told = ControlServer(SimpleNamespace(hosts=()), 0.0, tmp_path, None), []
     channel = SimpleNamespace(send=told.append)
     paused, standby = WorkerProcess(0, channel, 0.0, owes_answer=True), WorkerProcess(1, channel, 0.0)
     server.workers |= {paused, standby}
-    await server.ask_workers([paused], SetTime(5.0), 0)
-    assert [each.now_s for each in told] == [5.0, 5.0]
+    for worker in paused, standby:
+        server.tell_worker(worker, Exchange(5.0, {}, 0.0))
+    assert told == [SetTime(5.0), Exchange(5.0, {}, 0.0)]
 
 
 @pytest.mark.parametrize("error_s", [-3600, 0, 3600])

@@ -1,6 +1,7 @@
 """The feeder's time of day in a simulation. It stands still until the runner moves it."""
 
 import asyncio
+import math
 import time
 
 from lowmere.runtime.clock import INTERVAL_S
@@ -11,7 +12,7 @@ class SimulatedClock:
 
     def __init__(self, now_s: float) -> None:
         self._now_s = now_s
-        self._moved = asyncio.Event()
+        self._timers: dict[asyncio.Future[None], float] = {}  # with the time at which each is due
 
     def set(self, now_s: float) -> None:
         """Move the clock to this Unix time, and run the timers that are due."""
@@ -24,8 +25,14 @@ class SimulatedClock:
 
     def wake_sleepers(self) -> None:
         """Run the timers that are due."""
-        self._moved.set()
-        self._moved.clear()
+        now_s = self.now_s()
+        for timer, due_s in self._timers.items():
+            if due_s <= now_s and not timer.done():
+                timer.set_result(None)
+
+    def next_timer_s(self) -> float:
+        """The time to which the clock must be set for a timer to run; infinite if there is none."""
+        return min(self._timers.values(), default=math.inf) - (self.now_s() - self._now_s)
 
     def now_s(self) -> float:
         """The simulated Unix time."""
@@ -38,7 +45,11 @@ class SimulatedClock:
     async def sleep_until(self, unix_s: float) -> None:
         """Wait until the clock is set to this time or later."""
         while self.now_s() < unix_s:
-            await self._moved.wait()
+            self._timers[timer := asyncio.get_running_loop().create_future()] = unix_s
+            try:
+                await timer
+            finally:
+                del self._timers[timer]
 
 
 class MachineClock(SimulatedClock):

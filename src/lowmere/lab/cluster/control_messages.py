@@ -6,6 +6,7 @@ Each says hello first. `now_s` is always simulated Unix time.
 
 import asyncio
 import contextlib
+import math
 from enum import IntEnum
 from typing import Self, cast
 
@@ -26,6 +27,25 @@ class ControlMessage(Struct, frozen=True, array_like=True, tag=True):
     """The base of every message on a `Channel`."""
 
 
+# Between the runner and both farm hosts and workers, within an hour.
+
+
+class SetTime(ControlMessage, frozen=True):
+    """Move the clock. Unless it `runs_timers`, they wait for `Exchange`, so that messages can come first."""
+
+    now_s: float
+    runs_timers: bool = False
+    wants_answer: bool = False
+
+
+class Exchange(ControlMessage, frozen=True):
+    """Handle the messages that the other ends have sent, and then run the timers that are due."""
+
+    now_s: float
+    sent: dict[str, int]  # by farm: the messages on its present connection so far, if that has changed
+    wait_s: float  # real seconds, for those messages
+
+
 # Between the runner and a farm host. Tuples are in the order of the host's farms.
 
 
@@ -42,7 +62,6 @@ class HostedFarm(Struct, frozen=True):
     first_interval: int
     demand_kw: bytes
     solar_kw: bytes
-    is_metered: bool  # whether its feeder is
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
 
 
@@ -76,25 +95,17 @@ class Done(ControlMessage, frozen=True):
 
 
 class RunStep(ControlMessage, frozen=True):
-    """Set the batteries of metered feeders for the 5 s from `now_s`, once their farms have these signals."""
+    """Set the batteries for the step from `now_s`, once their farms are connected to these owners."""
 
     now_s: float
-    signals: dict[str, Signal]  # by feeder: its owner's latest; only compared with what farms have heard
-    wait_s: float  # real seconds
+    owners: dict[str, str]  # by feeder, the address of each that is worth waiting for
 
 
 class RanStep(ControlMessage, frozen=True):
-    """The answer to `RunStep`."""
+    """A farm host's answer to `RunStep` and to `Exchange`."""
 
-    battery_kw: dict[str, float]  # by feeder: the sum over this host's farms
-    unheard: tuple[str, ...]  # feeders with a farm that was waited for in vain
-
-
-class RunUntil(ControlMessage, frozen=True):
-    """Run the farms on unmetered feeders from the hour's `first_interval` up to `interval`."""
-
-    first_interval: int
-    interval: int
+    sent: dict[str, int]  # since its last answer, as in `Exchange`
+    battery_kw: dict[str, float] = {}  # by feeder: the sum over this host's farms, after a `RunStep`
 
 
 class AwaitInputs(ControlMessage, frozen=True):
@@ -104,10 +115,8 @@ class AwaitInputs(ControlMessage, frozen=True):
     wait_s: float
 
 
-class RunHour(ControlMessage, frozen=True):
-    """Run the rest of the hour of the farms on unmetered feeders, and report the hour of all."""
-
-    first_interval: int
+class EndHour(ControlMessage, frozen=True):
+    """Report what each farm did in the hour."""
 
 
 class Adoption(Struct, frozen=True, array_like=True):
@@ -127,7 +136,7 @@ class Hour(Struct, frozen=True, array_like=True):
 
 
 class RanHour(ControlMessage, frozen=True):
-    """The answer to `RunHour`."""
+    """The answer to `EndHour`."""
 
     hours: tuple[Hour, ...]
 
@@ -178,29 +187,21 @@ class Release(ControlMessage, frozen=True):
     """Lets an owner go on from a `Breakpoint`."""
 
 
-class SetTime(ControlMessage, frozen=True):
-    """A step within an hour. Timers wait for `AskSignals`, so that the step's reading comes before them."""
-
-    now_s: float
-    wants_answer: bool = True
-
-
-class AskSignals(ControlMessage, frozen=True):
-    """Run the timers that are due, and report each owned feeder's latest signal."""
-
-
 class Ownership(Struct, frozen=True, array_like=True):
     """A worker's ownership of one feeder."""
 
     fence: int
+    address: str  # at which farms reach the worker
     has_lease: bool  # without which it sends no signal
     signal: Signal | None  # from its last tick
 
 
 class Owned(ControlMessage, frozen=True):
-    """The answer to `SetTime` and to `AskSignals`."""
+    """A worker's answer to `SetTime` and to `Exchange`."""
 
     feeders: dict[str, Ownership]
+    sent: dict[str, int] = {}  # since its last answer to an `Exchange`, as there
+    next_timer_s: float = math.inf
 
 
 # Between the runner and a node. It is all data: a node writes its own configs.
@@ -267,9 +268,9 @@ class End(ControlMessage, frozen=True):
     """The run is over. A node says it back once it has sent all its history."""
 
 
-ForHost = Assign | Begin | RunStep | RunUntil | AwaitInputs | RunHour
+ForHost = Assign | Begin | SetTime | RunStep | Exchange | AwaitInputs | EndHour
 HostAnswer = Done | RanStep | RanHour
-_WithWorker = WorkerHello | Tick | BreakpointHit | Release | SetTime | AskSignals | Owned
+_WithWorker = WorkerHello | Tick | BreakpointHit | Release | Owned
 _WithNode = NodeHello | StartNode | NodeRefusal | Chunk | End
 AnyControlMessage = HostHello | FarmStanding | ForHost | HostAnswer | _WithWorker | _WithNode
 

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -19,6 +20,7 @@ from lowmere.lab.run.history import LARGE
 log = logging.getLogger(__name__)
 
 WATCH_S = 0.5  # between looks for a process that has ended by itself
+_NO_ANSWER = control.Owned({})
 
 
 class Assignments(Protocol):
@@ -41,7 +43,7 @@ class WorkerProcess:
     channel: Channel
     now_s: float  # the last time that it was sent
     owes_answer: bool = False
-    owned: dict[str, control.Ownership] = field(default_factory=dict)  # empty while it owes an answer
+    answer: control.Owned = _NO_ANSWER  # to the last question
 
 
 class _ConnectedNode(NamedTuple):
@@ -63,15 +65,17 @@ class ControlServer:
         self.heard_round = {site_id: 0 for site_ids in self.hosts for site_id in site_ids}
         self.held: list[tuple[WorkerProcess, control.BreakpointHit]] = []
         self.workers: set[WorkerProcess] = set()
-        self.watches: list[Callable[[], str | None]] = [lambda: self._failure]  # each says what has failed
+        self.watches: list[Callable[[], str | None]] = []  # each says what has failed
         self._assignments, self._history, self._answer_s = assignments, history, answer_s
         self._tick = control.Tick(now_s, None)
         self._hosts: dict[int, Channel] = {}
         self._asked: set[int] = set()  # the hosts that owe an answer
-        self._answers: list[control.HostAnswer] = []
+        self._answers: dict[int, control.HostAnswer] = {}
+        self._awaited: list[WorkerProcess] = []
         self._nodes: dict[str, _ConnectedNode] = {}
         self._shipped_bytes: dict[control.NodeHello, dict[str, int]] = {}
         self._is_ending = False
+        self._watched_s = -math.inf
         self._failure: str | None = None
         self._news = asyncio.Event()
 
@@ -102,35 +106,44 @@ class ControlServer:
         for worker in self.workers:
             self._send_tick(worker)
 
-    async def ask_workers(
-        self,
-        workers: Collection[WorkerProcess],
-        message: control.SetTime | control.AskSignals,
-        within_s: float,
-    ) -> None:
-        """Ask those that owe no answer, and wait for theirs. So a paused one is waited for only once."""
-        asked = [worker for worker in workers if not worker.owes_answer and worker in self.workers]
-        if isinstance(message, control.SetTime):
-            self._tick = replace(self._tick, now_s=message.now_s)  # for a worker that starts in mid-hour
-            # A real clock runs on in a standby, or while paused. Signals are dated by it at a takeover.
-            for worker in self.workers.difference(asked):
-                worker.channel.send(replace(message, wants_answer=False))
-        for worker in asked:
-            worker.now_s, worker.owes_answer, worker.owned = self.now_s, True, {}
-            worker.channel.send(message)
-        await self.until(lambda: not any(worker.owes_answer for worker in asked), within_s)
+    def set_time(self, now_s: float) -> None:
+        """Note the time, for a worker that starts in mid-hour."""
+        self._tick = replace(self._tick, now_s=now_s)
+
+    def tell_worker(self, worker: WorkerProcess, message: control.SetTime | control.Exchange) -> None:
+        """Send a message, and note if it asks for an answer. One that owes an answer only gets the time.
+
+        So a paused worker is waited for only once, and its clock runs on as a real one would.
+        """
+        if worker.owes_answer or worker not in self.workers:
+            worker.answer, message = _NO_ANSWER, control.SetTime(message.now_s)
+        elif isinstance(message, control.Exchange) or message.wants_answer:
+            worker.owes_answer, worker.answer = True, _NO_ANSWER
+            self._awaited.append(worker)
+        worker.now_s = message.now_s
+        worker.channel.send(message)
+
+    async def await_workers(self, within_s: float) -> None:
+        """Wait for the answers that `tell_worker` has asked for since the last call."""
+        awaited, self._awaited = self._awaited, []
+        await self.until(lambda: not any(w.owes_answer and w in self.workers for w in awaited), within_s)
+
+    def tell_hosts(self, message: control.SetTime) -> None:
+        """Send every host a message that has no answer."""
+        for channel in self._hosts.values():
+            channel.send(message)
 
     async def ask_hosts(
-        self, message_for: Callable[[Sequence[str]], control.ForHost], only: Collection[int] | None = None
-    ) -> list[control.HostAnswer]:
-        """The answers of every host that is there, or of those that `only` numbers."""
-        self._answers, self._asked = [], {index for index in self._hosts if only is None or index in only}
+        self, message_for: Callable[[int], control.ForHost], only: Collection[int] | None = None
+    ) -> dict[int, control.HostAnswer]:
+        """The answer of every host that is there, or of those that `only` numbers, by its number."""
+        self._answers, self._asked = {}, {index for index in self._hosts if only is None or index in only}
         for index in self._asked:
-            self._hosts[index].send(message_for(self.hosts[index]))
+            self._hosts[index].send(message_for(index))
         await self.until(lambda: not self._asked, self._answer_s)
         for index in list(self._asked):
             self._lose_host(index)
-        return self._answers
+        return dict(sorted(self._answers.items()))
 
     async def end_nodes(self, within_s: float) -> list[str]:
         """Tell the nodes that the run is over. Returns those that did not sign off in time."""
@@ -146,13 +159,19 @@ class ControlServer:
             async with asyncio.timeout(within_s):
                 while not condition():
                     self._news.clear()
-                    for watch in self.watches:
-                        if failure := watch():
-                            raise UserError(failure)
+                    self._look_for_failures()
                     alarm = asyncio.get_running_loop().call_later(WATCH_S, self._news.set)
                     await self._news.wait()
                     alarm.cancel()
         return bool(condition())
+
+    def _look_for_failures(self) -> None:
+        if self._failure:
+            raise UserError(self._failure)
+        if time.monotonic() >= self._watched_s + WATCH_S:  # Each look takes system calls, and steps are many.
+            self._watched_s = time.monotonic()
+            if failure := next(filter(None, (watch() for watch in self.watches)), None):
+                raise UserError(failure)
 
     async def _serve_host(self, index: int, channel: Channel) -> None:
         self._forget_hosts([index])
@@ -163,7 +182,7 @@ class ControlServer:
                 self.heard_round[message.site_id] = message.heard_round
                 (self.connected.add if message.connected else self.connected.discard)(message.site_id)
             elif isinstance(message, control.HostAnswer):
-                self._answers.append(message)
+                self._answers[index] = message
                 self._asked.discard(index)
             self._news.set()
         if self._hosts.get(index) is channel:
@@ -196,10 +215,9 @@ class ControlServer:
             if isinstance(message, control.BreakpointHit):
                 self.held.append((worker, message))
             elif isinstance(message, control.Owned):
-                worker.owes_answer, worker.owned = False, message.feeders
+                worker.owes_answer, worker.answer = False, message
             self._news.set()
         self.workers.discard(worker)
-        worker.owes_answer = False
 
     def _send_tick(self, worker: WorkerProcess) -> None:
         worker.now_s = self.now_s

@@ -12,274 +12,132 @@ import logging
 import os
 import ssl
 import sys
-import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from pathlib import Path
+from collections import Counter, defaultdict
 
 import msgspec
-import numpy as np
 import uvloop
 
-from lowmere.client.connection import dialler
-from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.grid.tariff import RoundInputs
+from lowmere.compile_cache import log_late_compiling
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.messages import Pong, Signal, to_farm
-from lowmere.core.protocol.outcome import Outcome, policy_sha256
+from lowmere.core.protocol.messages import Pong, to_farm
 from lowmere.core.secagg.mask_keys import mask_public_key, sign_card
-from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.crashing_disk import CrashingDisk
-from lowmere.lab.cluster.faulty_link import FaultyLink
-from lowmere.lab.fleet.faults import FarmDisk
+from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
+from lowmere.lab.cluster.simulated_farm import SimulatedFarm
 from lowmere.lab.plant.feeder_meter import STEP_S
-from lowmere.lab.plant.site import POWER, STORED, SimulatedSite, warm_up_sites
-from lowmere.lab.run.history import History, HistoryRecorder
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.lab.plant.site import warm_up_sites
+from lowmere.lab.run.history import History
 from lowmere.runtime.logs import log_to_stderr
 
 log = logging.getLogger(__name__)
 
 NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
 LOOK_S = 0.02
-MOST_MISSED_SIGNALS = 4  # in a row, after which a farm is not waited for; it may have been revoked
+LONGEST_SEARCH_S = 30  # for which time runs at the real speed while a farm looks for its owner
 
 
-class SimulatedFarm:
-    """A real farm controller, with a simulated clock, meter and battery, and faults in its link and disk."""
+class FarmHost:
+    """One process's farms, on one clock, doing as the runner says."""
 
-    def __init__(
-        self,
-        hosted: control.HostedFarm,
-        assign: control.Assign,
-        runner: control.Channel,
-        history: History,
-        on_signal: Callable[[], None],
-    ) -> None:
-        config = read_farm_config(Path(hosted.config))
-        self.feeder_id, self.is_metered = config.feeder_id, hosted.is_metered
-        self.missed_signals = 0  # in a row
-        self._site, self._runner = config.site, runner
-        traces_kw = np.frombuffer(hosted.demand_kw), np.frombuffer(hosted.solar_kw)
-        self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw)
-        if hosted.resume:
-            self._plant.resume(*hosted.resume)
-        self._adoptions: list[control.Adoption] = []
-        self._version = self._next_interval = 0
-        self._connected = False
-        self._clock = SimulatedClock(assign.now_s)
-        self._recorder = HistoryRecorder(history, config, self._clock)
-        dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
-        self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
-        seed = f"{assign.fault_seed} {config.site.site_id}"
-        self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
-        self._boot()
+    def __init__(self, index: int, assign: control.Assign, runner: control.Channel) -> None:
+        self._runner, self._clock = runner, SimulatedClock(assign.now_s)
+        self._next_step_s = assign.now_s
+        self._searched_s: Counter[str] = Counter()  # by farm: for how long it has looked for its owner
+        self._standing_changed = asyncio.Event()
+        history = History(assign.history, index)
+        farms = [
+            SimulatedFarm(hosted, assign.fault_seed, self._clock, history, self._on_standing)
+            for hosted in assign.farms
+        ]
+        self._farms = {farm.site_id: farm for farm in farms}
+        self._connections: dict[str, CountedConnection] = {}
+        self._counts = MessageCounts(lambda: self._connections)
 
-    def start(self, tasks: asyncio.TaskGroup) -> None:
-        """Start connecting to the cluster."""
-        self._tasks, self._task = tasks, tasks.create_task(self.round_client.link.run())
+    async def run(self) -> None:
+        """Run the farms until the runner hangs up."""
+        async with asyncio.TaskGroup() as tasks:
+            for farm in self._farms.values():
+                farm.start(tasks)
+            while message := await self._runner.receive():
+                if answer := await self._obey(message):
+                    self._runner.send(answer)
+            for farm in self._farms.values():
+                farm.stop()
 
-    def stop(self) -> None:
-        """Hang up."""
-        self._task.cancel()
+    async def _obey(self, message: control.AnyControlMessage) -> control.HostAnswer | None:
+        farms = self._farms.values()
+        match message:
+            case control.SetTime():
+                self._clock.set(message.now_s)
+                return None
+            case control.RunStep():
+                battery_kw = await self._step(message)
+                return control.RanStep(await self._counts.newly_sent(), battery_kw)
+            case control.Exchange():
+                await self._counts.catch_up(message.sent, message.wait_s)
+                return control.RanStep(await self._counts.newly_sent())
+            case control.Begin():
+                self._clock.set(message.now_s)
+                self._next_step_s = message.now_s
+                for farm, faults in zip(farms, message.faults, strict=True):
+                    farm.begin(message.round, faults)
+            case control.AwaitInputs():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(message.wait_s):
+                        while any(
+                            farm.has_yet_to_hear(message.outlooks.get(farm.feeder_id)) for farm in farms
+                        ):
+                            await asyncio.sleep(LOOK_S)
+            case control.EndHour():
+                return control.RanHour(tuple(filter(None, (farm.end_hour() for farm in farms))))
+        return control.Done()
 
-    def begin(self, begin: control.Begin, index: int) -> None:
-        """Start a round. `index` is this farm's place among its host's farms."""
-        self._clock.set(begin.now_s)
-        self._link.begin(begin.round, begin.faults[index])
-        self._disk.begin(begin.faults[index])
-
-    def awaits(self, signal: Signal) -> bool:
-        """Whether it should get this signal, and has yet to hear it or to date it."""
-        if not self._site.battery.kwh or not self._link.lets_signals_through:
-            return False
-        last = self._link.last_signal
-        if not last or (last.fence, last.issued_s, last.round) < (
-            signal.fence,
-            signal.issued_s,
-            signal.round,
-        ):
-            return True
-        return self.round_client.machine.battery.signal.needs_sync(self._clock.uptime_s())
-
-    def step(self, now_s: float) -> float:
-        """Take one control step on a metered feeder. Returns the battery's kW for the next 5 s."""
-        self._disk.crash_if_due()
-        self._clock.set(now_s)
-        interval, into_s = divmod(int(now_s), INTERVAL_S)
-        stored_kwh = self._plant.row[STORED] if into_s else self._plant.reading(interval).stored_kwh
-        self._plant.step(self.round_client.machine, now_s, self.round_client.turn)
-        self._record(now_s, float(stored_kwh), [power_kw := float(self._plant.row[POWER])])
-        return power_kw
-
-    def run_until(self, first_interval: int, end: int) -> None:
-        """With no meter, run the intervals of the hour from `first_interval` that are left before `end`."""
-        self._disk.crash_if_due()  # The round gave it nothing to save.
-        for interval in () if self.is_metered else range(max(first_interval, self._next_interval), end):
-            self._run_alone(interval)
-        self._next_interval = end
-
-    def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
-        """Whether it is connected, and doesn't know these caps."""
-        limits = self.round_client.machine.limits
-        heard = limits.new_outlook or limits.outlook
-        if not (outlook and heard and self._connected):
-            return False
-        return (heard.cap_kw, heard.later_caps) != (outlook.cap_kw, outlook.later_caps)
-
-    def run_hour(self, first_interval: int) -> control.Hour | None:
-        """What the farm did in the hour. None if it started too late for a metered hour's steps."""
-        self.run_until(first_interval, first_interval + INTERVALS_PER_HOUR)
-        if not (dispatches := self._plant.take_hour()):
-            return None
-        adoptions, self._adoptions = tuple(self._adoptions), []
-        return control.Hour(self._site.site_id, dispatches, adoptions)
-
-    def _boot(self) -> None:
-        dial = self._recorder.above_faults(self._link.dial)
-        self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
-        self._link.spoiler.attach(self.round_client.machine)
-        self._plant.give_history(self.round_client.machine.battery.history)
-
-    def _on_crash(self, left: FarmDisk) -> None:
-        """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
-        self.stop()
-        self._link.unplug()
-        if left == "empty":
-            self._plant.lose_readings()
-        self._recorder.booted(self._plant.readings_from)
-        self._boot()
-        self.start(self._tasks)
-        machine = self.round_client.machine
-        # Only a save that the crash left whole is an adoption. What an old disk holds was saved long ago.
-        if left == "kept" and machine.outcome and machine.version > self._version:
-            self._on_saved(machine.outcome)
-        self._version = machine.version
-        self._report()
-
-    def _run_alone(self, interval: int) -> None:
-        self._clock.set(interval * INTERVAL_S)
-        client, stored_kwh = self.round_client, self._plant.reading(interval).stored_kwh
-        powers_kw = self._plant.run_alone(client.machine, client.moment(), interval, client.clock_is_wrong)
-        self._record(interval * INTERVAL_S, stored_kwh, powers_kw.tolist())
-
-    def _record(self, first_s: float, stored_kwh: float, powers_kw: list[float]) -> None:
-        """Records consecutive steps, and ends the interval if they reach its end."""
-        if self._site.battery.kwh:
-            self._recorder.stepped(first_s, stored_kwh, *powers_kw)
-        interval, into_s = divmod(int(first_s), INTERVAL_S)
-        if into_s + STEP_S * len(powers_kw) == INTERVAL_S:
-            reading = self._plant.reading(interval)
-            dispatch = self._plant.end(self.round_client.machine, interval, self._plant.row)
-            self._recorder.dispatched(interval, reading, dispatch)
-
-    def _on_saved(self, outcome: Outcome) -> None:
-        held_s = time.time()
-        if outcome.version != self._version:
-            self._version = outcome.version
-            self._adoptions.append(control.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
-        self._report()
-
-    def _on_connected(self, connected: bool) -> None:
-        if connected != self._connected:
-            self._connected = connected
-            self._report()
-
-    def _report(self) -> None:
-        heard_round = max(self.round_client.machine.heard_round, self._link.unplugged_round)
-        self._runner.send(control.FarmStanding(self._site.site_id, self._connected, heard_round))
-
-
-class MeteredFarms:
-    """Those of a host's farms that are on metered feeders. Call `on_signal` whenever one may have news."""
-
-    def __init__(self, now_s: float) -> None:
-        self.farms: Sequence[SimulatedFarm] = ()
-        self._news = asyncio.Event()
-        self._next_s = now_s  # the step that is due
-
-    def on_signal(self) -> None:
-        """Look again at which farms still wait for a signal."""
-        self._news.set()
-
-    def begin(self, now_s: float) -> None:
-        """Start an hour, whose first step is at `now_s`."""
-        self._next_s = now_s
-
-    async def step(self, message: control.RunStep) -> control.RanStep:
-        """Step every farm once it has its signal. A host that started in mid-hour idles until the next."""
-        if message.now_s != self._next_s:
-            return control.RanStep({}, ())
-        self._next_s = message.now_s + STEP_S
-        unheard = await self._await_signals(message) if message.signals else set()
+    async def _step(self, message: control.RunStep) -> dict[str, float]:
+        """Each feeder's battery power. A host that started in mid-hour idles until the next."""
+        if message.now_s != self._next_step_s:
+            return {}
+        self._next_step_s += STEP_S
+        await self._await_connections(message.owners)
+        self._clock.set(message.now_s)
         battery_kw: dict[str, float] = defaultdict(float)
-        for farm in self.farms:
+        for farm in self._farms.values():
             battery_kw[farm.feeder_id] += farm.step(message.now_s)
-        return control.RanStep(dict(battery_kw), tuple(unheard))
+        return battery_kw
 
-    async def _await_signals(self, message: control.RunStep) -> set[str]:
-        """Returns the feeders of the farms that it waited for in vain."""
+    async def _await_connections(self, owners: dict[str, str]) -> None:
+        """Let up to a step of real time pass while farms look for their owner, as their timeouts are real."""
 
-        def awaits(farm: SimulatedFarm) -> bool:
-            return (signal := message.signals.get(farm.feeder_id)) is not None and farm.awaits(signal)
+        def is_searching(farm: SimulatedFarm) -> bool:
+            return farm.is_looking_for(owners.get(farm.feeder_id))
 
-        behind = [farm for farm in self.farms if awaits(farm)]
-        if waiting := [farm for farm in behind if farm.missed_signals < MOST_MISSED_SIGNALS]:
+        searching = list(filter(is_searching, self._farms.values()))
+        self._searched_s = Counter(
+            {farm.site_id: self._searched_s[farm.site_id] + STEP_S for farm in searching}
+        )
+        if awaited := [farm for farm in searching if self._searched_s[farm.site_id] <= LONGEST_SEARCH_S]:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(message.wait_s):
-                    while waiting := [farm for farm in waiting if awaits(farm)]:
-                        self._news.clear()
-                        await self._news.wait()
-        missed = {farm for farm in behind if awaits(farm)}
-        for farm in self.farms:
-            farm.missed_signals = farm.missed_signals + 1 if farm in missed else 0
-        return {farm.feeder_id for farm in waiting if farm in missed}
+                async with asyncio.timeout(STEP_S):
+                    while awaited := list(filter(is_searching, awaited)):
+                        self._standing_changed.clear()
+                        await self._standing_changed.wait()
+
+    def _on_standing(self, standing: control.FarmStanding) -> None:
+        if connection := self._farms[standing.site_id].link.to_owner:
+            self._connections[standing.site_id] = connection
+        else:
+            self._connections.pop(standing.site_id, None)
+        self._standing_changed.set()
+        self._runner.send(standing)
 
 
 async def host(address: str, index: int) -> None:
     """Run one host's farms, until the runner at `address` hangs up."""
     runner = await control.Channel.connect(address)
     runner.send(control.HostHello(index))
-    assign = await runner.receive()
-    if not isinstance(assign, control.Assign):
-        return
-    history = History(assign.history, index)
-    metered = MeteredFarms(assign.now_s)
-    farms = [SimulatedFarm(hosted, assign, runner, history, metered.on_signal) for hosted in assign.farms]
-    metered.farms = [farm for farm in farms if farm.is_metered]
-    async with asyncio.TaskGroup() as tasks:
-        for farm in farms:
-            farm.start(tasks)
-        while message := await runner.receive():
-            runner.send(await _obey(message, farms, metered))
-        for farm in farms:
-            farm.stop()
-
-
-async def _obey(message: object, farms: Sequence[SimulatedFarm], metered: MeteredFarms) -> control.HostAnswer:
-    match message:
-        case control.Begin():
-            for position, farm in enumerate(farms):
-                farm.begin(message, position)
-            metered.begin(message.now_s)
-        case control.RunStep():
-            return await metered.step(message)
-        case control.RunUntil():
-            for farm in farms:
-                farm.run_until(message.first_interval, message.interval)
-        case control.AwaitInputs():
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(message.wait_s):
-                    while any(farm.has_yet_to_hear(message.outlooks.get(farm.feeder_id)) for farm in farms):
-                        await asyncio.sleep(LOOK_S)
-        case control.RunHour():
-            hours = [farm.run_hour(message.first_interval) for farm in farms]
-            return control.RanHour(tuple(hour for hour in hours if hour))
-    return control.Done()
+    if isinstance(assign := await runner.receive(), control.Assign):
+        await FarmHost(index, assign, runner).run()
 
 
 def _rehearse() -> None:
@@ -299,6 +157,7 @@ def fork_hosts(address: str, indexes: range) -> None:
     """Fork a process for each of these hosts, and wait for them all."""
     os.nice(NICENESS)
     _rehearse()
+    log_late_compiling()
     gc.freeze()  # Or each child's collector would write to, and so copy, all that they share.
     for index in indexes:
         if os.fork() == 0:

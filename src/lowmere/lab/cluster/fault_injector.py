@@ -58,7 +58,7 @@ class FaultInjector:
 
     async def copy_disks(self, round: int) -> None:
         """Copy the disks for a later rollback: every replica's, since nobody knows yet whom it will hit."""
-        pending = [event for event, _ in (*self._pending, *self._pending_live)]
+        pending = [*(event for event, _ in self._pending), *self._pending_live]
         wanted = {copy_round(event) for event in pending if event.do == "rollback"}
         for replica in self._cluster.replicas:
             for old in self._copies - wanted:
@@ -72,14 +72,14 @@ class FaultInjector:
         self._owner = owner or self._owner
         due = [each for each in self._pending if each[0].round == round and each[1] <= (reached or each[1])]
         self._pending = [each for each in self._pending if each not in due]
-        await self._apply([event for event, _ in due], reached.name.lower() if reached else None, None)
+        await self._apply([event for event, _ in due], reached.name.lower() if reached else None)
 
     async def inject_live(self, round: int, into_s: float, owner: Replica | None) -> bool:
         """Inject the "live" events that are due this far into the round's hour. Says whether any was."""
         self._owner = owner or self._owner
-        if due := [each for each in self._pending_live if each[0].round == round and each[1] <= into_s]:
+        if due := [each for each in self._pending_live if each.round == round and (each.at_s or 0) <= into_s]:
             self._pending_live = [each for each in self._pending_live if each not in due]
-            await self._apply([replace(event, at_s=int(into_s)) for event, _ in due], "live", into_s)
+            await self._apply(due, "live")
         return bool(due)
 
     def undo_live(self, round: int, into_s: float) -> bool:
@@ -95,7 +95,7 @@ class FaultInjector:
             self._enforce()
         return bool(ended)
 
-    async def _apply(self, events: list[ReplicaEvent], point: str | None, at_s: float | None) -> None:
+    async def _apply(self, events: list[ReplicaEvent], point: str | None) -> None:
         hits = [(event, await self._victims(event)) for event in events]
         self._active += hits
         struck_s = time.time()
@@ -110,7 +110,7 @@ class FaultInjector:
                     victim.kill_only(_PARTS[event.do])
             numbers = [victim.number for victim in victims]
             self.history.append(
-                InjectedFault(event.round, event.do, numbers, point, event.rounds, struck_s, at_s)
+                InjectedFault(event.round, event.do, numbers, point, event.rounds, struck_s, event.at_s)
             )
 
     def undo(self, round: float) -> bool:
@@ -190,9 +190,9 @@ async def _write_filler(client: Client) -> None:
     await client.txn([], [Put("filler", b"")])
 
 
-def _timed(event: ReplicaEvent, draw: random.Random) -> tuple[ReplicaEvent, int]:
-    """The event, and the second of its hour at which it is due. The hour's last step begins at 3595."""
-    return event, draw.randrange(LATEST_LIVE_S) if event.at_s is None else min(event.at_s, 3595)
+def _timed(event: ReplicaEvent, draw: random.Random) -> ReplicaEvent:
+    """The event, with the second of its hour at which it is due."""
+    return replace(event, at_s=draw.randrange(LATEST_LIVE_S)) if event.at_s is None else event
 
 
 def _point_of(event: ReplicaEvent, draw: random.Random) -> FaultPoint:

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.protocol.messages import FromFarm, Hello, Pong, Signal, ToFarm, Welcome
+from lowmere.core.protocol.messages import FromFarm, Hello, Pong, Rejected, Signal, ToFarm, Welcome
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.plant.farm_faults import FarmFaults
@@ -14,39 +14,47 @@ from lowmere.lab.plant.farm_faults import FarmFaults
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
 
 
+class _Counted:
+    """A real connection, and the messages that have crossed it, whatever the faults then did with them."""
+
+    def __init__(self, address: str, connection: Connection) -> None:
+        self.address, self._connection = address, connection
+        self.sent = self.received = 0
+        self.on_received: Callable[[], None] = lambda: None
+
+    async def send(self, message: FromFarm) -> None:
+        self.sent += 1
+        await self._connection.send(message)
+
+    async def receive(self) -> ToFarm:
+        message = await self._connection.receive()
+        self.received += 1
+        self.on_received()
+        return message
+
+
 class FaultyLink:
-    """Injects one farm's network faults. The controller is given its `dial`.
+    """Injects one farm's network faults. The controller is given its `dial`."""
 
-    `on_connected` hears of each Welcome, and of each lost connection.
-    """
-
-    def __init__(
-        self,
-        config: FarmConfig,
-        dial: Connector,
-        seed: int,
-        on_connected: Callable[[bool], None],
-        on_signal: Callable[[], None],
-    ) -> None:
-        """`on_signal` hears of each live signal, and each pong that may date one, before the controller."""
-        self.last_signal: Signal | None = None  # that got through
-        self._on_signal, self._is_deaf = on_signal, False
-        self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
+    def __init__(self, config: FarmConfig, dial: Connector, seed: int, on_change: Callable[[], None]) -> None:
+        """`on_change` is called whenever `to_owner` or `can_connect` may have changed."""
+        self.to_owner: _Counted | None = None  # the connection on which it was welcomed, while that lasts
+        self._replicas, self._dial, self._on_change = config.replicas, dial, on_change
         self._faults = FarmFaults(config.site.site_id, seed)
         self.spoiler = self._faults.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._round = 0
         self._hello: Hello | None = None
-        self._welcomed_at: str | None = None
+        self._is_deaf = self._is_turned_away = False
         self._plugged_in = asyncio.Event()
         self._plugged_in.set()
         self._plugs: set[asyncio.Timeout] = set()
         self._strays: set[asyncio.Task[None]] = set()
 
     @property
-    def lets_signals_through(self) -> bool:
-        """Whether live signals can reach the farm now."""
-        return self._plugged_in.is_set() and not self._is_deaf
+    def can_connect(self) -> bool:
+        """Whether the farm has its link, and was not turned away when it last asked to be let in."""
+        return self._plugged_in.is_set() and not self._is_turned_away
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Take a new round's faults."""
@@ -69,53 +77,53 @@ class FaultyLink:
     async def dial(self, address: str) -> AsyncIterator[Connection]:
         """A `Connector` that waits while the farm is cut off."""
         await self._plugged_in.wait()
+        counted = None
         async with asyncio.timeout(None) as plug:
             self._plugs.add(plug)
             try:
                 async with self._dial(address) as connection:
-                    yield Connection(
-                        partial(self._send, connection, address), partial(self._receive, connection, address)
-                    )
+                    counted = _Counted(address, connection)
+                    yield Connection(partial(self._send, counted), partial(self._receive, counted))
             finally:
                 self._plugs.remove(plug)
-                if self._welcomed_at == address:  # and not just a standby connection
-                    self._on_connected(False)
+                if counted and self.to_owner is counted:  # and not just a standby connection
+                    self.to_owner = None
+                    counted.on_received()
+                    self._on_change()
 
-    async def _send(self, connection: Connection, address: str, message: FromFarm) -> None:
+    async def _send(self, connection: _Counted, message: FromFarm) -> None:
         """Send a farm's message, which a fault may hold back, change or repeat."""
         if isinstance(message, Hello):
             self._hello = message
         if actual := self._faults.instead_of(message):
-            await self._deliver(connection, address, actual)
+            await self._deliver(connection, actual)
         self._maybe_drop(message)
 
-    async def _receive(self, connection: Connection, address: str) -> ToFarm:
+    async def _receive(self, connection: _Counted) -> ToFarm:
         """The next message that the faults let through."""
         message = await connection.receive()
         while self._is_deaf and isinstance(message, Signal):
             message = await connection.receive()
-        if isinstance(message, Signal):
-            self.last_signal = message
         if isinstance(message, Signal | Pong):
-            self._on_signal()
             return message
-        if isinstance(message, Welcome):
-            self._welcomed_at = address
-            self._on_connected(True)
+        if self.to_owner is not connection and isinstance(message, Welcome | Rejected):
+            self._is_turned_away = isinstance(message, Rejected)
+            self.to_owner = None if self._is_turned_away else connection
+            self._on_change()
         if self._faults.vanishes_at(message):
             self.unplug()
             raise ConnectionResetError("lost by the faults file")
         if held := self._faults.released_by(message):
-            await self._deliver(connection, address, held)
+            await self._deliver(connection, held)
         self._maybe_drop(message)
         return message
 
-    async def _deliver(self, connection: Connection, address: str, message: FromFarm) -> None:
+    async def _deliver(self, connection: _Counted, message: FromFarm) -> None:
         await connection.send(message)
         if not self._faults.repeats(message):
             return
-        others, pick = [other for other in self._replicas if other != address], self._faults.stray_pick
-        if pick is None or not others:
+        others = [other for other in self._replicas if other != connection.address]
+        if (pick := self._faults.stray_pick) is None or not others:
             await connection.send(message)
             return
         stray = asyncio.create_task(self._stray(others[int(pick * len(others))], message))

@@ -1,16 +1,15 @@
-"""Stepping the farms, meters and owners of metered feeders together through an hour, 5 s at a time.
+"""Stepping every feeder's farms, meters and owner together through an hour. In each step:
 
-    farms    hear the last signal, set their batteries, and report their sum
-    owners   are told the time
-    meters   send their readings, and an owner that takes one broadcasts its signal
-    owners   say which signal that was, so that the farms' hosts know what to wait for
+    farms      set their batteries, and send whatever follows from their readings
+    meters     send their readings
+    exchange   owners and farms take turns to handle what the others have sent, until nothing is on its way
+    timers     the clock moves to an owner's next timer within the step, and they exchange again
 
-Only the time and those reports go through the runner. Readings and signals use their real connections.
+Only the time and counts of messages go through the runner. The messages use their real connections.
 
 While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
-sound owner that takes its readings, simulated time goes on at one step a heartbeat, so that a takeover can
-outlast a signal. While farms look for the new owner it goes at the real speed, as their timeouts do. Every
-wait has a limit, so no fault can hold time still.
+sound owner, simulated time is slowed, so that a takeover can outlast a grant. While farms look for the new
+owner it goes at the real speed, as their timeouts do. Every wait has a limit, so no fault can stop time.
 """
 
 import asyncio
@@ -18,8 +17,10 @@ import contextlib
 import itertools
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from lowmere.client.meter_session import MeterSession
@@ -43,7 +44,9 @@ from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import write_meter
 from lowmere.provision.keys import CoopKeys
 
-STANDBY_STEP_S = 60  # simulated; while all is well, a worker that owns no metered feeder needs no more
+STANDBY_STEP_S = 60  # simulated; while all is well, a process that owns no feeder needs no more
+TROUBLED_SPEED = 20  # simulated seconds in a real one, while a feeder has no sound owner
+MOST_EXCHANGES = 20  # at one moment; far more than any protocol needs
 
 
 class Patience(NamedTuple):
@@ -56,15 +59,20 @@ class Patience(NamedTuple):
 @dataclass(eq=False)
 class _Feeder:
     feeder_id: str
-    meters: SimulatedMeters
-    sessions: dict[str, MeterSession]  # by meter id
-    owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
+    meters: SimulatedMeters | None = None
+    sessions: dict[str, MeterSession] = field(default_factory=dict)  # by meter id
+    worker: WorkerProcess | None = None  # the owner with the newest fence, if any gave the last answer
+    owner: Replica | None = None  # that worker's
+    address: str = ""
     fence: int | None = None  # of the last such owner
     has_lease: bool = False
-    signal: Signal | None = None  # of that owner's last tick
     held: Signal | None = None  # the last that any owner sent
     levels: list[float] = field(default_factory=list)  # at each step of the interval so far
     troubled_s: float | None = None  # real time; since when its live loop has not worked
+
+    @property
+    def has_sound_owner(self) -> bool:
+        return self.owner is not None and not self.owner.faults
 
     def level_at(self, now_s: float) -> float:
         """The level at a farm that has heard every signal; NaN if that has lapsed or was withdrawn."""
@@ -78,29 +86,34 @@ def meter_ids(fleet: Fleet) -> dict[str, tuple[str, ...]]:
 
 
 class Lockstep:
-    """Runs the hours of a fleet's metered feeders. Their meters are connected inside `connected`."""
+    """Runs a fleet's hours. Its meters are connected inside `connected`."""
 
     def __init__(
-        self, run: RunFolder, faults: Faults, timings: Timings, server: ControlServer, cluster: LocalCluster
+        self,
+        run: RunFolder,
+        faults: Faults,
+        timings: Timings,
+        server: ControlServer,
+        cluster: LocalCluster,
+        injector: FaultInjector,
     ) -> None:
-        self._run, self._faults, self._timings = run, faults, timings
-        self._server, self._cluster, fleet = server, cluster, run.fleet
+        self._run, self._faults, self._timings, self._injector = run, faults, timings, injector
+        self._server, self._cluster = server, cluster
         # The meters'. It moves with the workers', and never after: a reading is dated by both.
         self.clock = SimulatedClock(server.now_s)
-        self._feeders: list[_Feeder] = []
+        self._feeders = {feeder.feeder_id: _Feeder(feeder.feeder_id) for feeder in run.fleet.feeders}
         self._history = History(None, None)
-        self._hosts = [
-            index
-            for index, site_ids in enumerate(server.hosts)
-            if any(fleet.feeder_of(site_id).metered for site_id in site_ids)
-        ]
+        self._host_of = {site_id: host for host, site_ids in enumerate(server.hosts) for site_id in site_ids}
+        self._feeder_of = {each: self._feeders[run.fleet.feeder_of(each).feeder_id] for each in self._host_of}
+        self._sent_by_farms: dict[str, int] = {}  # counts that their owners have yet to be told
 
     @contextlib.asynccontextmanager
     async def connected(self, keys: CoopKeys, history_folder: str | None) -> AsyncIterator[None]:
         """Make each meter's folder, and keep its real session to the cluster going."""
         numbers = itertools.count()
         for feeder, meters in simulated_meters(self._run.fleet, self._faults):
-            feeder_id, sessions = feeder.feeder_id, {}
+            feeder_id, sessions = feeder.feeder_id, self._feeders[feeder.feeder_id].sessions
+            self._feeders[feeder_id].meters = meters
             for meter_id in meter_names(feeder):
                 folder = self._run.path / NODES / f"meter-{next(numbers)}"
                 path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
@@ -108,11 +121,9 @@ class Lockstep:
                 sessions[meter_id] = MeterSession(
                     config.replicas, config.tls.client(), self.clock, config.replica_list_cache()
                 )
-            self._feeders.append(_Feeder(feeder_id, meters, sessions))
-        self._history = History(history_folder if self._feeders else None, None)
-        tasks = [
-            asyncio.create_task(session.run()) for each in self._feeders for session in each.sessions.values()
-        ]
+        self._history = History(history_folder, None)
+        every = [session for feeder in self._feeders.values() for session in feeder.sessions.values()]
+        tasks = [asyncio.create_task(session.run()) for session in every]
         self._server.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
         try:
             yield
@@ -122,81 +133,143 @@ class Lockstep:
             await asyncio.gather(*tasks, return_exceptions=True)
 
     async def run_hour(
-        self,
-        round: int,
-        injector: FaultInjector,
-        patience: Patience,
-        before: Callable[[int], Awaitable[None]],
+        self, round: int, patience: Patience, before: Callable[[int], Awaitable[None]]
     ) -> list[str]:
         """Step through the round's hour, calling `before` with each interval.
 
         Returns the feeders that ran out of patience.
         """
-        first = first_interval_of(self._run.fleet, round)
-        if not self._feeders:
-            for interval in range(first, first + INTERVALS_PER_HOUR):
-                await before(interval)
-            return []
-        start_s = first * INTERVAL_S
-        end_s, given_up = start_s + INTERVALS_PER_HOUR * INTERVAL_S, set()
-        for feeder in self._feeders:
+        start_s = first_interval_of(self._run.fleet, round) * INTERVAL_S
+        feeders, given_up = self._feeders.values(), set()
+        for feeder in feeders:
             feeder.held = None  # A signal counts only in its own round.
             feeder.troubled_s = None if patience.is_worthwhile() else time.monotonic()
-        await self._server.ask_workers(self._server.workers, control.AskSignals(), self._wait_s())
-        self._find_owners()
-        for now_s in range(start_s, end_s, STEP_S):
-            if now_s % INTERVAL_S == 0:
-                await before(now_s // INTERVAL_S)
+        await self._ask_farms(start_s, {host: {} for host in range(len(self._server.hosts))})
+        await self._exchange(start_s, list(self._server.workers))  # what the round has left on its way
+        for into_s in range(0, INTERVALS_PER_HOUR * INTERVAL_S, STEP_S):
+            if into_s % INTERVAL_S == 0:
+                await before((start_s + into_s) // INTERVAL_S)
             began_s = time.monotonic()
-            was_hit = await injector.inject_live(round, now_s - start_s, self._feeders[0].owner)
-            if injector.undo_live(round, now_s - start_s) or was_hit:
+            await self._inject(round, into_s)
+            if self._injector.undo_live(round, into_s):
                 self._doubt_faulty_owners()
-            await self._step(float(now_s), patience)
-            troubled = [feeder for feeder in self._feeders if feeder.troubled_s is not None]
+            await self._step(start_s + into_s, patience, partial(self._inject, round, into_s + STEP_S - 1))
+            troubled = [feeder for feeder in feeders if feeder.troubled_s is not None]
             if any(self._is_awaited(feeder, patience) for feeder in troubled):
-                await asyncio.sleep(began_s + self._timings.beat_s - time.monotonic())
+                await asyncio.sleep(began_s + STEP_S / TROUBLED_SPEED - time.monotonic())
             given_up |= {feeder.feeder_id for feeder in troubled if _is_overdue(feeder, patience)}
         return sorted(given_up)
 
-    async def _step(self, now_s: float, patience: Patience) -> None:
-        answers = await self._step_farms(now_s)
-        workers = [worker for worker in self._server.workers if self._needs_step(worker, now_s)]
-        self.clock.set(now_s)
-        await self._server.ask_workers(workers, control.SetTime(now_s), self._wait_s())
-        sending = [self._send_readings(feeder, now_s, answers, patience) for feeder in self._feeders]
-        taken = await asyncio.gather(*sending)
-        await self._server.ask_workers(workers, control.AskSignals(), self._wait_s())
-        for feeder in self._feeders:
-            self._file_level(feeder, now_s)
-        self._find_owners()
-        unheard = {feeder_id for answer in answers for feeder_id in answer.unheard}
-        for feeder, is_taken in zip(self._feeders, taken, strict=True):
-            has_owner = feeder.owner is not None and not feeder.owner.faults and feeder.has_lease
-            if has_owner and is_taken and feeder.feeder_id not in unheard:
+    async def _inject(self, round: int, into_s: int) -> None:
+        first = next(iter(self._feeders.values()))
+        if await self._injector.inject_live(round, into_s, first.owner):
+            self._doubt_faulty_owners()
+
+    async def _step(
+        self, start_s: float, patience: Patience, mid_step: Callable[[], Awaitable[None]]
+    ) -> None:
+        """`mid_step` is called whenever the owners have just sent something, and at the step's end."""
+        feeders, now_s = self._feeders.values(), float(start_s)
+        workers = self._set_time(now_s)
+        battery_kw = await self._step_farms(now_s)
+        await self._server.await_workers(self._wait_s())
+        metered = [feeder for feeder in feeders if feeder.sessions]
+        sending = (self._send_readings(each, now_s, battery_kw[each.feeder_id], patience) for each in metered)
+        is_taken = dict(zip(metered, await asyncio.gather(*sending), strict=True))
+        await self._exchange(now_s, workers, mid_step)
+        while now_s < (timer_s := _next_timer_s(workers)) < start_s + STEP_S:
+            self._server.tell_hosts(control.SetTime(now_s := timer_s))
+            await self._exchange(now_s, workers, mid_step)
+        await mid_step()
+        for feeder in feeders:
+            self._file_level(feeder, start_s)
+            if feeder.has_sound_owner and feeder.has_lease and is_taken.get(feeder, True):
                 feeder.troubled_s = None
             elif feeder.troubled_s is None:
                 feeder.troubled_s = time.monotonic()
 
-    def _needs_step(self, worker: WorkerProcess, now_s: float) -> bool:
-        if not self._is_well or now_s >= worker.now_s + STANDBY_STEP_S:
-            return True
-        return any(feeder.feeder_id in worker.owned for feeder in self._feeders)
+    def _set_time(self, now_s: float) -> list[WorkerProcess]:
+        """Move the replicas' and meters' clocks. Returns the workers that take part in the step."""
+        server, feeders = self._server, self._feeders.values()
+        self.clock.set(now_s)
+        server.set_time(now_s)
+        owners = {feeder.worker for feeder in feeders}
+        has_meters = {feeder.worker for feeder in feeders if feeder.sessions}
+        workers = [worker for worker in server.workers if worker in owners or not self._is_well]
+        for worker in server.workers:
+            if worker in workers:
+                server.tell_worker(worker, control.SetTime(now_s, wants_answer=worker in has_meters))
+            elif now_s >= worker.now_s + STANDBY_STEP_S:
+                server.tell_worker(worker, control.SetTime(now_s, runs_timers=True))
+        return workers
 
     @property
     def _is_well(self) -> bool:
-        return all(feeder.troubled_s is None for feeder in self._feeders)
+        return all(feeder.troubled_s is None for feeder in self._feeders.values())
 
-    async def _step_farms(self, now_s: float) -> list[control.RanStep]:
-        signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
-        message = control.RunStep(now_s, signals, max(self._timings.grace_s, STEP_S))
-        answers = await self._server.ask_hosts(lambda _: message, self._hosts)
-        return [answer for answer in answers if isinstance(answer, control.RanStep)]
+    async def _step_farms(self, now_s: float) -> dict[str, float]:
+        """Returns each feeder's battery power."""
+        owners = {each.feeder_id: each.address for each in self._feeders.values() if each.has_sound_owner}
+        battery_kw = dict.fromkeys(self._feeders, 0.0)
+        for answer in self._take(await self._server.ask_hosts(lambda _: control.RunStep(now_s, owners))):
+            for feeder_id, kw in answer.battery_kw.items():
+                battery_kw[feeder_id] += kw
+        return battery_kw
+
+    async def _exchange(
+        self,
+        now_s: float,
+        workers: Collection[WorkerProcess],
+        on_sent: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """Let owners and farms take turns, until each has handled all that the other has sent."""
+        for _ in range(MOST_EXCHANGES):
+            if not (sent_by_host := await self._ask_owners(now_s, workers)):
+                return
+            if on_sent:
+                await on_sent()
+            await self._ask_farms(now_s, sent_by_host)
+            if not self._sent_by_farms:
+                return
+
+    async def _ask_owners(
+        self, now_s: float, workers: Collection[WorkerProcess]
+    ) -> dict[int, dict[str, int]]:
+        """Returns the counts of what the owners have sent, by farm host."""
+        sent_by_worker: defaultdict[WorkerProcess | None, dict[str, int]] = defaultdict(dict)
+        for site_id, count in self._sent_by_farms.items():
+            sent_by_worker[self._feeder_of[site_id].worker][site_id] = count
+        self._sent_by_farms, wait_s = {}, self._wait_s()
+        for worker in workers:
+            self._server.tell_worker(worker, control.Exchange(now_s, sent_by_worker[worker], wait_s / 2))
+        await self._server.await_workers(wait_s)
+        self._find_owners(workers)
+        sent_by_host: defaultdict[int, dict[str, int]] = defaultdict(dict)
+        for worker in workers:
+            for site_id, count in worker.answer.sent.items():
+                if site_id in self._host_of and self._feeder_of[site_id].worker is worker:
+                    sent_by_host[self._host_of[site_id]][site_id] = count
+        return sent_by_host
+
+    async def _ask_farms(self, now_s: float, sent_by_host: dict[int, dict[str, int]]) -> None:
+        wait_s = self._wait_s()
+        asking = self._server.ask_hosts(
+            lambda host: control.Exchange(now_s, sent_by_host[host], wait_s), sent_by_host
+        )
+        self._take(await asking)
+
+    def _take(self, answers: dict[int, control.HostAnswer]) -> list[control.RanStep]:
+        """Note what the hosts have sent."""
+        steps = [answer for answer in answers.values() if isinstance(answer, control.RanStep)]
+        for answer in steps:
+            self._sent_by_farms |= answer.sent
+        return steps
 
     async def _send_readings(
-        self, feeder: _Feeder, now_s: float, answers: list[control.RanStep], patience: Patience
+        self, feeder: _Feeder, now_s: float, battery_kw: float, patience: Patience
     ) -> bool:
         """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
-        battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
+        assert feeder.meters
         is_taken: dict[str, bool] = {}
         for meter_id, measured_s, kw in feeder.meters.read(now_s, battery_kw):
             session = feeder.sessions[meter_id]
@@ -210,30 +283,32 @@ class Lockstep:
     def _file_level(self, feeder: _Feeder, now_s: float) -> None:
         feeder.levels.append(feeder.level_at(now_s))
         if len(feeder.levels) == STEPS:
-            self._run.add_signal(feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meters.row(feeder.levels))
+            if feeder.meters:
+                self._run.add_signal(
+                    feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meters.row(feeder.levels)
+                )
             feeder.levels = []
 
-    def _find_owners(self) -> None:
-        """From the workers' last answers. An old owner may still think that it owns the feeder."""
-        for feeder in self._feeders:
+    def _find_owners(self, workers: Collection[WorkerProcess]) -> None:
+        """From these workers' last answers. An old owner may still think that it owns the feeder."""
+        for feeder in self._feeders.values():
             claims = [
-                (ownership, self._cluster.replicas[worker.replica])
-                for worker in self._server.workers
-                if (ownership := worker.owned.get(feeder.feeder_id))
+                (owned, each) for each in workers if (owned := each.answer.feeders.get(feeder.feeder_id))
             ]
             if not claims:
-                feeder.owner, feeder.has_lease, feeder.signal = None, False, None
+                feeder.worker, feeder.owner, feeder.has_lease = None, None, False
                 continue
-            newest, feeder.owner = max(claims, key=lambda claim: claim[0].fence)
-            feeder.has_lease, feeder.signal = newest.has_lease, newest.signal
+            newest, worker = max(claims, key=lambda claim: claim[0].fence)
+            feeder.worker, feeder.owner = worker, self._cluster.replicas[worker.replica]
+            feeder.address, feeder.has_lease = newest.address, newest.has_lease
             feeder.held = newest.signal or feeder.held
             if newest.fence != feeder.fence:
                 feeder.fence = newest.fence
                 self._history.add(OwnerSeen("", time.time(), feeder.feeder_id, newest.fence))
 
     def _doubt_faulty_owners(self) -> None:
-        for feeder in self._feeders:
-            if feeder.troubled_s is None and (feeder.owner is None or feeder.owner.faults):
+        for feeder in self._feeders.values():
+            if feeder.troubled_s is None and not feeder.has_sound_owner:
                 feeder.troubled_s = time.monotonic()
 
     def _is_awaited(self, feeder: _Feeder, patience: Patience) -> bool:
@@ -243,6 +318,10 @@ class Lockstep:
     def _wait_s(self) -> float:
         """For a process that should answer at once: long, unless a fault may be the reason."""
         return self._timings.grace_s if self._is_well else self._timings.beat_s
+
+
+def _next_timer_s(workers: Collection[WorkerProcess]) -> float:
+    return min((worker.answer.next_timer_s for worker in workers), default=math.inf)
 
 
 def _is_overdue(feeder: _Feeder, patience: Patience) -> bool:

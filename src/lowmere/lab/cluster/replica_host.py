@@ -5,15 +5,20 @@ python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG
 
 import asyncio
 import sys
-from collections.abc import Callable, Coroutine
+from collections import ChainMap
+from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
 
+from lowmere.compile_cache import log_late_compiling
 from lowmere.core.protocol.records import Accepted, Decided, Entry, Sealed, Summed
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
+from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
 from lowmere.replica.api.server import Api
 from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.coordinator.gateway import PeerSocket
+from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.launcher import run_replica
@@ -35,7 +40,9 @@ class PacedProcess:
     def __init__(self, runner: control.Channel, tick: control.Tick) -> None:
         self.clock = MachineClock(tick.now_s)
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
+        self.address = ""  # the worker's
         self._runner, self._released = runner, asyncio.Event()
+        self._counts = MessageCounts(self._connections)
         self._obey(tick)
 
     def _obey(self, tick: control.Tick) -> None:
@@ -53,21 +60,34 @@ class PacedProcess:
                 self._released.set()
             elif isinstance(message, control.SetTime):
                 self.clock.set_without_waking(message.now_s)
+                if message.runs_timers:
+                    self.clock.wake_sleepers()
                 if message.wants_answer:
-                    self._runner.send(self._owned())
-            elif isinstance(message, control.AskSignals):
+                    self._runner.send(control.Owned(self._owned()))
+            elif isinstance(message, control.Exchange):
+                self.clock.set_without_waking(message.now_s)
+                await self._counts.catch_up(message.sent, message.wait_s)
                 self.clock.wake_sleepers()
-                await asyncio.sleep(0)  # so that an owner that has had no reading ticks by its timer
-                self._runner.send(self._owned())
+                sent = await self._counts.newly_sent()
+                self._runner.send(control.Owned(self._owned(), sent, self.clock.next_timer_s()))
 
-    def _owned(self) -> control.Owned:
+    def _owners(self) -> list[Owner]:
+        return self.worker.owners() if self.worker else []
+
+    def _connections(self) -> Mapping[str, CountedConnection]:
+        each = [owner.connections for owner in self._owners()]
+        return each[0] if len(each) == 1 else ChainMap[str, PeerSocket](*each)
+
+    def _owned(self) -> dict[str, control.Ownership]:
         feeders = {}
-        for owner in self.worker.owners() if self.worker else ():
+        for owner in self._owners():
             if owner.machine and (signals := owner.signals):
                 # The operator may have said that the feeder has no meter, and then no lease is needed.
                 has_lease = signals.has_lease or not owner.machine.config.feeder.metered
-                feeders[owner.feeder_id] = control.Ownership(owner.fence, has_lease, signals.last)
-        return control.Owned(feeders)
+                feeders[owner.feeder_id] = control.Ownership(
+                    owner.fence, self.address, has_lease, signals.last
+                )
+        return feeders
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
         """The owner's `FaultHook`: wait for the runner if this log entry is at or past the breakpoint."""
@@ -86,8 +106,10 @@ async def work(address: str, replica: int, config: ReplicaConfig, index: int) ->
 
     async def run(paced: PacedProcess) -> None:
         paced.worker = Worker(config, index, paced.clock, paced.probe)
+        paced.address = f"{config.host}:{config.farm_port + index}"
         await paced.worker.run()
 
+    log_late_compiling()
     await _paced(address, replica, run)
 
 

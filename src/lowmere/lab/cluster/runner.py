@@ -72,7 +72,7 @@ class Runner:
         self.has_started = False  # whether every farm and replica has once been there
         self.hours_run = 0  # or being run
         self.injector = FaultInjector(faults, cluster)
-        self.lockstep = Lockstep(run, faults, timings, server, cluster)
+        self.lockstep = Lockstep(run, faults, timings, server, cluster, self.injector)
         self.notes: list[str] = []  # each time that a wait ran out
         self._run, self._fleet, self._faults, self._timings = run, run.fleet, faults, timings
         self._server, self._cluster, self._pace = server, cluster, pace
@@ -159,7 +159,6 @@ class Runner:
             return
         first, outlooks = first_interval_of(self._fleet, self._round), {}
         wait_s = STRAGGLERS * self._timings.grace_s
-        await self._server.ask_hosts(lambda _: control.RunUntil(first, interval))
         for feeder in (each for each in self._fleet.feeders if each.feeder_id in announced):
             # The owner's clock may stand at the round's start.
             caps = [
@@ -177,7 +176,7 @@ class Runner:
         self._round, now_s = round, first_interval_of(self._fleet, round) * INTERVAL_S
         faults = self._faults.for_fleet(self._fleet, round)
         await self._server.ask_hosts(
-            lambda sites: control.Begin(round, now_s, tuple(faults[site_id] for site_id in sites))
+            lambda host: control.Begin(round, now_s, tuple(faults[each] for each in self._server.hosts[host]))
         )
         with contextlib.suppress(StoreUnavailable):
             if self._is_up:
@@ -195,12 +194,9 @@ class Runner:
     async def _run_hour(self) -> list[control.Hour]:
         longest_s = self._pace.longest_s if self._pace else FAILOVER * self._timings.grace_s
         patience = Patience(self._expects_progress, longest_s)
-        for feeder_id in await self.lockstep.run_hour(
-            self._round, self.injector, patience, self._announce_caps
-        ):
+        for feeder_id in await self.lockstep.run_hour(self._round, patience, self._announce_caps):
             self._note(f"the live loop of feeder {feeder_id} did not resume within {longest_s:.0f} s")
-        message = control.RunHour(first_interval_of(self._fleet, self._round))
-        answers = await self._server.ask_hosts(lambda _: message)
+        answers = (await self._server.ask_hosts(lambda _: control.EndHour())).values()
         return [hour for answer in answers if isinstance(answer, control.RanHour) for hour in answer.hours]
 
     def _file_hours(self, hours: list[control.Hour]) -> None:

@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-import psutil
 import uvloop
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, stored_after
@@ -53,9 +52,7 @@ log = logging.getLogger(__name__)
 
 SIGN_OFF_S = 60.0  # for nodes to send the last of their history
 FARMS_PER_CORE = 30  # beyond which the timings stretch
-FEWEST_STEPPED_FARMS = 16  # in a process, on a metered fleet
-PROCESS_BYTES = 14 * 2**20  # a farm process's own memory, with room to spare
-REPLICA_BYTES = 500 * 2**20
+FEWEST_FARMS_PER_PROCESS = 8
 
 
 @dataclass(frozen=True)
@@ -109,7 +106,7 @@ class Simulation:
         _check(fleet, options, faults, remote)
         self._fleet, self._options, self._faults, self._remote = fleet, options, faults, remote
         self.rounds = options.rounds or fleet.rounds
-        site_ids, packing = fleet.site_ids, options.farms_per_process or _packing(fleet, options.replicas)
+        site_ids, packing = fleet.site_ids, options.farms_per_process or _packing(len(fleet.site_ids))
         self.timings = remote.timings if remote else _timings(len(site_ids), options.upload_window_s)
         self.hosts: Sequence[Sequence[str]] = [
             site_ids[i : i + packing] for i in range(0, len(site_ids), packing)
@@ -275,7 +272,6 @@ class Simulation:
             fleet.first_interval,
             fleet.demand_kw[row].tobytes(),
             fleet.solar_kw[row].tobytes(),
-            fleet.feeder_of(site_id).metered,
             None
             if hours is None
             else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
@@ -324,8 +320,6 @@ def _check(fleet: Fleet, options: SimulationOptions, faults: Faults, remote: Rem
         raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
     if remote and faults.replica_events:
         raise UserError("the faults file has replica events, but `lowmere direct` can't reach other machines")
-    if not fleet.feeders[0].metered and any(event.phase == "live" for event in faults.replica_events):
-        raise UserError(f'the phase "live" needs a meter, but feeder {fleet.feeders[0].feeder_id} has none')
     if not remote:
         find_etcd()
 
@@ -345,13 +339,9 @@ def _timings(farms: int, upload_window_s: float | None) -> Timings:
     )
 
 
-def _packing(fleet: Fleet, replicas: int) -> int:
-    """One farm to a process, if there is the memory for it. With a meter, every step wakes every process."""
-    farms = len(fleet.site_ids)
-    if any(feeder.metered for feeder in fleet.feeders):
-        return max(math.ceil(farms / _cores()), FEWEST_STEPPED_FARMS)
-    room_bytes = psutil.virtual_memory().available - replicas * REPLICA_BYTES
-    return math.ceil(farms / max(room_bytes // PROCESS_BYTES, _cores()))
+def _packing(farms: int) -> int:
+    """One process to a core, since every step wakes every process."""
+    return max(math.ceil(farms / _cores()), FEWEST_FARMS_PER_PROCESS)
 
 
 def _workers(feeders: int, replicas: int) -> int:

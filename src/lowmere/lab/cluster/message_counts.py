@@ -1,0 +1,58 @@
+"""Telling when every message between farms and their owners has been handled, by counting them.
+
+Each end tells the runner how many messages it has sent on each connection. The runner tells the other end,
+which waits until it has received as many. So the lockstep needs to know nothing of the protocol.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
+from typing import Protocol
+
+LOOP_TURNS = 3  # in which a handler's work reaches the task that sends it, and that task runs
+
+
+class CountedConnection(Protocol):
+    """One end of a farm's connection."""
+
+    sent: int
+    received: int
+    on_received: Callable[[], None]  # also called when the connection ends
+
+
+class MessageCounts:
+    """One process's connections, which `connections` gives by site id."""
+
+    def __init__(self, connections: Callable[[], Mapping[str, CountedConnection]]) -> None:
+        self._connections = connections
+        self._reported: dict[str, tuple[CountedConnection, int]] = {}
+        self._news = asyncio.Event()
+
+    async def catch_up(self, sent: Mapping[str, int], wait_s: float) -> None:
+        """Wait, for `wait_s` at most, until as many messages have come as the other ends have `sent`.
+
+        A connection that is new since `newly_sent` is not waited for: the count may be of an earlier one.
+        """
+        reported = self._reported
+        behind = [(site_id, reported[site_id][0]) for site_id in sent if site_id in reported]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                for site_id, connection in behind:
+                    while connection.received < sent[site_id] and self._is_open(site_id, connection):
+                        await self._next_message(connection)
+
+    async def newly_sent(self) -> dict[str, int]:
+        """The count of each connection that is new, or has sent something, since the last call."""
+        for _ in range(LOOP_TURNS):
+            await asyncio.sleep(0)
+        before = self._reported
+        self._reported = {site_id: (each, each.sent) for site_id, each in self._connections().items()}
+        return {site_id: now[1] for site_id, now in self._reported.items() if before.get(site_id) != now}
+
+    def _is_open(self, site_id: str, connection: CountedConnection) -> bool:
+        return self._connections().get(site_id) is connection
+
+    async def _next_message(self, connection: CountedConnection) -> None:
+        self._news.clear()
+        connection.on_received = self._news.set
+        await self._news.wait()

@@ -1,0 +1,130 @@
+"""A real farm controller, with a simulated meter and battery, and faults in its link and disk."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from lowmere.client.connection import dialler
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.outcome import Outcome, policy_sha256
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.round_client import RoundClient
+from lowmere.lab.cluster import control_messages as control
+from lowmere.lab.cluster.crashing_disk import CrashingDisk
+from lowmere.lab.cluster.faulty_link import FaultyLink
+from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
+from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.plant.site import POWER, STORED, SimulatedSite
+from lowmere.lab.run.history import History, HistoryRecorder
+from lowmere.runtime.clock import INTERVAL_S, Clock
+
+
+class SimulatedFarm:
+    """One farm of a farm host. `on_standing` hears whenever its connection or its last round has changed."""
+
+    def __init__(
+        self,
+        hosted: control.HostedFarm,
+        fault_seed: int,
+        clock: Clock,
+        history: History,
+        on_standing: Callable[[control.FarmStanding], None],
+    ) -> None:
+        config = read_farm_config(Path(hosted.config))
+        self.site_id, self.feeder_id = config.site.site_id, config.feeder_id
+        self._config, self._clock, self._on_standing = config, clock, on_standing
+        traces_kw = np.frombuffer(hosted.demand_kw), np.frombuffer(hosted.solar_kw)
+        self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw)
+        if hosted.resume:
+            self._plant.resume(*hosted.resume)
+        self._adoptions: list[control.Adoption] = []
+        self._version = 0
+        self._recorder = HistoryRecorder(history, config, clock)
+        dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
+        self.link = FaultyLink(config, dial, fault_seed, self._report)
+        self._disk = CrashingDisk(Path(config.data_dir), f"{fault_seed} {self.site_id}", self._on_crash)
+        self._boot()
+
+    def start(self, tasks: asyncio.TaskGroup) -> None:
+        """Start connecting to the cluster."""
+        self._tasks, self._task = tasks, tasks.create_task(self.round_client.link.run())
+
+    def stop(self) -> None:
+        """Hang up."""
+        self._task.cancel()
+
+    def begin(self, round: int, faults: SiteFaults) -> None:
+        """Start a round."""
+        self.link.begin(round, faults)
+        self._disk.begin(faults)
+
+    def is_looking_for(self, owner: str | None) -> bool:
+        """Whether it could be connected to the owner at this address, and isn't."""
+        connection = self.link.to_owner
+        return bool(owner) and (not connection or connection.address != owner) and self.link.can_connect
+
+    def step(self, now_s: float) -> float:
+        """Take one control step. Returns the battery's kW until the next."""
+        self._disk.crash_if_due()  # The round gave it nothing to save.
+        plant, machine = self._plant, self.round_client.machine
+        interval, into_s = divmod(int(now_s), INTERVAL_S)
+        stored_kwh = float(plant.row[STORED]) if into_s else plant.reading(interval).stored_kwh
+        plant.step(machine, now_s, self.round_client.turn)
+        power_kw = float(plant.row[POWER])
+        if self._config.site.battery.kwh:
+            self._recorder.stepped(now_s, stored_kwh, power_kw)
+        if into_s + STEP_S == INTERVAL_S:
+            reading = plant.reading(interval)
+            self._recorder.dispatched(interval, reading, plant.end(machine, interval, plant.row))
+        return power_kw
+
+    def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
+        """Whether it is connected, and doesn't know these caps."""
+        limits = self.round_client.machine.limits
+        heard = limits.new_outlook or limits.outlook
+        if not (outlook and heard and self.link.to_owner):
+            return False
+        return (heard.cap_kw, heard.later_caps) != (outlook.cap_kw, outlook.later_caps)
+
+    def end_hour(self) -> control.Hour | None:
+        """What the farm did in the hour. None if it started too late for the hour's steps."""
+        if not (dispatches := self._plant.take_hour()):
+            return None
+        adoptions, self._adoptions = tuple(self._adoptions), []
+        return control.Hour(self.site_id, dispatches, adoptions)
+
+    def _boot(self) -> None:
+        dial = self._recorder.above_faults(self.link.dial)
+        self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
+        self.link.spoiler.attach(self.round_client.machine)
+        self._plant.give_history(self.round_client.machine.battery.history)
+
+    def _on_crash(self, left: FarmDisk) -> None:
+        """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
+        self.stop()
+        self.link.unplug()
+        if left == "empty":
+            self._plant.lose_readings()
+        self._recorder.booted(self._plant.readings_from)
+        self._boot()
+        self.start(self._tasks)
+        machine = self.round_client.machine
+        # Only a save that the crash left whole is an adoption. What an old disk holds was saved long ago.
+        if left == "kept" and machine.outcome and machine.version > self._version:
+            self._on_saved(machine.outcome)
+        self._version = machine.version
+        self._report()
+
+    def _on_saved(self, outcome: Outcome) -> None:
+        held_s = time.time()
+        if outcome.version != self._version:
+            self._version = outcome.version
+            self._adoptions.append(control.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
+        self._report()
+
+    def _report(self) -> None:
+        heard_round = max(self.round_client.machine.heard_round, self.link.unplugged_round)
+        self._on_standing(control.FarmStanding(self.site_id, bool(self.link.to_owner), heard_round))
