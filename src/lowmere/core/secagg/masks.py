@@ -58,6 +58,15 @@ def commitment(context: SumContext, site_id: str, connection: GridConnection, wr
     return msgspec.msgpack.encode((context.digest, site_id, connection, wrapped))
 
 
+def check_groups(groups: Sequence[Sequence[SignedMaskKey]]) -> None:
+    """Raises Refusal unless these are GROUPS groups of keepers, with no farm named twice."""
+    if len(groups) != GROUPS or not all(1 <= len(group) <= GROUP_SIZE for group in groups):
+        raise Refusal(f"a sum needs {GROUPS} groups of 1 to {GROUP_SIZE} keepers, not {[*map(len, groups)]}")
+    keepers = [card for group in groups for card in group]
+    if len({card.site_id for card in keepers}) != len(keepers):
+        raise Refusal("a keeper is named twice")
+
+
 class _PairKeys(NamedTuple):
     """One key per direction, so that a seed can't be handed back to its sender as the other farm's."""
 
@@ -89,13 +98,7 @@ class Keyring:
         context: SumContext,
     ) -> tuple[bytes, bytes]:
         """The masked levels with their proof, and SEED_BYTES for each keeper in group order."""
-        if len(groups) != GROUPS or not all(1 <= len(group) <= GROUP_SIZE for group in groups):
-            raise Refusal(
-                f"a check needs {GROUPS} groups of 1 to {GROUP_SIZE} keepers, not {[*map(len, groups)]}"
-            )
-        keepers = [card for group in groups for card in group]
-        if len({card.site_id for card in keepers}) != len(keepers):
-            raise Refusal("a keeper is named twice")
+        check_groups(groups)
         bound = commitment(context, self._card.site_id, connection)
         # Masks follow from all that they hide and all who hold them. So a farm that is asked again after a
         # reboot never uses one mask for two things, and a simulation can be run twice.
@@ -105,7 +108,7 @@ class Keyring:
         for number, group in enumerate(groups):
             seed = self._derive(b"seed %d" % number, unique)
             masks += stream(seed, context.digest, context.shape.words)
-            wrapped += b"".join(_wrap(self._keys(card).sending, seed, bound) for card in group)
+            wrapped += b"".join(self.wrap_for(card, seed, bound) for card in group)
         blinds = stream(self._derive(b"blinds", unique), context.digest, BLINDS * COLUMNS)
         fixed = commitment(context, self._card.site_id, connection, wrapped)
         return masked_share(levels, blinds, masks, fixed), wrapped
@@ -114,8 +117,16 @@ class Keyring:
         self, card: SignedMaskKey, connection: GridConnection, wrapped: bytes, context: SumContext
     ) -> bytes | None:
         """As a keeper: that farm's seed for our group, or None if it or its card is no good."""
+        return self.unwrap_from(card, wrapped, commitment(context, card.site_id, connection))
+
+    def wrap_for(self, card: SignedMaskKey, seed: bytes, bound: bytes) -> bytes:
+        """SEED_BYTES that only that farm can open, and only with `bound`. Raises Refusal for a bad card."""
+        return _wrap(self._keys(card).sending, seed, bound)
+
+    def unwrap_from(self, card: SignedMaskKey, wrapped: bytes, bound: bytes) -> bytes | None:
+        """The seed that that farm wrapped for this one; None if it or the card is no good."""
         try:
-            return _unwrap(self._keys(card).receiving, wrapped, commitment(context, card.site_id, connection))
+            return _unwrap(self._keys(card).receiving, wrapped, bound)
         except (InvalidTag, Refusal):
             return None
 

@@ -8,6 +8,8 @@ parallel-sum gadget. docs/range-proofs.md has the soundness argument.
                    a proof is the polynomial  sum over columns of weight * T(f),  so 0 at the digits' rows
     each holder    evaluates its share of the columns and of the proofs at a challenge: its sketch
     the owner      adds the sketches, and tests that the proofs are that sum at the challenge
+
+The live sum's pads are proved in the same way, in base 2, with T(x) = x (x - 1).
 """
 
 import hashlib
@@ -31,16 +33,18 @@ class Shape(NamedTuple):
     """The sizes of a share, for a sum of so many values."""
 
     values: int
+    base: int = BASE  # or 2
+    digits: int = DIGITS  # in a value
 
     @property
     def rows(self) -> int:
         """The rows of digits in the table."""
-        return -(-self.values * DIGITS // COLUMNS)
+        return -(-self.values * self.digits // COLUMNS)
 
     @property
     def points(self) -> int:
         """How many points fix a proof as a polynomial. The first `rows` are zeros, and are not sent."""
-        return BASE * (self.rows + BLINDS - 1) + 1
+        return self.base * (self.rows + BLINDS - 1) + 1
 
     @property
     def table_words(self) -> int:
@@ -53,19 +57,26 @@ class Shape(NamedTuple):
         return self.table_words + PROOFS * (self.points - self.rows)
 
 
-def masked_share(levels: Integers, blinds: Words, masks: Integers, commitment: bytes) -> bytes:
+def masked_share(
+    levels: Integers,
+    blinds: Words,
+    masks: Integers,
+    commitment: bytes,
+    base: int = BASE,
+    places: int = DIGITS,
+) -> bytes:
     """The owner's share of a farm's table and proofs: their words, less the sum of the keepers' `masks`.
 
     `blinds` is BLINDS * COLUMNS secret random words. `commitment` fixes the masks: see `weights_for`.
     """
-    shape = Shape(len(levels))
-    digits = levels[:, None] // BASE ** np.arange(DIGITS)
-    digits[:, :-1] %= BASE  # A level out of range shows in its top digit.
+    shape = Shape(len(levels), base, places)
+    digits = levels[:, None] // base ** np.arange(places)
+    digits[:, :-1] %= base  # A level out of range shows in its top digit.
     table = np.zeros(shape.table_words, np.int64)
     table[: digits.size], table[-len(blinds) :] = digits.ravel(), blinds
     masked_table = _packed(table - masks[: shape.table_words])
     columns = extend((table % P).astype(np.uint32).reshape(-1, COLUMNS), shape.points)
-    proofs = _gadget(columns[shape.rows :], weights_for(masked_table, commitment))
+    proofs = _gadget(columns[shape.rows :], weights_for(masked_table, commitment), base)
     return masked_table + _packed(proofs.T.ravel() - masks[shape.table_words :])
 
 
@@ -91,10 +102,10 @@ class Challenge:
         return words
 
 
-def holds(opened: Integers, weights: Integers) -> bool:
+def holds(opened: Integers, weights: Integers, base: int = BASE) -> bool:
     """Whether a farm's proofs are true at the challenge. `opened` is the sum of its four sketches."""
     opened = opened % P
-    expected = _gadget(opened[None, :COLUMNS].astype(np.uint32), weights)[0]
+    expected = _gadget(opened[None, :COLUMNS].astype(np.uint32), weights, base)[0]
     return bool((expected == opened[COLUMNS:]).all())
 
 
@@ -118,14 +129,15 @@ def add_levels(total, share, kinds, steps):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True)
-def _gadget(columns, weights):  # type: ignore[no-untyped-def]
+def _gadget(columns, weights, base):  # type: ignore[no-untyped-def]
     """For each row of reduced words and each proof, the sum over columns of weight * T(word)."""
     sums = np.zeros((len(columns), PROOFS), np.int64)
     for row in range(len(columns)):
         for column in range(COLUMNS):
             word = np.int64(columns[row, column])
-            pair = times(word, word + (P - 7))  # x (x - 7); (x - 1) (x - 6) is 6 more, and so on
-            tested = times(times(times(pair, pair + 6), pair + 10), pair + 12)
+            tested = pair = times(word, word + (P + 1 - base))
+            if base == BASE:  # The pair is x (x - 7); (x - 1) (x - 6) is 6 more, and so on.
+                tested = times(times(times(pair, pair + 6), pair + 10), pair + 12)
             for proof in range(PROOFS):
                 sums[row, proof] += fold(tested * weights[proof, column])
     return sums % P

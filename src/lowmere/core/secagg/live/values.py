@@ -20,7 +20,7 @@ from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, Integers
 
 TICK_S = 10.0
 BITS = 7
-TOP_LEVEL = 2**BITS - 1
+TOP_LEVEL = (1 << BITS) - 1
 LATE_TICKS = 2  # A farm whose last report is older than this is absent, and must be reserved for.
 # A farm that is dropped from the sum shows its draw as a step. So its last report stands in for this long,
 # which covers a reconnection. Meanwhile it is counted and reserved for too, which costs room.
@@ -114,7 +114,7 @@ def noise_units(words, noise_kw):  # type: ignore[no-untyped-def]
     """
     centred = 0
     for word in words:
-        centred += (np.int64(word) >> 11) - (1 << 19)
+        centred += (word >> 11) - (1 << 19)
     return (centred * int(noise_kw * TOP_LEVEL + 0.5) + (1 << 19)) >> 20
 
 
@@ -173,10 +173,11 @@ def _plain_tick(tick, kw, dither, reported, held_kw, held_dither, low_kw, high_k
         if not np.isnan(kw[farm]):
             reported[farm], held_kw[farm], held_dither[farm] = tick, kw[farm], dither[farm]
     ages, beyond, units = ages_at(tick, reported), np.zeros(len(kw), np.int64), 0
-    for farm in np.flatnonzero(ages != NOT_COUNTED):
-        low, high = low_kw[farm], high_kw[farm]
-        units += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
-        beyond[farm] = steps_beyond(held_kw[farm], high)
+    for farm in range(len(kw)):
+        if ages[farm] != NOT_COUNTED:
+            low, high = low_kw[farm], high_kw[farm]
+            units += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
+            beyond[farm] = steps_beyond(held_kw[farm], high)
     for group in fractions:
         units += noise_units((group * 2**31).astype(np.int64), noise_kw)
     return is_summable((ages == 0).sum(), (ages != NOT_COUNTED).sum()), units, ages, beyond

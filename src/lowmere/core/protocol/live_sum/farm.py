@@ -1,0 +1,174 @@
+"""A farm's side of the live sum, as a pure machine. It saves nothing, and has no timer."""
+
+import hashlib
+import math
+import os
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.messages import (
+    MAX_EPOCHS,
+    Deal,
+    LiveFromFarm,
+    LiveToFarm,
+    PassedSeeds,
+    Poll,
+    Ready,
+    Report,
+    Stock,
+    StockQuery,
+    StockSketch,
+    TickAnswer,
+    TickEntry,
+)
+from lowmere.core.secagg.live.client import Entropy, Pads
+from lowmere.core.secagg.live.keeper import Keeper
+from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
+from lowmere.core.secagg.live.values import (
+    CARRY_TICKS,
+    NOISE_WORDS,
+    Quantity,
+    is_summable,
+    level_of,
+    noise_units,
+    steps_beyond,
+)
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.core.secagg.masks import Keyring, Refusal
+from lowmere.core.secagg.proof import warm_up_proofs
+from lowmere.core.secagg.ranges import Integers
+
+SAMPLE_LIFE_S = 5.0  # An older sample is no reading.
+_MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
+
+T = TypeVar("T")
+
+
+class Reported(NamedTuple):
+    """The sample with which a farm answered a poll."""
+
+    uptime_s: float
+    draw_kw: float
+    battery_kw: float
+
+
+class FarmLiveSum:
+    """Hands in stocks, answers polls from its last sound sample, and keeps when it is asked to."""
+
+    def __init__(self, card: SignedMaskKey, keyring: Keyring, least_noise_kw: float) -> None:
+        self.card, self.keyring, self._least_noise_kw = card, keyring, least_noise_kw
+        self.entropy: Entropy = os.urandom
+        self.sample_life_s = SAMPLE_LIFE_S
+        # The seam for faults. Each is given an honest value, and returns the one that is used.
+        self.kw_hook: Callable[[Quantity, float], float] | None = None
+        self.level_hook: Callable[[int], int] | None = None
+        self.pads_hook: Callable[[Integers], Integers] | None = None
+        self._sample: Reported | None = None
+        self._reported: dict[int, Reported] = {}  # by tick
+        self._stocks: dict[int, tuple[int, Pads]] = {}  # by epoch, with their names
+        self._nonce = b""
+        self._kept: dict[int, tuple[Keeper, dict[bytes, StockSketch]]] = {}  # by epoch, with its answers
+        self._begun: set[bytes] = set()  # the digests of all that it has kept under this nonce
+
+    def ready(self) -> Ready:
+        """What it tells an owner on connecting."""
+        self._nonce = self._nonce or self.entropy(NONCE_BYTES)
+        return Ready(self._nonce, tuple(name for name, _ in self._stocks.values()))
+
+    def sampled(self, sample: Reported | None) -> None:
+        """Take the latest sample, or None if that was not sound."""
+        self._sample = sample
+
+    def reported(self, tick: int) -> Reported | None:
+        """The sample with which it answered this poll, for as long as a sum may carry that."""
+        return self._reported.get(tick)
+
+    def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
+        """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
+        match message:
+            case Poll():
+                return self._report(uptime_s, message)
+            case Deal():
+                return self._stock(message)
+            case StockQuery():
+                return self._sketch(message)
+            case PassedSeeds() if message.epoch in self._kept:
+                for number, wrapped in message.seeds:
+                    self._kept[message.epoch][0].take_seed(number, wrapped)
+            case TickEntry() if message.epoch in self._kept:
+                return TickAnswer(message.entry.tick, self._kept[message.epoch][0].answer(message.entry))
+        return None
+
+    def _stock(self, deal: Deal) -> Stock:
+        self._check_noise(deal.terms)
+        pads = Pads(deal.terms, deal.range, self.entropy)
+        if self.pads_hook:
+            pads.pads = self.pads_hook(pads.pads)
+        shared = pads.shared(self.keyring, self.card.site_id)
+        _put(self._stocks, deal.terms.epoch, (shared.name, pads), MAX_EPOCHS)
+        return Stock(deal.terms.epoch, shared)
+
+    def _report(self, uptime_s: float, poll: Poll) -> Report:
+        for held in self._stocks, self._kept:
+            for epoch in held.keys() - poll.epochs:
+                del held[epoch]
+        sample, ciphers, beyond = self._sample, {}, 0
+        if not sample or uptime_s > sample.uptime_s + self.sample_life_s:
+            return Report(poll.tick, {}, 0)
+        for name, pads in self._stocks.values():
+            quantity = pads.terms.quantity
+            kw = sample.draw_kw if quantity == Quantity.DRAW else sample.battery_kw
+            kw = self.kw_hook(quantity, kw) if self.kw_hook else kw
+            if pads.can_report(poll.tick) and math.isfinite(kw):
+                level = pads.level(poll.tick, kw)
+                ciphers[name] = pads.spend(poll.tick, self.level_hook(level) if self.level_hook else level)
+                beyond = steps_beyond(float(kw), pads.range.high_kw) if quantity == Quantity.DRAW else 0
+        if ciphers:
+            _put(self._reported, poll.tick, sample, CARRY_TICKS + 2)
+        return Report(poll.tick, ciphers, beyond)
+
+    def _sketch(self, query: StockQuery) -> StockSketch:
+        """A query that is repeated after a reconnection gets the same answer."""
+        terms = query.terms
+        if terms.epoch not in self._kept or self._kept[terms.epoch][0].terms != terms:
+            self._begin(terms)
+        (keeper, answers), asked = self._kept[terms.epoch], hashlib.sha256(encode(query)).digest()
+        if asked not in answers:
+            sketched = keeper.sketch(query.first, query.challenge, query.claims)
+            answers[asked] = StockSketch(terms.epoch, query.first, *sketched)
+        return answers[asked]
+
+    def _begin(self, terms: Terms) -> None:
+        """Begin to keep an epoch. Beginning one twice would allow more challenges, which open the pads."""
+        self._check_noise(terms)
+        if len(self._begun) >= _MOST_ENDED:
+            self._nonce, self._begun = b"", set()
+        keeper = Keeper(self.keyring, terms, Seat(self.card, self.ready().nonce))
+        if keeper.digest in self._begun:
+            raise Refusal(f"epoch {terms.epoch} has ended")
+        self._begun.add(keeper.digest)
+        _put(self._kept, terms.epoch, (keeper, {}), MAX_EPOCHS)
+
+    def _check_noise(self, terms: Terms) -> None:
+        if not terms.noise_kw >= self._least_noise_kw:
+            raise Refusal(f"`noise_kw` is {terms.noise_kw:g}, but must be at least {self._least_noise_kw:g}")
+
+
+def warm_up() -> None:
+    """Compile all that a farm needs for the live sum, or load it from the cache, so that no tick waits."""
+    warm_up_proofs()
+    nothing = np.zeros(0, np.int64)
+    PadShares(0, 0).total(nothing, nothing, nothing)
+    level_of(0.0, 0, 1, 0.0), steps_beyond(0.0, 1), is_summable(0, 0)
+    noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
+
+
+def _put(held: dict[int, T], key: int, value: T, most: int) -> None:
+    """Make `value` the newest of at most so many."""
+    held.pop(key, None)
+    held[key] = value
+    if len(held) > most:
+        del held[next(iter(held))]

@@ -1,0 +1,243 @@
+"""The owner's side of the live sum, as a pure machine: the time and messages in, messages and sums out.
+
+It stores nothing. A new owner deals a new epoch, which takes three round trips.
+"""
+
+import math
+from collections import deque
+
+from lowmere.core.protocol.live_sum.epoch import Epoch, SumPlan
+from lowmere.core.protocol.live_sum.messages import (
+    LiveFromFarm,
+    LiveToFarm,
+    Poll,
+    Ready,
+    Report,
+    Stock,
+    StockSketch,
+    TickAnswer,
+)
+from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM, draw_keepers
+from lowmere.core.secagg.live.aggregator import MOST_SPAN_KW
+from lowmere.core.secagg.live.shares import EPOCH_TICKS, Seat, Terms
+from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, SumReading
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+
+REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
+GATHER_S = 3.0  # before a deal, for farms that are still connecting, unless all are here
+RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
+OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
+# Each deal costs every farm 15 KB. So one is earned every five minutes, and this many can be saved up.
+DEAL_EVERY_S, MOST_DEALS = 300.0, 4
+# Keepers are drawn afresh this often. A keeper of 900 farms uses 1 MB an hour, and new ones must agree keys.
+KEEPER_TERM_S = 4 * 3600.0
+_KEEPERS = GROUPS * GROUP_SIZE
+
+
+class OwnerLiveSum:
+    """Deals epochs, polls the farms every TICK_S, and opens each tick's sum. Times are on the feeder's clock.
+
+    After any call, send what `outbox` returns, and call `advance` once the clock shows `wake_s`.
+    """
+
+    def __init__(self, feeder_id: str, fence: int, now_s: float) -> None:
+        self._feeder_id, self._fence = feeder_id, fence
+        self.plan: SumPlan | None = None
+        self.epochs: list[Epoch] = []  # the one in use, and perhaps one that is to follow it
+        self.deals = 0
+        self.tick, self._polled_s, self._poll_due_s = int(now_s // TICK_S), -math.inf, now_s
+        self._close_due_s = self._deal_due_s = math.inf
+        self._present: dict[str, Seat] = {}
+        self._heard: dict[str, int] = {}  # the tick in which each of those last connected or reported
+        self._awaited: set[str] = set()  # in this tick
+        # The last keepers to be unreliable. If all were remembered, farms that force deals could go through
+        # the feeder until two of their own shared a group.
+        self._passed_over: deque[str] = deque(maxlen=_KEEPERS)
+        self._deals_spent_until_s = -math.inf
+        self._is_urgent = False  # No epoch works, so the next poll need not wait for its time.
+        self._outbox: list[tuple[list[str], LiveToFarm]] = []
+
+    @property
+    def wake_s(self) -> float:
+        """When `advance` next has something to do."""
+        batches_s = (epoch.batch_due_s for epoch in self.epochs)
+        poll_s = self._poll_due_s if self.epochs else math.inf
+        return min(poll_s, self._close_due_s, self._deal_due_s, *batches_s)
+
+    def outbox(self) -> list[tuple[list[str], LiveToFarm]]:
+        """Each message to send since the last call, in order, with its recipients."""
+        outbox, self._outbox = self._outbox, []
+        return outbox
+
+    def follow(self, now_s: float, plan: SumPlan | None) -> None:
+        """Sum this from now on, or with None nothing. A sum of another quantity or roster ends at once."""
+        if plan and (plan.ranges.high_kw - plan.ranges.low_kw).sum() > MOST_SPAN_KW:
+            plan = None
+        if plan and self.plan and plan.equals(self.plan):
+            return
+        if not (plan and self.plan and plan.can_replace(self.plan)):
+            self.epochs, self._close_due_s = [], math.inf
+        self.plan = plan
+        self._consider_deal(now_s)
+
+    def joined(self, now_s: float, card: SignedMaskKey, ready: Ready) -> None:
+        """A farm has connected."""
+        self._present[card.site_id], self._heard[card.site_id] = Seat(card, ready.nonce), self.tick
+        for epoch in self.epochs:
+            epoch.greet(card.site_id, ready)
+        self._consider_deal(now_s)
+
+    def left(self, now_s: float, site_id: str) -> None:
+        """A farm's connection has ended."""
+        if self._present.pop(site_id, None):
+            del self._heard[site_id]
+            self._stop_awaiting(now_s, site_id)
+            self._consider_deal(now_s)
+
+    def received(self, now_s: float, site_id: str, message: LiveFromFarm) -> SumReading | None:
+        """Take a farm's message. Returns the tick's reading, if this completes it.
+
+        A message that is late, repeated or of the wrong size changes nothing, and bars nobody.
+        """
+        if site_id not in self._present:
+            return None
+        match message:
+            case Report() if message.tick <= self.tick:
+                self._heard[site_id] = max(self._heard[site_id], message.tick)
+                for epoch in self.epochs:
+                    epoch.add_report(site_id, message)
+                if message.tick == self.tick:
+                    self._stop_awaiting(now_s, site_id)
+            case TickAnswer() if self.epochs and now_s < self._polled_s + TICK_S:
+                return self.epochs[0].add_answer(site_id, message)
+            case Stock() if dealt := self._epoch(message.epoch):
+                dealt.add_stock(now_s, self._present[site_id].card, message.pads)
+            case StockSketch() if dealt := self._epoch(message.epoch):
+                dealt.add_sketch(site_id, message)
+                self._begin_polling(now_s, dealt)
+        return None
+
+    def advance(self, now_s: float) -> None:
+        """Do whatever is due."""
+        if self._poll_due_s > now_s + TICK_S:  # The clock was set back.
+            self._poll_due_s = now_s
+        for epoch in self.epochs:
+            if now_s >= epoch.batch_due_s:
+                epoch.check_batch()
+        if self.epochs and now_s >= self._poll_due_s:
+            self._poll(now_s)
+        if now_s >= self._close_due_s:
+            self._close(now_s)
+        self._consider_deal(now_s)
+
+    def _epoch(self, number: int) -> Epoch | None:
+        return next((epoch for epoch in self.epochs if epoch.terms.epoch == number), None)
+
+    def _begin_polling(self, now_s: float, epoch: Epoch) -> None:
+        """Poll at once when stocks have passed after a failure, since every grant is about to lapse."""
+        if self._is_urgent and epoch is self.epochs[-1] and epoch.stocks >= MIN_SUM and not epoch.is_checking:
+            self._is_urgent, self._poll_due_s = False, min(self._poll_due_s, now_s)
+            self._poll(now_s)
+
+    def _poll(self, now_s: float) -> None:
+        self._count_ticks(now_s)
+        for epoch in self.epochs:
+            epoch.end_tick()
+        self._polled_s, self._close_due_s, self._awaited = now_s, now_s + REPORT_WAIT_S, set(self._present)
+        self._send(list(self._present), Poll(self.tick, tuple(epoch.terms.epoch for epoch in self.epochs)))
+
+    def _count_ticks(self, now_s: float) -> None:
+        """Count every tick that has become due, so that a report's age stays true across a pause."""
+        ticks = max(1 + int((now_s - self._poll_due_s) // TICK_S), 0)
+        self.tick, self._poll_due_s = self.tick + ticks, self._poll_due_s + ticks * TICK_S
+
+    def _stop_awaiting(self, now_s: float, site_id: str) -> None:
+        self._awaited.discard(site_id)
+        if not self._awaited and self._close_due_s < math.inf:
+            self._close(now_s)
+
+    def _close(self, now_s: float) -> None:
+        """Ask the keepers of only one epoch to total the tick. With too few reports, wait for more."""
+        if self._is_time_to_switch() and self.epochs[1].ask(self.tick, self._polled_s):
+            del self.epochs[0]
+        elif not self.epochs[0].ask(self.tick, self._polled_s):
+            self._close_due_s = now_s + REPORT_WAIT_S if self._awaited else math.inf
+            return
+        self._close_due_s, self._is_urgent = math.inf, self._is_urgent and len(self.epochs) > 1
+
+    def _is_time_to_switch(self) -> bool:
+        if len(self.epochs) < 2:
+            return False
+        old, new = self.epochs
+        if old.has_failed(self._present) or self.tick >= new.terms.first_tick + OVERLAP_TICKS - 1:
+            return True
+        return not ((old.ages(self.tick) <= LATE_TICKS) & (new.ages(self.tick) == NOT_COUNTED)).any()
+
+    def _consider_deal(self, now_s: float) -> None:
+        if not self.plan or len(self._present) < MIN_SUM or not self._needs_deal(now_s, self.plan):
+            self._deal_due_s = math.inf
+            return
+        is_whole = len(self._present) >= len(self.plan.site_ids)
+        earned_s = self._deals_spent_until_s - (MOST_DEALS - 1) * DEAL_EVERY_S
+        self._deal_due_s = max(min(self._deal_due_s, now_s if is_whole else now_s + GATHER_S), earned_s)
+        if now_s >= self._deal_due_s:
+            self._deal_due_s = math.inf
+            self._deal(now_s, self.plan)
+
+    def _needs_deal(self, now_s: float, plan: SumPlan) -> bool:
+        if not self.epochs:
+            return True
+        newest = self.epochs[-1]
+        is_ending = self.tick >= newest.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
+        if is_ending or newest.plan is not plan or newest.has_failed(self._present):
+            return True
+        # Better keepers can wait, so that one farm can't use up the deals that a failure would need.
+        is_weak = len(newest.seats) < _KEEPERS or bool(newest.unreliable())
+        return (
+            is_weak
+            and now_s >= self._deals_spent_until_s
+            and self._draw(now_s) not in ((), newest.terms.groups)
+        )
+
+    def _deal(self, now_s: float, plan: SumPlan) -> None:
+        if not self.epochs:  # No poll has counted the ticks.
+            self._count_ticks(now_s)
+            self._poll_due_s, self._heard = now_s + TICK_S, dict.fromkeys(self._present, self.tick)
+        if not (groups := self._draw(now_s)):
+            return
+        self._passed_over = self._to_pass_over()
+        self._deals_spent_until_s = max(self._deals_spent_until_s, now_s) + DEAL_EVERY_S
+        self.deals, self._is_urgent = (
+            self.deals + 1,
+            not self.epochs or self.epochs[0].has_failed(self._present),
+        )
+        terms = Terms(self._fence, self.deals, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
+        self.epochs[1:] = [epoch := Epoch(terms, plan, self._send)]
+        for site_id, seat in self._present.items():
+            epoch.greet(site_id, Ready(seat.nonce, ()))
+
+    def _to_pass_over(self) -> deque[str]:
+        unreliable = [keeper for epoch in self.epochs for keeper in epoch.unreliable()]
+        return deque(reversed(dict.fromkeys(reversed([*self._passed_over, *unreliable]))), _KEEPERS)
+
+    def _draw(self, now_s: float) -> tuple[tuple[Seat, ...], ...]:
+        """Keepers from the farms that answer polls. Where those are few, the first passed over come back.
+
+        Once farms connect to several replicas, this is where each group must be spread over those.
+        """
+        eligible = {site_id for site_id, tick in self._heard.items() if tick >= self.tick - 1}
+        while True:
+            spare = max(len(eligible) - _KEEPERS, 0)
+            passed_over = [each for each in reversed(self._to_pass_over()) if each in eligible][:spare]
+            drawn = draw_keepers(
+                self._feeder_id, int(now_s // KEEPER_TERM_S), eligible.difference(passed_over)
+            )
+            groups = tuple(tuple(self._present[keeper] for keeper in group) for group in drawn)
+            # No farm could wrap a seed for a keeper with an unusable key.
+            unusable = {s.card.site_id for group in groups for s in group if not s.card.has_a_usable_key()}
+            if not unusable:
+                return groups
+            eligible -= unusable
+
+    def _send(self, site_ids: list[str], message: LiveToFarm) -> None:
+        self._outbox.append((site_ids, message))

@@ -1,0 +1,111 @@
+"""A keeper's part in one epoch of the live sum: it helps to check stocks, and totals its shares each tick."""
+
+import hashlib
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from lowmere.core.secagg.field import WORD, P, stream
+from lowmere.core.secagg.keeper import UNREADABLE
+from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.live.shares import (
+    SHAPE,
+    STOCKS_PER_FARM,
+    Claim,
+    Entry,
+    PadShares,
+    Seat,
+    Terms,
+    binding,
+    seal_of,
+)
+from lowmere.core.secagg.live.values import NOISE_WORDS, is_summable, noise_units
+from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, check_groups
+from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge
+
+_PASSED = b"passed on"
+
+
+class Keeper:
+    """Sketches each stock at one challenge, and answers each tick once, since more would expose farms."""
+
+    def __init__(self, keyring: Keyring, terms: Terms, seat: Seat) -> None:
+        check_groups([[each.card for each in group] for group in terms.groups])
+        if not (group := next((group for group in terms.groups if seat in group), None)):
+            raise Refusal("the epoch was not dealt to this keeper since it last started")
+        self.terms, self.digest, self._keyring = terms, terms.digest(), keyring
+        self._fellows = [each.card for each in group if each != seat]
+        for fellow in self._fellows:
+            keyring.wrap_for(
+                fellow, bytes(16), b""
+            )  # It refuses a bad card now, and not midway through a batch.
+        self._claims: list[Claim] = []  # by the stock's number
+        self._sketched: set[bytes] = set()  # seals
+        self._farm_numbers: dict[str, int] = {}
+        self._farms, self._seeds = np.zeros(0, np.int64), np.zeros((0, 16), np.uint8)  # by the stock's number
+        self._shares, self._answered = PadShares(terms.first_tick, 0), -1
+
+    def sketch(self, first: int, challenge: int, claims: Sequence[Claim]) -> tuple[bytes, bytes]:
+        """SKETCH_WORDS for each stock, numbered from `first`; and each seed, wrapped for each fellow.
+
+        A farm that gave one keeper no seed could otherwise stop that keeper from answering any tick.
+        """
+        if first != len(self._claims) or first + len(claims) > STOCKS_PER_FARM * MAX_FARMS:
+            raise Refusal(f"the stocks are numbered from {first}, but must follow {len(self._claims)} others")
+        if any(len(claim.seed) != SEED_BYTES or claim.range.span_kw < 0 for claim in claims):
+            raise Refusal(f"each stock must have a range, and a seed of {SEED_BYTES} bytes")
+        self._add(claims)
+        at, words = Challenge(SHAPE, challenge), np.full((len(claims), SKETCH_WORDS), UNREADABLE, WORD)
+        passed = []
+        for index, claim in enumerate(claims):
+            bound = binding(self.digest, claim.card.site_id, claim.range)
+            seed = self._keyring.unwrap_from(claim.card, claim.seed, bound)
+            if not seed or seal_of(bound, seed) != claim.seal or claim.seal in self._sketched:
+                passed.append(bytes(SEED_BYTES * len(self._fellows)))
+                continue
+            self._sketched.add(claim.seal)
+            words[index] = at.sketch(self._keep(first + index, seed))
+            passed += [self._keyring.wrap_for(fellow, seed, _PASSED + bound) for fellow in self._fellows]
+        return words.tobytes(), b"".join(passed)
+
+    def take_seed(self, number: int, wrapped: bytes) -> None:
+        """Keep a seed that a fellow has passed on, if it is the one that its farm sealed."""
+        if number >= len(self._claims) or len(wrapped) != SEED_BYTES:
+            raise Refusal(f"a seed must have {SEED_BYTES} bytes, and be for a stock that was asked about")
+        claim = self._claims[number]
+        bound = binding(self.digest, claim.card.site_id, claim.range)
+        for fellow in self._fellows:
+            seed = self._keyring.unwrap_from(fellow, wrapped, _PASSED + bound)
+            if seed and seal_of(bound, seed) == claim.seal:
+                self._keep(number, seed)
+
+    def answer(self, entry: Entry) -> int:
+        """Its share of the entry's sum, with its group's noise."""
+        if entry.tick <= self._answered:
+            raise Refusal(f"`tick` is {entry.tick}, but tick {self._answered} has been answered")
+        numbers, ages, ciphers = entry.reports()
+        if not is_summable(fresh := len(ages) - len(entry.ages), len(ages)):
+            raise Refusal(f"{fresh} of {len(ages)} reports are fresh; expected half, and at least {MIN_SUM}")
+        total = self._shares.total(numbers, entry.tick - ages, ciphers)
+        if np.bincount(self._farms[numbers]).max() > 1:
+            raise Refusal("the entry counts a farm twice")
+        self._answered = entry.tick
+        # Only the group knows its seeds. Any change to the entry changes the noise, so it never cancels.
+        secret = hashlib.sha256(self.digest + self._seeds[numbers].tobytes() + msgspec.msgpack.encode(entry))
+        words = stream(secret.digest(), b"noise", NOISE_WORDS).astype(np.int64)
+        return int(total + noise_units(words, float(self.terms.noise_kw))) % P
+
+    def _add(self, claims: Sequence[Claim]) -> None:
+        known = self._farm_numbers
+        farms = np.array([known.setdefault(claim.card.site_id, len(known)) for claim in claims], np.int64)
+        self._claims += claims
+        self._farms = np.concatenate([self._farms, farms])
+        self._seeds = np.pad(self._seeds, ((0, len(claims)), (0, 0)))
+        self._shares.reserve(len(self._claims))
+
+    def _keep(self, number: int, seed: bytes) -> np.ndarray:
+        share = stream(seed, self.digest, SHAPE.words)
+        self._seeds[number] = np.frombuffer(seed, np.uint8)
+        self._shares.put(number, share, self._claims[number].range)
+        return share
