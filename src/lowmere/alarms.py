@@ -55,7 +55,6 @@ class AlarmKind(StrEnum):
     NO_ROOM_TO_CHARGE = "no_room_to_charge", NOTICE
     VERSION_TIGHTENED = "version_tightened", NOTICE
     PEAKS_OVERSTATED = "peaks_overstated", NOTICE
-    LOAD_JUMPED = "load_jumped", NOTICE
     ROUNDS_REFUSED = "rounds_refused", NOTICE
 
     # The operator's overrides
@@ -92,6 +91,9 @@ class AlarmKind(StrEnum):
 
     # Stored by a later version
     UNKNOWN = "unknown", ALARM
+
+    # Only in rounds of earlier releases
+    LOAD_JUMPED = "load_jumped", NOTICE
 
 
 class Alarm(Struct, frozen=True, omit_defaults=True):

@@ -1,9 +1,10 @@
 """Merge rules, chosen by name. Another package adds one through an entry point."""
 
+from collections.abc import Callable
 from importlib.metadata import entry_points
 from typing import NamedTuple
 
-from lowmere.core.limits.search import Proposer, line_search, unrestrained
+from lowmere.core.grid.arrays import Floats
 from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
@@ -11,6 +12,19 @@ from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.strategies.vote import VOTE
 
 ENTRY_POINT_GROUP = "lowmere.rules"
+# From the highest fallback allowance, that of a farm's own surplus and none (point x slot), to those that a
+# rule offers. In each slot, the highest that fits from their lowest to their highest is published.
+Proposer = Callable[[Floats], Floats]
+
+
+def highest_that_fits(points: Floats) -> Floats:
+    """Offers any allowance, so a round is refused only if load alone doesn't fit."""
+    return points
+
+
+def unrestrained(points: Floats) -> Floats:
+    """Offers only to leave batteries to their own plans, as a rule that knows of no cap would."""
+    return points[:1]
 
 
 class Rule(NamedTuple):
@@ -23,11 +37,11 @@ class Rule(NamedTuple):
 _BUILT_IN = {
     "fedavg": Rule(FEDAVG, unrestrained),
     "penalty": Rule(PENALTY, unrestrained),
-    "frozen": Rule(FROZEN, line_search),
-    "default": Rule(VOTE, line_search),
+    "frozen": Rule(FROZEN, highest_that_fits),
+    "default": Rule(VOTE, highest_that_fits),
     # The default with one ingredient changed, to show what that ingredient adds.
-    "default-equal": Rule(VOTE._replace(weights=equal_weights), line_search),
-    "default-mean": Rule(PENALTY, line_search),
+    "default-equal": Rule(VOTE._replace(weights=equal_weights), highest_that_fits),
+    "default-mean": Rule(PENALTY, highest_that_fits),
 }
 
 

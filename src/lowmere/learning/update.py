@@ -20,7 +20,8 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     step: bytes  # the change to PARAMETERS that this farm asks for
     reward: float  # saving over an idle battery, as a fraction of the price of filling the battery once
     violation: float  # energy charged beyond the share, in battery fills
-    peaks: bytes  # kW of demand in each of DAY_PARTS; empty from a farm with too little history
+    peaks: bytes  # its usual kW of demand in each of DAY_PARTS; empty from a farm with too little history
+    highest_kw: float = 0.0  # its declared peak
 
 
 def flaw(update: LocalUpdate) -> str | None:
@@ -31,6 +32,6 @@ def flaw(update: LocalUpdate) -> str | None:
         return f"the peaks must hold {DAY_PARTS} values or none"
     if not (math.isfinite(update.reward) and math.isfinite(update.violation)):
         return "the reward and the violation must be finite"
-    if not np.isfinite(np.frombuffer(update.step + update.peaks, dtype="<f4")).all():
+    if not np.isfinite([*np.frombuffer(update.step + update.peaks, dtype="<f4"), update.highest_kw]).all():
         return "the step and the peaks must be finite"
     return None

@@ -6,6 +6,7 @@ from numpy.typing import ArrayLike, NDArray
 from lowmere.core.grid.site import DAY
 
 Floats = NDArray[np.float64]
+Bools = NDArray[np.bool_]
 
 
 def pack(values: ArrayLike) -> bytes:

@@ -9,6 +9,7 @@ DAY = 96  # intervals
 
 MAX_AMOUNT = 1e9
 UNSTATED_KW = MAX_AMOUNT  # a connection whose size has not been given, which limits nothing
+UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW: what is reserved for such a one
 Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_AMOUNT)]
 Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
@@ -17,7 +18,7 @@ MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
 RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
-ONE_METER_NOTE = "one meter alone releases no bold allowance, so farms keep to their firm limits"
+ONE_METER_NOTE = "one meter alone can only lower the grants, so the feeder keeps the live sum's reserves"
 
 # The operator's settings for a feeder's cap check: their ranges, and where it is not `Feeder`'s, the default.
 SAFETY_RANGE = 0.5, 3.0
@@ -55,6 +56,15 @@ class Site(msgspec.Struct, frozen=True):
     # backs the farm up. See journal/connection-and-backup.md.
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
     installed: bool = True  # False: it draws from the feeder, but has no controller yet
+
+    @property
+    def connection_kw(self) -> tuple[float, float]:
+        """The most that it can import and export. A figure that is not stated is guessed."""
+        guess_kw = UNSTATED * max(self.share_kw, self.battery.kw)
+        import_kw, export_kw = (
+            kw if kw < UNSTATED_KW else guess_kw for kw in (self.import_kw, self.export_kw)
+        )
+        return float(import_kw), float(export_kw)
 
     @property
     def usable_kwh(self) -> float:
@@ -97,11 +107,10 @@ class Feeder(msgspec.Struct, frozen=True):
     feeder_id: str
     cap_kw: float
     sites: tuple[Site, ...]  # sorted by site_id
-    # On, farms may use the bold allowance. 200 dairy farms with a cheap window then got 0.896 of the optimum,
-    # not 0.738, and measured homes in winter 0.818, not 0.333 (one study each,
-    # journal/what-the-fixes-cost.md). Off by default, since it needs meters at the feeder's head. Adding the
-    # first turns it on, and the bold allowance needs two: journal/two-meters.md.
-    metered: bool = False  # A meter at its head reports its draw, so it has a live signal.
+    # With two meters the live loop needs no guard and no other reserve: `reserve.room_taken` says what that
+    # frees. See journal/the-guard.md. Off by default, since it needs meters at the feeder's head. Adding the
+    # first turns it on.
+    metered: bool = False  # A meter at its head reports its draw.
     # The least time that the live loop allows for batteries to answer a signal. Farms may report more.
     response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
     # Above 0, sums keep enough noise for farms to answer after the cap is lowered; that gain was not
@@ -109,21 +118,20 @@ class Feeder(msgspec.Struct, frozen=True):
     least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
     # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.
     overruled: tuple[str, ...] = ()
-    # How many meters it is meant to have. Whatever this is, the bold allowance needs two to report.
+    # How many meters it is meant to have. With fewer than two, the live sum steers it.
     meters: Annotated[int, msgspec.Meta(ge=1, le=MAX_METERS)] = 2
-    safety: Safety = 1.0  # multiplies the check's margin
-    # The design event, which the firm allowance must withstand with no warning: all farms' demand rises by
-    # this fraction, and their routines move by this many hours, either way.
+    safety: Safety = 1.0  # multiplies the design rise
+    # The design event, which the fallback allowance must withstand with no warning: all farms' demand rises
+    # by this fraction, and their routines move by this many hours, either way.
     design_rise: DesignRise = 0.28
     design_shift_h: DesignShift = 1.0
     # Stated above ASSUMED_FIRM_CAP, it lets cut-off farms charge more; that gain was not measured by itself.
     # Unstated by default, since a farm that is cut off can't hear of a deeper cut. State it once the network
     # operator has given its word. See journal/a-weeks-fallback.md.
     firm_cap_kw: Amount | None = None  # the network operator's word that no temporary cap is lower
-    # Stated, it is reserved in place of those sites' shares, which leave no room to charge until about a
-    # quarter are installed. The gain in saving was not measured by itself. Unstated by default, since only
-    # the operator has the records, and too low a figure breaches the cap. State it during a roll-out. See
-    # journal/uninstalled-sites.md.
+    # Stated, it is reserved in place of those sites' connections, which leave no room to charge until most
+    # are installed. Unstated by default, since only the operator has the records, and too low a figure
+    # breaches the cap. State it during a roll-out. See journal/uninstalled-sites.md.
     uninstalled_peak_kw: Amount | None = None  # the highest summed load of the sites that are not installed
     # With no meter: line losses and other load that no farm measures, as a part of the farms' summed draw.
     losses: Losses = ASSUMED_LOSSES
@@ -131,6 +139,11 @@ class Feeder(msgspec.Struct, frozen=True):
     # declared peaks, so it leaves more room, and covers a failed meter but not a planned lie. Choose it where
     # one connection is a large part of the cap and its owner is trusted. See journal/the-guard.md.
     guard: Guard = "connection"
+
+    @property
+    def has_two_meters(self) -> bool:
+        """Whether it is meant to be steered by its meters, and not by the live sum."""
+        return self.metered and self.meters >= 2
 
     @property
     def lowest_cap_kw(self) -> float:
@@ -145,11 +158,9 @@ class Feeder(msgspec.Struct, frozen=True):
 
     @property
     def uninstalled_kw(self) -> float:
-        """The most that the uninstalled sites draw together: the operator's figure, or else their shares."""
-        shares_kw = [site.share_kw for site in self.sites if not site.installed]
-        return (
-            sum(shares_kw) if self.uninstalled_peak_kw is None or not shares_kw else self.uninstalled_peak_kw
-        )
+        """The most that the uninstalled sites draw together: the operator's figure, or their connections."""
+        each_kw = [site.connection_kw[0] for site in self.sites if not site.installed]
+        return sum(each_kw) if self.uninstalled_peak_kw is None or not each_kw else self.uninstalled_peak_kw
 
 
 def checked_id(text: str) -> str:

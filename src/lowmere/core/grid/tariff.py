@@ -1,10 +1,12 @@
 """A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
 
+from functools import lru_cache
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.core.grid.arrays import Floats, pack, unpack
+from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.site import DAY
 
 HORIZON = DAY  # intervals that a check looks ahead
@@ -28,7 +30,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
 def caps_kw(outlook: RoundInputs) -> Floats:
     """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
-    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
+    return np.minimum(unpack(outlook.cap_kw)[slots_from(-outlook.now)], outlook.nominal_cap_kw)
 
 
 def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
@@ -36,8 +38,12 @@ def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats,
 
     An unknown price is the last known one at that time of day, or failing that the mean of all.
     """
-    if outlook is None:
-        return None
+    found = outlook and _prices(outlook, first, count)
+    return (found[0].copy(), found[1].copy()) if found else None
+
+
+@lru_cache(maxsize=32)
+def _prices(outlook: RoundInputs, first: int, count: int) -> tuple[Floats, Floats] | None:
     given = min(len(outlook.import_price), len(outlook.export_price))
     bought, sold = unpack(outlook.import_price[:given]), unpack(outlook.export_price[:given])
     known = np.flatnonzero(np.isfinite(bought) & np.isfinite(sold))

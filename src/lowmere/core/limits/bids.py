@@ -1,15 +1,15 @@
-"""A farm's bids for a metered feeder's spare capacity, and the charging that the cleared price awards it.
+"""A farm's bids for the feeder's room, and the charging that the cleared price awards it.
 
 A bid is the kW that a farm would buy in an interval at one step of a ladder of congestion prices. Whatever
 its planner asks for, each is cut to a ceiling that falls as the price rises, which bounds overbidding:
 
-    bid(step)  <= min(battery kW, ceiling(step) * claim),    ceiling(step) = BID_CEILINGS[step] * headroom
-    room(step)  = min(battery kW, max(surplus, clip(bid + BID_ABSORBS * (usual - load), 0, BID_REACH * bid)))
+    bid(step)  <= min(battery kW, CEILINGS[step] * headroom * claim)
+    room(step)  = min(battery kW, max(surplus, clip(bid + ABSORBS * (usual - load), 0, REACH * bid)))
 
-`headroom` is the feeder's spare capacity for each kWh of its batteries, and `usual` is the farm's mean load
-at that time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie
-between two, and a farm's award is that mix of their rooms. So the draw is the same mix of two checked sums.
-After the last step comes NO_SALE, at which nothing is charged. docs/bids.md has the whole.
+`headroom` is the last outcome's room for each kWh of battery, and `usual` is the farm's mean load at that
+time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie between two,
+and a farm's award is that mix of their rooms. So the draw is the same mix of two checked sums. After the last
+step comes NO_SALE, at which nothing is charged. docs/bids.md has the whole, and journal/bids.md the runs.
 """
 
 import numpy as np
@@ -17,12 +17,19 @@ from msgspec import Struct
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import Week
-from lowmere.core.grid.site import Site
-from lowmere.core.limits import settings
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import BID_SPAN, OPEN
 
-STEPS = len(settings.BID_PRICES)
-NO_SALE = STEPS
+# The ladder's prices, as parts of the day's mean import price. At the first a farm bids its battery's whole
+# kW. At the next three it bids for the same energy, to be bought in 15, 30 and 60 minutes.
+PRICES = np.array([0.0, 0.0, 0.0, 0.0, 0.03, 0.1, 0.2, 0.35, 0.5, 0.7])
+STEPS = NO_SALE = len(PRICES)
+# The most that a farm may bid at each price but the first, in even shares of the headroom. Overbidders gained
+# up to 6% together with these, 10% with ceilings a quarter higher, and 50% with none.
+CEILINGS = 6.0, 3.0, 2.2, 1.9, 1.6, 1.4, 1.2, 1.0, 0.8
+ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award
+REACH = 4.0  # times its bid: the most that a fall in its load can raise the award to
+PRICE_GAIN = 0.3  # the weight of the newest day in an hour's usual price
 
 
 class Bids(Struct, frozen=True):
@@ -36,8 +43,8 @@ class Bids(Struct, frozen=True):
     def rooms_kw(self, load_kw: Floats) -> Floats:
         """Step x day x interval: the most that the battery may charge on days with this load."""
         bid_kw, rise_kw = unpack(self.kw).reshape(STEPS, 1, BID_SPAN), load_kw - unpack(self.usual_kw)
-        room_kw = (bid_kw - settings.BID_ABSORBS * rise_kw).clip(0, settings.BID_REACH * bid_kw)
-        rooms_kw: Floats = np.maximum(room_kw, -load_kw).clip(max=self.battery_kw)
+        room_kw = np.minimum(np.maximum(bid_kw - ABSORBS * rise_kw, 0), REACH * bid_kw)
+        rooms_kw: Floats = np.minimum(np.maximum(room_kw, -load_kw), self.battery_kw)
         return rooms_kw
 
     def award_kw(self, cleared_step: float, interval: int, load_kw: float) -> float:
@@ -47,20 +54,43 @@ class Bids(Struct, frozen=True):
 
 
 def ceilings(headroom: Floats) -> Floats:
-    """Step x slot: the most that a farm may bid, in kW for each kWh of claim. The first step has no bound."""
-    return np.vstack([np.full_like(headroom, OPEN), np.outer(settings.BID_CEILINGS, headroom).clip(0, OPEN)])
+    """Step x interval: the most that a farm may bid, in kW for each kWh of claim."""
+    return np.vstack([np.full_like(headroom, OPEN), np.outer(CEILINGS, headroom).clip(0, OPEN)])
 
 
 def bounded_bids(
-    site: Site, week: Week, now: int, claim_kwh: Floats, headroom: bytes, wanted_kw: Floats
+    site: Site, week: Week, now: int, claim_kwh: Floats, headroom: Floats, wanted_kw: Floats
 ) -> Bids:
     """What the farm wants (step x interval), cut to its ceilings. `claim_kwh` is bounded, and by interval."""
-    most_kw = ceilings(unpack(headroom))[:, slots_from(now)[:BID_SPAN]] * claim_kwh[:BID_SPAN]
+    most_kw = ceilings(headroom[slots_from(now)[:BID_SPAN]]) * claim_kwh[:BID_SPAN]
     bid_kw = np.fmin(np.fmax(wanted_kw, 0.0), most_kw.clip(max=site.battery.kw))  # NaN counts as 0.
     usual_kw = (week.demand_kw - week.solar_kw)[:, :BID_SPAN].mean(0)
     return Bids(now, pack(bid_kw), pack(usual_kw), float(site.battery.kw))
 
 
+def lowest_step(spare_kw: Floats) -> Floats:
+    """By interval, the lowest step that leaves room to spare; NO_SALE if none does.
+
+    `spare_kw` has a row for each step and for NO_SALE. The first that fits is mixed with the one before it.
+    """
+    fitting, columns = (spare_kw >= 0).argmax(0), np.arange(BID_SPAN)
+    left_kw, over_kw = spare_kw[fitting, columns], -spare_kw[fitting - 1, columns]
+    part = np.divide(left_kw, left_kw + over_kw, out=np.zeros(BID_SPAN), where=fitting > 0)
+    return np.where((spare_kw >= 0).any(0), fitting - part, NO_SALE)
+
+
+def at_step(rows: Floats, step: Floats) -> Floats:
+    """By interval, the mix of two rows that a step stands for. There is one for each step and for NO_SALE."""
+    return np.array([np.interp(step[i], np.arange(STEPS + 1), rows[:, i]) for i in range(BID_SPAN)])
+
+
 def price_at(step: Floats) -> Floats:
     """The congestion price at these steps of the ladder, as a part of the day's mean import price."""
-    return np.asarray(np.interp(step, np.arange(STEPS), settings.BID_PRICES))
+    return np.asarray(np.interp(step, np.arange(STEPS), PRICES))
+
+
+def with_price(usual_price: bytes, step: Floats, now: int) -> bytes:
+    """The packed fading mean of each slot's price, with that of the hour that has cleared at these steps."""
+    price, hour = unpack(usual_price) if usual_price else np.zeros(DAY), slots_from(now)[:INTERVALS_PER_HOUR]
+    price[hour] += PRICE_GAIN * (price_at(step[:INTERVALS_PER_HOUR]).mean() - price[hour])
+    return pack(price)

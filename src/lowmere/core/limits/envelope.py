@@ -1,78 +1,65 @@
-"""A farm's operating envelope: the bounds that its battery must keep to, interval by interval.
+"""What an outcome lets one farm draw: its operating envelope. A limit binds the battery, and not the load.
 
-    import limit(t) = clip(baseline(t) + allowance(t) * claim(t), 0, import_kw)    charging stops at this draw
+    with no grant   max(min(load, usual demand), 0) + (allowance - growth * slope) * battery kWh
+    with a grant    load + what its bids were awarded, or load + headroom * battery kWh if there was no sum
 
-The baseline is the farm's usual load at that time of day, with room for its routine to run early or late. The
-claim is the kWh that the farm asks to shift in a day. It is an input, and is only clipped here to the
-battery's kWh, which is the public bound for a farm that isn't in the sum. The check bounds a farm's draw only
-if its claim at dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not
-the farm's load.
+The first is the fallback allowance, which holds for up to a week of silence (P4). A cut-off farm can't hear
+of the weather, so it leaves room for the feeder's load to have grown as its own has, and with each day:
 
-That is the firm limit. With no signal to react for it, a farm whose demand is far above its usual lowers it
-by the excess. On a metered feeder there is also a bold limit, which holds only while there is a fresh live
-signal: the farm's load plus what its bids were awarded (bids.py).
+    growth = its last day's demand over that before the outcome, less 1, + FALLBACK_GROWTH * days
 """
 
+import zlib
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
-from lowmere.core.grid.history import WEEK_DAYS, Week
+from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
+from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import DAY, Site
-from lowmere.core.limits import settings
-from lowmere.core.limits.scales import CLOSED, DISCHARGE_LIFE, FALLBACK_LIFE
+from lowmere.core.grid.tariff import RoundInputs, caps_kw
+from lowmere.core.limits.bids import NO_SALE, Bids
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBACK_LIFE
 
-
-class DesignEvent(msgspec.Struct, frozen=True):
-    """What a firm allowance must withstand with no warning: more demand, at other times, and no sun."""
-
-    rise: float = 0.0  # the fraction by which every farm's demand rises
-    shifts: bytes = pack(np.zeros(DAY))  # slot t gets the demand of slot t + shifts[t]: above 0 is early
-
-
-class Allowances(msgspec.Struct, frozen=True):
-    """The feeder-wide coefficients that size each farm's envelope. Each is packed, one value per slot."""
-
-    firm: bytes  # kW above the baseline for each kWh of claim, from CLOSED to OPEN
-    # kW under the cap with idle batteries, for each kWh of battery. It sizes bids; empty with no meter.
-    headroom: bytes = b""
-    event: DesignEvent = DesignEvent()  # that `firm` was checked against
+# On measured homes in a real cold spell, batteries that are never full passed a firm cap in 4 intervals at
+# 0.03 a day, and in none at 0.05. See journal/a-weeks-fallback.md.
+FALLBACK_GROWTH = 0.05
+PLANNED_SHARES = 1.2  # A plan counts on being awarded this many even shares of the headroom.
+ROUNDING = 1e-6  # of a cap: caps and their scales travel as 32-bit floats
+ALL_CLOSED, ALL_ZERO = pack(np.full(DAY, CLOSED)), pack(np.zeros(DAY))
 
 
 class SafetyLimits(msgspec.Struct, frozen=True):
-    """Bounds that travel with every outcome, by slot. All but the sale can only tighten the version."""
+    """What every outcome carries, even a refusal. Arrays are packed, by slot. The defaults allow nothing."""
 
     issued: int  # interval
-    allowance: bytes  # a farm obeys the lower of this and its version's
-    # For a farm that has missed a round. Its unit is not that of `allowance`, which is draw above the
-    # baseline for each kWh of claim: it is kW of charging for each kWh of battery.
-    fallback_allowance: bytes
+    nominal_cap_kw: float
+    firm_cap_kw: float  # the lowest cap that the fallback allowance was checked for
     share_scale: bytes  # below 1 under a temporary cap
-    required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
-    cleared: bytes = b""  # the price's step in each of BID_SPAN intervals from `issued`; empty with no sale
-    fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
-    fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
-    cut_off: bytes = b""  # the `site_tag` of each farm that must keep to its fallback even if it hears this
+    fallback_allowance: bytes = ALL_CLOSED  # A farm obeys the lower of this and its version's.
+    fallback_slope: bytes = ALL_ZERO  # by how much that falls if the feeder's load doubles
+    fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a cut below the firm cap has been announced
+    headroom: bytes = ALL_CLOSED  # the room for sale, in kW for each kWh of battery
+    cleared: bytes = b""  # the price's step in each of BID_SPAN intervals from `issued`; empty with no sum
+    left_out: bytes = b""  # the `site_tag` of each farm whose bids were not in the sum
+    ceiling_kw: float | None = None  # under a declared guard, the draw above which no farm charges
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
-    # The feeder's own cap and its firm cap, as they were checked. An older Lowmere's outcome has 0.
-    nominal_cap_kw: float = 0.0
-    firm_cap_kw: float = 0.0
+    required_discharge: bytes = ALL_ZERO  # the part of its import that a battery takes on
+
+    def closed(self) -> "SafetyLimits":
+        """These limits with no charging. Any required discharge still holds."""
+        return replace(self, fallback_allowance=ALL_CLOSED, headroom=ALL_CLOSED, cleared=b"")
 
 
 class OperatingEnvelope(NamedTuple):
-    """One farm's bounds in each of the DAY intervals from now."""
+    """One farm's bounds in each of the DAY intervals from now. A limit is -inf where it may not charge."""
 
-    import_limit_kw: Floats  # the highest draw that charging may cause; -inf where it is disabled
-    planned_limit_kw: Floats  # the same as a plan expects it, with a live signal and the bids to come
-    share_kw: Floats  # the battery discharges to keep the draw under this; inf unless in fallback
+    allowance_kw: Floats  # the highest draw that charging may cause with no grant
+    planned_limit_kw: Floats  # the same as a plan expects it, with the awards to come
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
-    back_off_from_kw: Floats  # the farm's demand above which the firm limit falls, kW for kW
-
-    def firm_now_kw(self, demand_kw: float) -> float:
-        """The firm import limit in the first interval, if the farm's mean demand in it is this."""
-        return float(self.import_limit_kw[0] - max(demand_kw - self.back_off_from_kw[0], 0.0))
 
 
 def envelope_for(
@@ -80,67 +67,85 @@ def envelope_for(
     week: Week,
     now: int,
     claim_kwh: Floats,
-    allowances: Allowances,
+    allowance: bytes,
     limits: SafetyLimits | None,
-    fallback: bool,
+    load_kw: float | None = None,
+    demand_rise: float | None = None,
 ) -> OperatingEnvelope:
-    """The tightest of a version's allowances, the safety limits and the share. `claim_kwh` is by interval."""
-    share_kw, slots = shares_kw(site, now, limits, fallback), slots_from(now)
-    discharge = np.zeros(DAY) if limits is None else unpack(limits.required_discharge)[slots]
-    if limits is not None and fallback:  # Once the limits' forecast is old, the share alone says when.
-        discharge = np.where(now + np.arange(DAY) - limits.issued < DISCHARGE_LIFE, discharge, 0.0)
-    if limits is None or now - limits.issued >= FALLBACK_LIFE:
-        return OperatingEnvelope(
-            np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge, back_off_from_kw(week)
-        )
-    allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
-    open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
-    firm_kw = planned_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
-    # The part of the allowance that the share or the connection cuts off. A farm with high demand gives that
-    # up before its firm limit starts to fall.
-    unused_kw = open_kw.clip(0) - firm_kw.clip(0)
-    if allowances.headroom and limits.cleared and not fallback:
-        even_kw = unpack(allowances.headroom)[slots] * bounded_claim_kwh(site, claim_kwh)
-        planned_kw = (week.baseline_kw + settings.PLANNED_SHARES * even_kw).clip(0, site.import_kw)
-    return OperatingEnvelope(firm_kw, planned_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
+    """The envelope under a version's `allowance` and the limits. `load_kw` is the farm's in interval `now`.
 
-
-def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:
-    """The share in each interval from `now`, scaled by known temporary caps; inf unless in fallback."""
-    if not fallback:
-        return np.full(DAY, np.inf)
-    if limits is None:
-        return np.full(DAY, float(site.share_kw))
-    return site.share_kw * unpack(limits.share_scale)[slots_from(now)]
-
-
-def baseline_kw(site: Site, week: Week) -> Floats:
-    """By column of the week, the mean load, plus what demand is higher ROUTINE_SLACK earlier or later.
-
-    A battery offsets a rise in load by charging less, which it can do only while it charges at its limit. So
-    the addition is at most MOST_LIFT of the battery's kW, to keep the limit within the battery's reach.
-    Each difference is over the six days that are in the week both at a check and at dispatch, a day later.
+    Only a farm that has missed a round has a `demand_rise`: the fraction, since the limits were issued.
     """
-    readings_kw, slack = week.demand_kw.ravel(), settings.ROUTINE_SLACK
-    later_kw = readings_kw[slack : slack - DAY] - readings_kw[:-DAY]
-    earlier_kw = readings_kw[DAY - slack : -slack] - readings_kw[DAY:]
-    higher_kw = np.reshape([later_kw, earlier_kw], (2, WEEK_DAYS - 1, DAY)).mean(1).max(0)
-    lifted_kw: Floats = week.baseline_kw + higher_kw.clip(0, settings.MOST_LIFT * site.battery.kw)
-    return lifted_kw
+    if limits is None:
+        return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), np.zeros(DAY))
+    slots, age = slots_from(now), now - limits.issued + np.arange(DAY)
+    allowed = np.minimum(unpack(allowance), unpack(limits.fallback_allowance))[slots]
+    growth = (demand_rise or 0.0) + FALLBACK_GROWTH * age / DAY
+    left = np.where(age < limits.fallback_life, allowed - growth * unpack(limits.fallback_slope)[slots], 0.0)
+    expected_kw = week.baseline_kw if load_kw is None else np.append(load_kw, week.baseline_kw[1:])
+    limit_kw = np.maximum(np.minimum(expected_kw, week.demand_kw.mean(0)), 0) + left * site.battery.kwh
+    # Storing its surplus was checked for the caps that were known, so it needs a farm that would hear of one.
+    limit_kw = np.where(left > 0, limit_kw, np.where((allowed >= 0) & (demand_rise is None), 0.0, -np.inf))
+    limit_kw, discharge = np.minimum(limit_kw, site.import_kw), unpack(limits.required_discharge)[slots]
+    if demand_rise is not None:  # Once the limits' forecast is old, only the share says when to discharge.
+        return OperatingEnvelope(limit_kw, limit_kw, np.where(age < DISCHARGE_LIFE, discharge, 0.0))
+    even_kw = np.maximum(unpack(limits.headroom)[slots], 0) * bounded_claim_kwh(site, claim_kwh)
+    planned_kw = np.minimum(np.maximum(week.baseline_kw + PLANNED_SHARES * even_kw, 0), site.import_kw)
+    return OperatingEnvelope(limit_kw, planned_kw, discharge)
 
 
-def back_off_from_kw(week: Week) -> Floats:
-    """By column of the week, the demand above which the firm import limit falls, kW for kW."""
-    from_kw: Floats = settings.BACK_OFF_FROM * week.demand_kw.mean(0)
-    return from_kw
+def award_kw(site: Site, limits: SafetyLimits, bids: Bids | None, now: int, load_kw: float) -> float | None:
+    """The highest draw that a grant can release in interval `now`; None if the farm was awarded nothing."""
+    if not 0 <= (age := now - limits.issued) < BID_SPAN:
+        return None
+    if limits.cleared:
+        step = float(unpack(limits.cleared)[age])
+        if not bids or bids.first != limits.issued or step >= NO_SALE or is_left_out(site.site_id, limits):
+            return None
+        room_kw = bids.award_kw(step, now, load_kw)
+    elif (room_kw := float(unpack(limits.headroom)[now % DAY]) * site.battery.kwh) <= 0:
+        return None
+    return min(load_kw + room_kw, site.import_kw, np.inf if limits.ceiling_kw is None else limits.ceiling_kw)
 
 
 def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
-    """The claim, held between 0 and the battery's kWh. NaN counts as 0."""
+    """The kWh a day that a farm asks to shift, held between 0 and its battery's. NaN counts as 0."""
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
-def _open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
-    # The check counts no export in an open slot, so storing one's own surplus costs it nothing.
-    open_kw = (baseline_kw(site, week) + allowance * bounded_claim_kwh(site, claim_kwh)).clip(0)
-    return np.where(allowance > CLOSED, open_kw, -np.inf)
+def site_tag(site_id: str) -> int:
+    """32 bits that stand for a farm in `SafetyLimits.left_out`. A clash only costs a farm an award."""
+    return zlib.crc32(site_id.encode())
+
+
+def is_left_out(site_id: str, limits: SafetyLimits) -> bool:
+    """Whether the sale was checked without this farm's bids. It can't tell that from having sent them."""
+    return site_tag(site_id) in np.frombuffer(limits.left_out, "<u4", len(limits.left_out) // 4)
+
+
+def share_scale(outlook: RoundInputs) -> Floats:
+    """The part of its share that a farm keeps in each slot: below 1 under a temporary cap."""
+    return caps_kw(outlook).clip(0) / outlook.nominal_cap_kw if outlook.nominal_cap_kw else np.zeros(DAY)
+
+
+def fallback_life(issued: int, outlook: RoundInputs, firm_cap_kw: float) -> int:
+    """The intervals from `issued` until the first cut below the firm cap that is beyond the outlook's day."""
+    cuts = (max(start - issued, 0) for start, cap_kw in outlook.later_caps if cap_kw < firm_cap_kw)
+    return min([FALLBACK_LIFE, *cuts])
+
+
+@lru_cache(maxsize=16)
+def unchecked_cuts(limits: SafetyLimits, heard: RoundInputs) -> Bools:
+    """By slot, whether a cap that a farm has heard of is under the one that `limits` were checked for."""
+    return caps_kw(heard) < unpack(limits.share_scale) * limits.nominal_cap_kw * (1 - ROUNDING)
+
+
+@lru_cache(maxsize=16)
+def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
+    """The limits with no fallback allowance where a cap that was heard of is under what it was sized for."""
+    is_deep = unchecked_cuts(limits, heard) & (caps_kw(heard) < limits.firm_cap_kw)
+    return replace(
+        limits,
+        fallback_allowance=pack(np.where(is_deep, CLOSED, unpack(limits.fallback_allowance))),
+        fallback_life=min(limits.fallback_life, fallback_life(limits.issued, heard, limits.firm_cap_kw)),
+    )

@@ -1,46 +1,56 @@
-"""The rounded peaks that a farm reports, from which a farm that is not in the sum is reserved for."""
+"""The peaks that a farm declares, by which it is reserved for whenever it is missing from a sum.
 
-import math
-from collections.abc import Callable
+They go in the clear (P5), so they are rounded up, and are of the week that ended at midnight UTC. A change
+then shows neither the hour nor the size of any reading. Only load beyond the connection is declared at once.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.history import Week
-from lowmere.core.grid.site import DAY
-from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.load_jumps import demand_after_jumps, highest_rise_kw
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.history import MeterHistory, Week
+from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.scales import DAY_PARTS
 
-# Peaks are rounded to a power of this, in kW. An exact one would move each day by a seventh of a reading.
-PEAK_GRAIN = 1.1
-MOST_ROUNDED_DOWN = math.sqrt(PEAK_GRAIN)  # a true peak is at most this many times the reported one
-# What a jump adds is of single hours, not of a week. So it is rounded up to a power of this, in kW.
-JUMP_GRAIN = 2.0
+# Each figure is rounded up to a power of its grain, in kW. The more it says of one reading, the coarser.
+USUAL_GRAIN, HIGHEST_GRAIN, BEYOND_GRAIN = 1.1, 1.25, 2.0
+CONNECTION_SLACK = 1.1  # Load up to this many times the connection is put down to the meter.
 
 
-def reported_peaks_kw(week: Week, outlook: RoundInputs, import_kw: float = math.inf) -> Floats:
-    """The highest of the week's mean demand in each of DAY_PARTS, and no less than any jump adds, in kW.
+class Declaration(NamedTuple):
+    """What a farm declares. A farm with less than a day of readings declares nothing."""
 
-    They go in the clear (P5), so a rise is kept for a day, and doesn't show when its load ends. Rounding it
-    up stops at `import_kw`: a farm that reports more is named, and reserved for in every round.
-    """
-    cap_kw, slot = outlook.nominal_cap_kw, outlook.now % DAY
-    usual_kw = _peaks_kw(week.demand_kw, slot)
-    true_kw = _peaks_kw(demand_after_jumps(week.demand_kw, cap_kw), slot)
-    rise_kw = highest_rise_kw(week.demand_kw, cap_kw)
-    jump_kw = np.maximum(true_kw - usual_kw, rise_kw)
-    # A rise is found for a day and then kept for one, so the last two days may have it already.
-    before_kw = np.minimum(usual_kw, _peaks_kw(week.demand_kw[:-2], slot))
-    most_kw = np.maximum(true_kw, before_kw + rise_kw).clip(min=import_kw)
-    peaks_kw = np.minimum(usual_kw + _rounded(jump_kw, JUMP_GRAIN, np.ceil), most_kw)
-    return _rounded(peaks_kw, PEAK_GRAIN, np.round)
+    peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
+    highest_kw: float = 0.0  # its declared peak: the week's highest demand
 
 
-def _peaks_kw(demand_kw: Floats, slot: int) -> Floats:
-    peaks_kw: Floats = np.roll(demand_kw.mean(0), slot).reshape(DAY_PARTS, -1).max(1)
-    return peaks_kw
+def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
+    """The farm's declaration in interval `now`. `shadow_kw` is the power of a battery that runs by itself."""
+    latest, week = history.week_before(now), history.week_before(now - now % DAY)
+    if latest.known < DAY:
+        return Declaration()
+    usual_kw = week.demand_kw.mean(0)
+    if week.known < DAY:
+        week, usual_kw = latest, np.roll(latest.demand_kw.mean(0), now % DAY)
+    import_kw, _ = site.connection_kw
+    highest_kw = _rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
+        max=import_kw
+    )
+    load_kw = max((each.demand_kw - each.solar_kw).max() for each in (week, latest))
+    if load_kw > CONNECTION_SLACK * import_kw:
+        highest_kw = import_kw + _rounded_up(load_kw - import_kw, BEYOND_GRAIN)
+    peaks_kw = _rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
+    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw))
 
 
-def _rounded(kw: Floats, grain: float, to_whole: Callable[[Floats], Floats]) -> Floats:
-    return np.where(kw > 0, grain ** to_whole(np.log(kw.clip(min=1.0)) / math.log(grain)), 0.0)
+def possible_demand_kw(site: Site, week: Week) -> Floats:
+    """The week's demand, with each spike that the farm's connection, battery and sun could have supplied."""
+    read_kw = week.demand_kw + week.spikes_kw
+    most_kw = site.connection_kw[0] + site.battery.kw + week.solar_kw
+    return np.where(read_kw <= most_kw, read_kw, week.demand_kw)
+
+
+def _rounded_up(kw: Floats | float, grain: float) -> Floats:
+    rounded_kw: Floats = grain ** np.ceil(np.log(np.maximum(kw, 1.0)) / np.log(grain))
+    return rounded_kw

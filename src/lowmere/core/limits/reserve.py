@@ -1,79 +1,207 @@
-"""The terms of the inequality that no sum gives: for absent farms, and for load that is outside the sum."""
+"""What no meter and no sum can see, each at its bound. The cap check and the live loop both reserve by this.
+
+    an absent farm         its declared peak with the design rise, or its fallback allowance if that is more
+    any one of those       its connection
+    a farm never heard     its connection
+    uninstalled sites      the operator's figure, or else their connections
+    the guard              the most that one farm can hide from the live sum
+    losses                 a part of the farms' summed draw
+
+A reserve stops charging, and never asks for discharge. journal/the-guard.md has how the guard is sized.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import DAY
-from lowmere.core.limits import settings
-from lowmere.core.limits.fleet_bounds import Group
-from lowmere.core.limits.inequality import Terms
-from lowmere.core.limits.peaks import MOST_ROUNDED_DOWN
-from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.grid.arrays import Bools, Floats, unpack
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.limits.peaks import CONNECTION_SLACK
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import CheckState, load_state
+from lowmere.core.secagg.ranges import GridConnection
+
+METERS_PAY_FROM = 0.1  # of the cap. Where reserves took this much, meters gained about 0.05 of the optimum.
 
 
-def absent_terms(
-    absent: Group,
-    allowance: Floats,
-    held: Floats,
-    rise: float,
-    shift: int,
-    shape: Floats | float = 1.0,
-    guess_shape: Floats | float = 1.0,
-) -> Terms:
-    """The terms for farms that are in no sum, in the shape of `allowance`: by slot, or candidate x slot.
+class FarmBounds(NamedTuple):
+    """What is public of a feeder's installed farms. Arrays are by farm, in the roster's order."""
 
-    Nothing says when in a part of the day they reach their reported peaks, so they draw those throughout. In
-    a closed slot they draw `shape` times that. They charge by `allowance`, or by `held` where that is more.
-    The peaks are of a mean day, so what their own highest days add counts as seen. The event raises that too.
-    Their spread is as the checked farms'; since no day of theirs is seen, a worst one counts as a one-off.
-    Their claims are private, so their batteries' kWh stand in. The design event raises their load by the
-    fraction `rise`, and moves it by `shift` slots; their limits are taken to absorb none of that.
+    site_ids: tuple[str, ...]
+    import_kw: Floats  # its connection
+    export_kw: Floats
+    floor_kw: Floats  # the lowest draw that it can report to the live sum
+    battery_kwh: Floats
+    battery_kw: Floats
+    is_unheard: Bools  # It has never declared its peaks, so the next three are its connection.
+    usual_kw: Floats  # farm x slot: the most that its week's mean demand can be, within its connection
+    peak_kw: Floats  # its declared peak with the design rise, within its connection
+    bound_kw: Floats  # farm x slot: the most that it draws while absent, with `beyond_kw`
+    beyond_kw: Floats  # how far its declared peak is beyond its connection
+    usual_beyond_kw: Floats  # by slot, for all farms: how far their usual peaks are
+    guard_kw: float
+    losses: float
+    uninstalled_kw: float
 
-    The load that is guessed for farms that never reported has `guess_shape`, that of the others' demand.
-    It can stop charging, but can't refuse a round.
-    """
-    is_open, none = allowance > CLOSED, np.zeros_like(allowance)
-    idle_kw = (absent.peak_kw - absent.hidden_kw) * shape
-    peak_kw = absent.peak_kw - (1 - guess_shape) * absent.guessed_kw
-    load_kw = highest_within(peak_kw, settings.ROUTINE_SLACK)  # as their baselines are
-    excess_kw = absent.over_listing.excess_kw(MOST_ROUNDED_DOWN)
-    idle_excess_kw = absent.over_listing.excess_kw(MOST_ROUNDED_DOWN, shape)
-    in_event_kw = (1 + rise) * highest_within(np.maximum(peak_kw + excess_kw, absent.highest_kw), shift)
-    deviation_kw = is_open * settings.ABSENT_SPREAD * np.sqrt(absent.peak_squares)
-    event_kw = (in_event_kw - np.maximum(load_kw, absent.highest_kw) - excess_kw).clip(0)
-    return Terms(
-        summed_kw=none,
-        seen_kw=is_open * (absent.highest_kw - load_kw).clip(0),
-        absent_load_kw=np.where(is_open, load_kw, idle_kw),
-        absent_charging_kw=absent.charging_kw(np.maximum(allowance, held)),
-        uninstalled_kw=none,
-        other_load_kw=none,
-        over_listing_kw=np.where(is_open, excess_kw, idle_excess_kw),
-        event_kw=is_open * event_kw,
-        spread_kw=settings.SPREAD_SIGMAS * (1 + rise) * deviation_kw,
-        one_off_kw=settings.WORST_DAY_SIGMAS * deviation_kw,
+    @property
+    def lifted_kw(self) -> float:
+        """The most that floors add to a live sum of farms that don't export. It is no draw to discharge."""
+        return float(self.floor_kw.clip(0).sum())
+
+    def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
+        """By slot, the most that these farms charge under an allowance."""
+        each_kw = np.minimum(self.battery_kwh[farms, None] * allowance.clip(0), self.battery_kw[farms, None])
+        total_kw: Floats = each_kw.sum(0)
+        return total_kw
+
+
+def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
+    """The table for this roster, from what its farms have declared and may hold."""
+    sites, (import_kw, export_kw) = feeder.installed_sites, _connections_kw(feeder)
+    ids, rise = tuple(site.site_id for site in sites), 1 + feeder.safety * feeder.design_rise
+    listed = np.reshape([(site.battery.kwh, site.battery.kw) for site in sites], (-1, 2))
+    held = np.reshape([state.batteries.get(site_id, (0.0, 0.0)) for site_id in ids], (-1, 2))
+    battery_kwh, battery_kw = np.maximum(listed, held, dtype=float).T
+
+    is_unheard = np.array([site_id not in state.peaks for site_id in ids], bool)
+    highest_kw = np.array([state.highest_kw.get(i, kw) for i, kw in zip(ids, import_kw, strict=True)])
+    usual_kw = np.repeat(import_kw[:, None], DAY_PARTS, 1)
+    usual_kw[~is_unheard] = unpack(b"".join(state.peaks.get(i, b"") for i in ids)).reshape(-1, DAY_PARTS)
+    highest_kw = np.maximum(highest_kw, usual_kw.max(1))
+    is_beyond = (highest_kw > CONNECTION_SLACK * import_kw) & ~np.isin(ids, feeder.overruled)
+    beyond_kw = is_beyond * (highest_kw - import_kw).clip(0)
+    usual_beyond_kw = (usual_kw - import_kw[:, None])[is_beyond].clip(0).sum(0).repeat(DAY // DAY_PARTS)
+    usual_kw = np.minimum(usual_kw, import_kw[:, None]).repeat(DAY // DAY_PARTS, 1)
+
+    peak_kw = np.minimum(rise * highest_kw, import_kw)
+    # A farm's fallback allowance is on top of its usual demand at most, and not of its peak.
+    charging_kw = np.minimum(battery_kwh[:, None] * state.held_allowance().clip(0), battery_kw[:, None])
+    bound_kw = (rise * usual_kw + charging_kw).clip(peak_kw[:, None], import_kw[:, None])
+    is_declared = feeder.guard == "declared"
+    return FarmBounds(
+        ids,
+        import_kw,
+        export_kw,
+        floors_kw(feeder),
+        battery_kwh,
+        battery_kw,
+        is_unheard,
+        usual_kw,
+        peak_kw,
+        bound_kw + beyond_kw[:, None],
+        beyond_kw,
+        usual_beyond_kw,
+        float(bound_kw[~is_unheard].max(initial=0)) if is_declared else guard_for(feeder),
+        feeder.losses,
+        feeder.uninstalled_kw,
     )
 
 
-def stale_charging_kw(checked: Group, allowance: Floats, held: Floats) -> Floats:
-    """The extra charging of the checked farms that will miss this outcome, and keep the `held` allowance."""
-    extra_kw: Floats = (checked.charging_kw(held) - checked.charging_kw(allowance)).clip(0)
-    return settings.MISSING_THE_OUTCOME * extra_kw
+def guard_for(feeder: Feeder) -> float:
+    """The guard G, in kW. A farm's reports start at its connection less G, so none can hide more than G.
 
-
-def load_shape(idle_kw: Floats, absent_part: float) -> Floats:
-    """By slot, the fraction of its reported peak that an absent farm is expected to draw.
-
-    It is the checked farms' `idle_kw` over its own peak in that part of the day. The larger the part of
-    the farms that is absent, the less the rest say about them, and the nearer it is to 1.
+    A lower G frees room kW for kW, but each farm that draws less than its floor takes as much again. So the
+    best G leaves one farm under its floor when the cap binds, at which farms draw about their shares.
     """
-    peak_kw = np.repeat(idle_kw.reshape(DAY_PARTS, -1).max(1), DAY // DAY_PARTS)
-    shape = np.where(peak_kw > 0, np.clip(idle_kw / np.maximum(peak_kw, 1e-9), settings.LOWEST_SHAPE, 1), 1)
-    trusted: Floats = shape + (1 - shape) * absent_part
-    return trusted
+    import_kw, _ = _connections_kw(feeder)
+    shares_kw = np.array([site.share_kw for site in feeder.installed_sites])
+    unused_kw = np.sort(import_kw - np.minimum(shares_kw, import_kw / 2))
+    return float(np.ceil(unused_kw[-2:][0])) if len(unused_kw) else 0.0
 
 
-def highest_within(load_kw: Floats, slots: int) -> Floats:
-    """By slot, the highest load within this many slots either way."""
-    highest_kw: Floats = np.max([np.roll(load_kw, shift) for shift in range(-slots, slots + 1)], axis=0)
-    return highest_kw
+def floors_kw(feeder: Feeder) -> Floats:
+    """By installed farm, the lowest draw that it can report. It changes only with the roster."""
+    import_kw, export_kw = _connections_kw(feeder)
+    guard_kw = np.inf if feeder.guard == "declared" else guard_for(feeder)
+    floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_kw)
+    return floor_kw
+
+
+def _connections_kw(feeder: Feeder) -> Floats:
+    connections = [GridConnection.of(site).on_feeder(feeder.cap_kw) for site in feeder.installed_sites]
+    return np.array(connections, float).reshape(-1, 2).T
+
+
+class Reserve(NamedTuple):
+    """What the live loop adds to a sum of draws, in kW. Two meters see everything, and need none of it."""
+
+    absent_kw: float = 0.0
+    one_absent_kw: float = 0.0
+    unheard_kw: float = 0.0
+    uninstalled_kw: float = 0.0
+    guard_kw: float = 0.0
+
+    @property
+    def total_kw(self) -> float:
+        """All the parts."""
+        return sum(self)
+
+
+RESERVE_WORDS = {
+    "absent_kw": "Absent farms, at their declared peaks",
+    "one_absent_kw": "One of them at its connection",
+    "unheard_kw": "Farms never heard, at their connections",
+    "uninstalled_kw": "Sites not installed",
+    "guard_kw": "Guard against one false draw",
+}
+
+
+def reserve(bounds: FarmBounds, absent: Bools, slot: int) -> Reserve:
+    """The reserve in a slot, for a live sum that lacks the `absent` farms."""
+    bound_kw, heard = bounds.bound_kw[:, slot], absent & ~bounds.is_unheard
+    # Under a declared guard, a farm that has declared nothing can still hide all of its range.
+    undeclared_kw = (bounds.import_kw - bounds.floor_kw.clip(0))[bounds.is_unheard & ~absent].max(initial=0)
+    return Reserve(
+        float(bound_kw[heard].sum()),
+        float((bounds.import_kw - bound_kw)[heard].max(initial=0)),
+        float(bound_kw[absent & bounds.is_unheard].sum()),
+        bounds.uninstalled_kw,
+        max(bounds.guard_kw, float(undeclared_kw)),
+    )
+
+
+class LiveLimits(NamedTuple):
+    """What a round leaves for the live loop."""
+
+    bounds: FarmBounds
+    sold_kw: Floats  # by slot, the room that was for sale
+
+
+def live_limits(feeder: Feeder, state: bytes) -> LiveLimits:
+    """From the roster and the stored state alone, so that a new owner gets the same."""
+    known = load_state(state)
+    return LiveLimits(farm_bounds(feeder, known), unpack(known.sold_kw) if known.sold_kw else np.zeros(DAY))
+
+
+class RoomTaken(NamedTuple):
+    """The room that reserves take on a feeder with fewer than two meters, in kW."""
+
+    guard_kw: float
+    floors_kw: float  # at most: less by whatever those farms draw
+    losses_kw: float  # at the cap
+    uninstalled_kw: float
+    one_absent_kw: float  # at most, and only while that farm is absent; so it is not in the total
+    cap_kw: float
+
+    @property
+    def total_kw(self) -> float:
+        """The most that is taken while every farm reports."""
+        return self.guard_kw + self.floors_kw + self.losses_kw + self.uninstalled_kw
+
+    @property
+    def meters_would_pay(self) -> bool:
+        """Whether two meters, which need none of these reserves, would clearly raise the saving."""
+        return self.total_kw > METERS_PAY_FROM * self.cap_kw
+
+
+def room_taken(feeder: Feeder, state: bytes = b"") -> RoomTaken:
+    """What this roster would pay for having no meters. A declared guard is known only from a `state`."""
+    bounds = farm_bounds(feeder, load_state(state))
+    return RoomTaken(
+        reserve(bounds, np.zeros(len(bounds.site_ids), bool), 0).guard_kw,
+        bounds.lifted_kw,
+        feeder.cap_kw * feeder.losses / (1 + feeder.losses),
+        bounds.uninstalled_kw,
+        float(bounds.import_kw.max(initial=0)),
+        feeder.cap_kw,
+    )

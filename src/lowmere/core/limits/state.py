@@ -1,131 +1,70 @@
 """What the cap check remembers from one outcome to the next."""
 
+from collections.abc import Container, Mapping
+
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack, unpack
-from lowmere.core.grid.site import DAY
-from lowmere.core.limits.envelope import SafetyLimits
-from lowmere.core.limits.scales import CLOSED, FALLBACK_LIFE
-from lowmere.core.live.reconciliation import Reconciliation
-
-CUT_OFF_AFTER = 2  # sums missed in a row. One alone is an ordinary dropped connection
-MOST_CUT_OFF = 2048  # farms that an outcome lists, at four bytes each; any more are reserved for in full
-# Outcomes whose `SafetyLimits` a farm may hold without being in fallback. It must be at least CONTACT_ROUNDS
-# in protocol/farm/active_limits.py.
-LIMITS_IN_USE = 4
-_ALL_CLOSED = pack(np.full(DAY, CLOSED))
-
-
-class Jump(msgspec.Struct, frozen=True):
-    """A large rise in one farm's reported peak."""
-
-    interval: int
-    from_kw: float
-
-
-class Departure(msgspec.Struct, frozen=True):
-    """Farms whose readings left the sum in one round and are still out of it, and what it lost with them."""
-
-    site_ids: tuple[str, ...]
-    highest_kw: bytes  # by slot, of their own highest demands
-    rise_kw: float  # of the last hour's rise
-    seen_kw: bytes = b""  # how far the sum, or its swing, fell; other farms may have hidden the rest
-
-
-class Cohort(msgspec.Struct, frozen=True):
-    """Departures whose farms were once all in the same sum. Its swing bounds what they can hide together."""
-
-    site_ids: tuple[str, ...]  # those that are still out of the sum
-    swing_kw: bytes  # by slot, the highest `CheckState.swing_kw` before any of them left
-    summed: bytes = b""  # the `site_tag` of each farm in that sum. Only the newest cohort needs them
-
-
-class HeldBattery(msgspec.Struct, frozen=True):
-    """The largest figures that a farm may still go by, though its listed battery has been lowered."""
-
-    kwh: float
-    kw: float
-    until: int  # interval
+from lowmere.core.grid.history import MAX_READING_KW
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.limits.peaks import Declaration
+from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 
 
 class CheckState(msgspec.Struct, frozen=True):
-    """The reported peaks, recent misses, and the allowances that farms may still hold."""
+    """What farms have declared, and what they may still hold."""
 
-    peaks: dict[str, bytes] = {}  # the last plausible report of each farm
-    search_centre: bytes = b""  # a packed `SearchCentre`: where the last check met the cap; empty at first
-    worst_shift: bytes = b""  # by slot, the design event that added most: on time (0), late (1) or early (2)
-    misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
-    rise_kw: float = 0.0  # the latest of those
-    worst_days_kw: bytes = b""  # by slot, what the week's worst day added to the mean when it was last near
-    highest_kw: bytes = b""  # by slot, the last sum of farms' own highest demands
-    departures: tuple[Departure, ...] = ()
-    ever_summed: bytes = b""  # the `site_tag` of each farm that some sum has held
-    without_readings: tuple[str, ...] = ()  # farms with `peaks` whose last update had none: a lost disk
-    allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
-    daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
-    jumps: dict[str, Jump] = {}  # of the last day, by farm
-    # Only on a metered feeder.
-    unsold_kw: bytes = b""  # by slot, the inequality's left side with no bid awarded; empty before a sum
+    peaks: dict[str, bytes] = {}  # by farm, as in `Declaration`
+    highest_kw: dict[str, float] = {}
+    # By farm, the kWh and kW that it may be charging by: the largest listed since it was last in a sum.
+    batteries: dict[str, tuple[float, float]] = {}
+    daily_fallbacks: dict[int, bytes] = {}  # the highest fallback allowance of each day of the last week
     usual_price: bytes = b""  # as in `SafetyLimits`
-    live_rows: bytes = b""  # what the live loop needs from the last check: `FeedbackInputs`, packed
-    reconciliation: Reconciliation = Reconciliation()
-    forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
-    uninstalled_load: bytes = b""  # `Uninstalled.measured`
-    sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
-    swing_kw: bytes = b""  # by slot, how far `highest_kw` was above the same farms' mean demand
-    cohorts: tuple[Cohort, ...] = ()
-    batteries: dict[str, tuple[float, float]] = {}  # kWh and kW as last listed, of each farm that was heard
-    held_batteries: dict[str, HeldBattery] = {}
-    is_span_estimated: bool = False  # in `live_rows`, since the last round had no sum
-    silent: tuple[str, ...] = ()  # only until a round is decided: the farms that sent it no update
+    sold_kw: bytes = b""  # by slot, the room that the last round had for sale
 
-    def worst_shifts(self) -> NDArray[np.intp]:
-        """`worst_shift` as an array."""
-        return (unpack(self.worst_shift) if self.worst_shift else np.zeros(DAY)).astype(np.intp)
+    def held_allowance(self) -> Floats:
+        """By slot, the highest fallback allowance that any farm can hold."""
+        return _highest(*self.daily_fallbacks.values())
 
-    def recent_allowance(self) -> Floats:
-        """The most that a farm which is not in fallback can hold."""
-        return _highest(_ALL_CLOSED, *self.allowances)
+    def declaring(self, feeder: Feeder, declared: Mapping[str, Declaration]) -> "CheckState":
+        """The state with these declarations, and only the installed farms. An impossible one is ignored."""
+        new = {site_id: each for site_id, each in declared.items() if each.peaks}
+        peaks_kw = unpack(b"".join(each.peaks for each in new.values())).reshape(-1, DAY_PARTS)
+        figures_kw = np.column_stack([peaks_kw, [each.highest_kw for each in new.values()]])
+        is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
+        peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
+        for site_id, is_taken in zip(new, np.ravel(is_possible), strict=True):
+            if is_taken:
+                peaks[site_id], highest_kw[site_id] = new[site_id]
+        ids = [site.site_id for site in feeder.installed_sites]
+        return replace(
+            self,
+            peaks={site_id: peaks[site_id] for site_id in ids if site_id in peaks},
+            highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
+        )
 
-    def any_fallback(self) -> Floats:
-        """The highest fallback allowance that a farm can hold."""
-        return _highest(_ALL_CLOSED, *self.daily_fallbacks.values())
+    def listing(self, feeder: Feeder, checked: Container[str]) -> "CheckState":
+        """The state once a round has had this roster. Only the `checked` farms surely know their listings."""
+        batteries = {}
+        for site in feeder.installed_sites:
+            knows_its_listing = site.site_id in checked or site.site_id not in self.peaks
+            kwh, kw = (0.0, 0.0) if knows_its_listing else self.batteries.get(site.site_id, (0.0, 0.0))
+            batteries[site.site_id] = float(max(kwh, site.battery.kwh)), float(max(kw, site.battery.kw))
+        return replace(self, batteries=batteries)
 
-    def having_missed(self, sums: int) -> list[str]:
-        """The farms that have missed at least so many sums in a row."""
-        return [site_id for site_id, missed in self.sums_missed.items() if missed >= sums]
-
-    def stale_allowance(self) -> Floats:
-        """The most that a farm which answers this round's check can hold, if it then misses the outcome.
-
-        That is the last outcome's allowance. If it missed that one too, it is on an earlier one's fallback.
-        """
-        last = _highest(_ALL_CLOSED, *self.allowances[-1:])
-        return np.maximum(last, np.minimum(self.any_fallback(), self.recent_allowance()))
-
-    def any_allowance(self) -> Floats:
-        """The most that any farm can hold, however long it has been silent."""
-        return np.maximum(self.recent_allowance(), self.any_fallback())
-
-    def after(self, limit: SafetyLimits) -> "CheckState":
-        """The state once `limit` has been issued."""
-        today, oldest = limit.issued // DAY, (limit.issued - FALLBACK_LIFE) // DAY
+    def issuing(self, now: int, allowance: Floats) -> "CheckState":
+        """The state once farms may hold this fallback allowance, from interval `now`."""
+        today, oldest = now // DAY, (now - FALLBACK_LIFE) // DAY
         fallbacks = {day: highest for day, highest in self.daily_fallbacks.items() if oldest <= day < today}
         # A later day is from a clock that has since been set back. It counts as today, so that it expires.
         latest = [highest for day, highest in self.daily_fallbacks.items() if day >= today]
-        fallbacks[today] = pack(_highest(_ALL_CLOSED, *latest, limit.fallback_allowance))
-        return msgspec.structs.replace(
-            self,
-            allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],
-            daily_fallbacks=fallbacks,
-            silent=(),
-        )
+        return replace(self, daily_fallbacks=fallbacks | {today: pack(_highest(*latest, pack(allowance)))})
 
 
 def _highest(*allowances: bytes) -> Floats:
-    highest: Floats = np.max([unpack(allowance) for allowance in allowances], axis=0)
+    highest: Floats = unpack(b"".join(allowances)).reshape(-1, DAY).max(0, initial=CLOSED)
     return highest
 
 

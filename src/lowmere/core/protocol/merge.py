@@ -1,4 +1,4 @@
-"""One round's merge: a strategy aggregates the parameters, and the cap check settles the allowances."""
+"""One round's merge: a strategy aggregates the parameters, and the cap check settles what is allowed."""
 
 from collections.abc import Mapping, Sequence
 
@@ -6,26 +6,29 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import Floats, pack
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.check import CandidateSet, CapCheck, CheckResult
-from lowmere.core.limits.envelope import SafetyLimits
-from lowmere.core.limits.scales import OPEN
-from lowmere.core.live.interface import UNMEASURED, Metering
-from lowmere.core.protocol.policy import Policy
+from lowmere.core.limits.alarms import slot_in_words
+from lowmere.core.limits.check import CheckResult, after_gap, check_round
+from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
+from lowmere.core.limits.peaks import Declaration
+from lowmere.core.limits.scales import CLOSED, OPEN
+from lowmere.core.limits.state import dump_state, load_state
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
 
 
 class Proposal(msgspec.Struct, frozen=True):
-    """The policies that a round checks."""
+    """The policy that a round checks."""
 
-    candidates: tuple[Policy, ...]  # one for each of the `CandidateSet`'s, with the same parameters
-    offered: int  # how many of them, from the first, the rule would publish
+    candidates: tuple[Policy, ...]  # one, with the highest allowance that the rule would publish
     weights: bytes  # in order of sorted site_id
     state: bytes
+    least: bytes = ALL_CLOSED  # the lowest that it would
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -38,17 +41,13 @@ class Decision(msgspec.Struct, frozen=True):
 
 
 class CheckedMerge:
-    """A rule's strategy and a `CapCheck`, joined into policies.
-
-    The first sets only the learned parameters, and the second only the allowances.
-    """
+    """A rule and the cap check, joined into policies. No rule can get an allowance past the check."""
 
     def __init__(
         self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0, check: bool = True
     ) -> None:
         """`check=False` is for studies only: it shows what a rule would do with nothing to refuse it."""
-        self._strategy, proposer = rule_named(rule)
-        self._cap_check, self._is_checked = CapCheck(feeder, proposer, noise_kw), check
+        self._feeder, self._rule, self._noise_kw, self._is_checked = feeder, rule_named(rule), noise_kw, check
 
     def propose(
         self,
@@ -58,15 +57,15 @@ class CheckedMerge:
         updates: Mapping[str, LocalUpdate],
         earlier: Policy | None = None,
     ) -> Proposal:
-        """The candidates for a round. An `earlier` policy is offered in place of the rule's."""
-        parameters, weights = aggregated(
-            self._strategy, active.parameters, [updates[i] for i in sorted(updates)]
-        )
-        peaks = {site_id: update.peaks for site_id, update in updates.items()}
-        trial = self._cap_check.propose(state, outlook, peaks, earlier.allowances if earlier else None)
-        parameters = earlier.parameters if earlier else parameters
-        candidates = tuple(Policy(parameters, allowances) for allowances in trial.candidates)
-        return Proposal(candidates, trial.offered, weights, trial.state)
+        """The candidate for a round. An `earlier` policy's parameters are offered in place of the merged."""
+        in_order = [updates[site_id] for site_id in sorted(updates)]
+        parameters, weights = aggregated(self._rule.strategy, active.parameters, in_order)
+        declared = {site_id: Declaration(each.peaks, each.highest_kw) for site_id, each in updates.items()}
+        points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
+        offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
+        candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
+        known = load_state(state).declaring(self._feeder, declared)
+        return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)))
 
     def decide(
         self,
@@ -75,26 +74,39 @@ class CheckedMerge:
         outlook: RoundInputs,
         checked: Sequence[str],
         summed_kw: Floats | None,
-        metering: Metering = UNMEASURED,
     ) -> Decision:
-        """What to publish, given the sum of the `checked` farms' vectors, or None if there is none."""
-        found = self._cap_check.check(
-            _trial(proposal), active.allowances, outlook, checked, summed_kw, metering
+        """What to publish, given the sum of the `checked` farms' values, or None if there is none."""
+        known, candidate = load_state(proposal.state), proposal.candidates[0]
+        passes, limit, known, result = check_round(
+            self._feeder, known, outlook, checked, summed_kw, self._noise_kw
         )
-        first = proposal.candidates[0]
-        if self._is_checked:
-            policy = replace(first, allowances=found.allowances) if found.allowances else None
-            return Decision(policy, found.limit, found.state, found.result)
-        wide_open = pack(np.full(DAY, OPEN))
-        limit = SafetyLimits(outlook.now, wide_open, wide_open, found.limit.share_scale, pack(np.zeros(DAY)))
-        result = replace(found.result, reason="published with the check switched off", alarms=())
-        return Decision(first, limit, found.state, result)
+        state, safe = dump_state(known), unpack(limit.fallback_allowance)
+        if not self._is_checked:
+            wide_open, caps = STARTING_POLICY.allowance, (limit.nominal_cap_kw, limit.firm_cap_kw)
+            limit = SafetyLimits(outlook.now, *caps, limit.share_scale, wide_open, headroom=wide_open)
+            result = replace(result, reason="published with the check switched off", alarms=())
+            return Decision(candidate, limit, state, result)
+        if passes and (is_short := safe < np.minimum(unpack(proposal.least), self._full_power())).any():
+            first = slot_in_words(int(is_short.argmax()))
+            passes, result = (
+                False,
+                replace(result, reason=f"no allowance that the rule offers fits at {first}"),
+            )
+        if passes:
+            allowance = pack(np.minimum(unpack(candidate.allowance), safe))
+            return Decision(replace(candidate, allowance=allowance), limit, state, result)
+        if result.summed_kw and (is_cut := unpack(active.allowance) > safe).any():
+            first = slot_in_words(int(is_cut.argmax()))
+            text = f"the active version no longer passes, first at {first}, so its allowance is cut there"
+            result = replace(result, alarms=(*result.alarms, Alarm(AlarmKind.VERSION_TIGHTENED, text)))
+        return Decision(None, limit, state, result)
 
     def after_gap(self, proposal: Proposal, outlook: RoundInputs) -> Proposal:
         """The proposal, allowing for any limits that farms may hold from outcomes that the store has lost."""
-        return replace(proposal, state=self._cap_check.after_gap(proposal.state, outlook))
+        state = after_gap(self._feeder, load_state(proposal.state), outlook.now)
+        return replace(proposal, state=dump_state(state))
 
-
-def _trial(proposal: Proposal) -> CandidateSet:
-    allowances = tuple(candidate.allowances for candidate in proposal.candidates)
-    return CandidateSet(allowances, proposal.offered, proposal.state)
+    def _full_power(self) -> float:
+        """The allowance from which no battery is held back, so that a higher one is no different."""
+        batteries = [site.battery for site in self._feeder.installed_sites if site.battery.kwh]
+        return max((each.kw / each.kwh for each in batteries), default=0.0)

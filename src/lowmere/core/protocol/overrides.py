@@ -8,7 +8,7 @@ from lowmere.core.protocol.policy import Policy
 
 
 class GoBack(Struct, frozen=True):
-    """An order to make an earlier version's policy the next version."""
+    """An order to make an earlier version's parameters the next version's."""
 
     version: int
     policy: Policy
@@ -46,10 +46,9 @@ class Overrides(Struct, frozen=True):
             return decision
         if not back:
             return _explained(decision, None, "publishing is paused")
-        if (first.parameters, first.allowances.firm) != (back.policy.parameters, back.policy.allowances.firm):
+        if first.parameters != back.policy.parameters:
             return _explained(decision, None, f"held back, to go back to version {back.version} next")
-        cut = ", cut where it no longer passes" * (decision.policy.allowances.firm != first.allowances.firm)
-        return _explained(decision, decision.policy, f"back to version {back.version}{cut}")
+        return _explained(decision, decision.policy, f"back to version {back.version}")
 
 
 def _explained(decision: Decision, policy: Policy | None, why: str) -> Decision:

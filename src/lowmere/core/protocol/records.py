@@ -1,11 +1,12 @@
 """What a feeder's owner stores. A round is a short log of these; any owner can go on from any prefix."""
 
 from dataclasses import dataclass, field
-from typing import assert_never
+from typing import NamedTuple, assert_never
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.check import CheckResult
 from lowmere.core.limits.envelope import SafetyLimits
@@ -44,7 +45,7 @@ class Sealed(Record, frozen=True):
 
 
 class Proposed(Record, frozen=True):
-    """The updates have been merged into these candidate policies."""
+    """The updates have been merged into this candidate."""
 
     proposal: Proposal
 
@@ -71,6 +72,14 @@ class Verified(Record, frozen=True):
     named: dict[str, str]  # those that are surely at fault, and why
 
 
+class Measured(NamedTuple):
+    """What the live loop saw in the four intervals before a round. It is recorded, and decides nothing."""
+
+    draw_kw: bytes = b""  # packed means; NaN where unknown
+    cap_kw: bytes = b""  # in force in each
+    alarms: tuple[Alarm, ...] = ()
+
+
 class Evidence(Struct, frozen=True):
     """Why a round ended as it did."""
 
@@ -92,9 +101,10 @@ class Evidence(Struct, frozen=True):
     decided_s: float
     nominal_cap_kw: float = 0.0
     median_reward: float = 0.0  # of the counted updates
-    measured_kw: bytes = b""  # the feeder meter's mean in each of the four intervals before; NaN if unknown
+    measured_kw: bytes = b""  # as in `Measured`
     named: dict[str, str] = {}  # the farms that were surely at fault in this round, and why
     marks_unsigned: bool = False  # Its owner marks a version that it gives up. An older release's did not.
+    measured_caps_kw: bytes = b""
 
 
 class Head(Struct, frozen=True):

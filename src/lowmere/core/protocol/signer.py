@@ -165,7 +165,7 @@ def _conflict(this: LastSigned, last: LastSigned | None, seen: DigestRead) -> st
     """
     if last and this.start_s - 2 * ROUNDING_S <= last.start_s <= seen.after_s + 2 * MAX_SKEW_S:
         return f"it has signed another outcome for round {last.round}"
-    if last and this.version == last.version and this.policy_sha256 != last.policy_sha256:
+    if last and 0 < this.version == last.version and this.policy_sha256 != last.policy_sha256:
         return f"it has signed another policy for version {last.version}"
     return ""
 

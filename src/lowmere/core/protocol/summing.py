@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import Timetable
+from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Check, Query
-from lowmere.core.protocol.policy import sum_layout
 from lowmere.core.secagg.masks import Refusal, SumContext
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
@@ -29,7 +29,7 @@ def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:
         subject, kinds = asked.subject, asked.kinds
     else:
         subject = hashlib.sha256(encode((asked.candidates, asked.outlook_sha256))).digest()
-        kinds = sum_layout(asked.candidates).kinds.tobytes()
+        kinds = LAYOUT.kinds.tobytes()
     return SumContext(encode((feeder_id, asked.round, asked.attempt)), subject, kinds, asked.noise_kw)
 
 

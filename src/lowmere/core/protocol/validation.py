@@ -8,21 +8,18 @@ import math
 
 import numpy as np
 
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.core.grid.site import DAY, MAX_AMOUNT
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.core.grid.time import INTERVAL_S, Timetable
-from lowmere.core.limits.bids import NO_SALE
-from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
-from lowmere.core.limits.settings import BID_PRICES
+from lowmere.core.limits.bids import NO_SALE, PRICES
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, FALLBACK_LIFE, OPEN
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.messages import Check, Open
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.policy import Policy
-from lowmere.core.secagg.masks import MAX_VALUES
 from lowmere.learning.update import PARAMETERS
 
 MAX_INTERVAL = 2**31
-MAX_CANDIDATES = MAX_VALUES // DAY  # No draw could hold more.
 MAX_FLOAT32 = float(np.finfo(np.float32).max)
 ROUNDING_S = 0.001
 
@@ -45,12 +42,11 @@ def validate_outlook(outlook: RoundInputs) -> None:
 
 
 def validate_check(check: Check) -> None:
-    """Raises Malformed unless the noise and every candidate are in range."""
-    _require_between("len(candidates)", len(check.candidates), 1, MAX_CANDIDATES)
+    """Raises Malformed unless the noise and the one candidate are in range."""
+    _require_between("len(candidates)", len(check.candidates), 1, 1)
     if not math.isfinite(check.noise_kw) or math.copysign(1, check.noise_kw) < 0:
         raise Malformed(f"`noise_kw` is {check.noise_kw}, but must be finite, and have no minus sign")
-    for candidate in check.candidates:
-        _validate_policy(candidate)
+    _validate_policy(check.candidates[0])
 
 
 def validate_open(opened: Open, timetable: Timetable) -> None:
@@ -72,16 +68,18 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     limit = outcome.limit
     validate_times(outcome, timetable)
     _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
-    _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
+    _require_row("limit.headroom", limit.headroom, CLOSED, OPEN)
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
     _require_row("limit.share_scale", limit.share_scale, 0, 1)
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
     if limit.cleared:
         _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
     if limit.usual_price:
-        _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(BID_PRICES))
-    if limit.fallback_slope:
-        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+        _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(PRICES))
+    _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+    _require_between("limit.fallback_life", limit.fallback_life, 0, FALLBACK_LIFE)
+    for field in "nominal_cap_kw", "firm_cap_kw", "ceiling_kw":
+        _require_between(f"limit.{field}", getattr(limit, field) or 0.0, 0, MAX_FLOAT32)
     _validate_policy(outcome.policy)
 
 
@@ -96,13 +94,7 @@ def validate_round(round: int, timetable: Timetable, now_s: float) -> None:
 
 def _validate_policy(policy: Policy) -> None:
     _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
-    _require_between("len(policy.price)", len(policy.price), 0, 0)
-    _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
-    event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
-    _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
-    _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
-    if policy.allowances.headroom:
-        _require_row("policy.allowances.headroom", policy.allowances.headroom, 0, OPEN)
+    _require_row("policy.allowance", policy.allowance, CLOSED, OPEN)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

@@ -14,6 +14,7 @@ from lowmere.core.secagg.ranges import UNITS_PER_KW, Integers
 # Chosen by attacking the sum: see docs/security.md.
 FULL_NOISE_KW = 200.0
 MOST_OF_CAP = 0.015
+NOISE_MEAN = 1.0  # times `noise_kw`: what the noise adds to each value of the hourly sum, on average
 NoiseFloor = Annotated[float, Meta(ge=0, le=FULL_NOISE_KW)]
 
 

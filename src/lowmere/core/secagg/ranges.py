@@ -24,7 +24,6 @@ TOP_LEVEL = 511
 UNITS_PER_KW = 128  # A sum can then be 16 GW above the farms' lows before it wraps round.
 SUM_ROOM = 16e6  # of that, for the farms' values; the rest is for the noise
 MAX_CONNECTION_KW = 200_000
-UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW, if its connection is not stated
 MOST_CAPS = 2.0  # times the feeder's usual cap: the most of a connection that is used as a range
 VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
@@ -55,9 +54,7 @@ class GridConnection(NamedTuple):
     @classmethod
     def of(cls, site: Site) -> "GridConnection":
         """A site's connection, rounded up. One that is not stated is guessed from its share and battery."""
-        unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
-        sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
-        return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
+        return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in site.connection_kw))
 
     def on_feeder(self, cap_kw: float) -> "GridConnection":
         """The range that a farm uses: its connection, cut to MOST_CAPS times the feeder's cap.

@@ -1,14 +1,11 @@
 """Which limits bind a farm at each moment: its version's, or those of fallback (P4)."""
 
-import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import UsualPrices
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.fallback import is_listed, unchecked_cuts, without_deep_cuts
-from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.limits.envelope import unchecked_cuts, without_deep_cuts
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
@@ -71,41 +68,25 @@ class LimitSelector:
         heard = self.outlook, self._trust.saved.revised
         return any(outcome and caps and unchecked_cuts(outcome.limit, caps)[slot] for caps in heard)
 
-    def active_limits(self, moment: Clocks, open_wait_s: float = 0.0) -> ActiveLimits:
-        """What it must obey. For `open_wait_s` after a round's start, it waits to hear that round open.
-
-        Only a caller that asks again every few seconds may wait.
-        """
+    def active_limits(self, moment: Clocks) -> ActiveLimits:
+        """What it must obey. Its last award holds while it waits for the next outcome."""
         if (hold := (self._trust.replicas.charge_from_s, self.is_charging_held)) != self._prices_under:
             self._usual_prices, self._prices_under = UsualPrices(), hold  # They may be a thief's (P7).
         if outlook := self.new_outlook or self.outlook:
             self._usual_prices.hear(outlook)
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
-        limit = self._trust.outcome.limit if self._trust.outcome else None
-        # A missed round may have brought a lower cap. The version stays, but within fallback's allowance.
-        has_missed_round = limit is not None and (
-            self._has_missed_this_round(moment, open_wait_s) or is_listed(self._trust.site.site_id, limit)
-        )
-        for caps in self.outlook, self._trust.saved.revised:
-            if limit and caps:
-                limit = without_deep_cuts(limit, caps)
+        outcome = self._trust.outcome
+        assert outcome
+        limit, has_missed_round = outcome.limit, moment.now_s >= outcome.missed_s
+        for caps in filter(None, (self.outlook, self._trust.saved.revised)):
+            limit = without_deep_cuts(limit, caps)
         policy = self._trust.policy
         if self.is_charging_held:
             policy = replace(policy, parameters=STARTING_POLICY.parameters)
-        if limit and (self.is_charging_held or not self._trust.limit):  # Any required discharge still holds.
-            closed = pack(np.full(DAY, CLOSED))
-            limit = replace(limit, allowance=closed, fallback_allowance=closed, cleared=b"")
+        if self.is_charging_held or not self._trust.limit:
+            limit = limit.closed()
         if (fallback := self.in_fallback(moment) or self.is_under_unchecked_cut(moment)) and outlook:
             outlook = self._usual_prices.after(outlook)
-        heard, bids = self._trust.heard_round, self._trust.saved.bids
-        awaited = max((each.first + BID_SPAN for round, each in bids.items() if round > heard), default=0)
-        return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids.get(heard), awaited)
-
-    def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
-        """An outcome takes a few minutes, so a round that has just opened is not missed."""
-        outcome = self._trust.outcome
-        assert outcome
-        late_s = moment.now_s - outcome.start_s - outcome.length_s
-        has_opened = self.open_round == outcome.round + 1
-        return moment.now_s >= outcome.missed_s or (not has_opened and late_s >= open_wait_s)
+        bids = self._trust.saved.bids.get(outcome.round)
+        return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)

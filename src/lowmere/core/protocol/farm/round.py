@@ -93,12 +93,12 @@ class FarmRound:
         return step
 
     def evaluate(self, moment: Clocks, check: Check) -> Reaction:
-        """The farm's worst-case draw, in kW, under each candidate, masked for the secure sum."""
+        """The farm's values for the check, in kW, masked for the secure sum."""
         trust, outlook = self._trust, self._limits.outlook
         validate_check(check)
         if check.sum_format != SUM_FORMAT:  # An owner of 0.1.0 would name this farm for its answer.
             return Reaction()
-        # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
+        # A farm that is behind takes part: the candidate is a whole policy, and it may be waiting for one.
         if (
             not trust.heard_round < check.round == self._limits.open_round
             or check.base_version < trust.version
@@ -144,11 +144,9 @@ class FarmRound:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
             self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
-    def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
-        """Its bids, if the check asks for any. They hold for the round, since any attempt may decide it."""
+    def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:
+        """Its bids. They hold for the round, since any attempt may decide it."""
         battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
-        if not first.allowances.headroom:
-            return None
         made = self._trust.saved.bids.get(check.round)
         return made or self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
 
@@ -157,7 +155,7 @@ class FarmRound:
         # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, check.candidates, outlook, check.attempt, self._bids)
+        values = self._check_vector(battery, outlook.now, self._bids)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

@@ -108,7 +108,7 @@ class Trust:
 
     @property
     def limit(self) -> SafetyLimits | None:
-        """The saved outcome's limits. They are per kWh and above the baseline, so None after a refit."""
+        """The saved outcome's limits. They are per kWh, so None after a refit."""
         is_ours = self.outcome and self.outcome.round > self.refitted_round
         return self.outcome.limit if self.outcome and is_ours else None
 

@@ -7,20 +7,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.time import Timetable
-from lowmere.core.limits.fleet_bounds import OVER_LISTING
-from lowmere.core.live.interface import UNMEASURED, Metering
+from lowmere.core.limits.alarms import OVER_LISTING
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.merge import Proposal
-from lowmere.core.protocol.messages import NAMED_FOR, Reason, Signal, SignedOutcome
+from lowmere.core.protocol.messages import NAMED_FOR, Reason, SignedOutcome
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, signature_of, verify_earlier
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.records import Decided, Evidence, Head, Opened, RoundLog
+from lowmere.core.protocol.records import Decided, Evidence, Head, Measured, Opened, RoundLog
 from lowmere.core.protocol.replica_list import Credentials
-from lowmere.core.protocol.signal import sign_signal
 from lowmere.core.protocol.validation import validate_times
 
 MOST_TOLD = 3  # farms that one alarm lists
@@ -51,7 +49,6 @@ class Publisher:
         from the store by a restore or recovery."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
-        self._signed_round = 0  # of the last outcome that a majority signed
         self.orders, self.rejections = Overrides(), RejectionLog()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
         self._basis: SignedOutcome | None = None  # that proves `lost`, or else the active version
@@ -67,6 +64,11 @@ class Publisher:
         return head.outcome if head and is_current and head.outcome.signatures else None
 
     @property
+    def trusted_state(self) -> bytes:
+        """The last round's merge state; empty if there is none, or a thief may have written it."""
+        return self.head.merge_state if self.head and not self._may_be_a_thiefs() else b""
+
+    @property
     def lacks_proof(self) -> bool:
         """Whether only a lone replica signed the active version, so that the others would sign no refusal."""
         least = self._own.replicas.least_signers
@@ -80,7 +82,6 @@ class Publisher:
         if head.withdrawn_from:
             self.round, self.first_round = outcome.version, max(self.first_round, head.withdrawn_from)
         self.version, self._policy = (active.version, active.policy) if active else (0, STARTING_POLICY)
-        self._signed_round = min(active.round, self.round) if active else 0
         self._has_given_up = self.version != outcome.version
         if not self.lost or self.lost.version <= self.version:
             self.lost, self._basis = None, head.basis if active else None
@@ -113,21 +114,9 @@ class Publisher:
             self.lost, self._basis = lost, held
         return True
 
-    def signal(
-        self, feeder_id: str, fence: int, uptime_s: float, level: float | None, firm_only: bool
-    ) -> Signal:
-        """A signed live signal for the last outcome that farms can have.
-
-        If a later one is unsigned, the level was worked out from that one's check, so it releases only firm.
-        """
-        firm_only |= self._signed_round != self.round
-        unsigned = Signal(self._signed_round, self.version, fence, uptime_s, level, firm_only=firm_only)
-        return sign_signal(feeder_id, unsigned, self._own.key)
-
     def propose(self, config: RoundConfig, log: RoundLog) -> Proposal:
-        """The candidate policies to check, from the round's updates."""
-        state = self.head.merge_state if self.head and not self._may_be_a_thiefs() else b""
-        back = self.orders.due_back(self.version)
+        """The candidate to check, from the round's updates."""
+        state, back = self.trusted_state, self.orders.due_back(self.version)
         earlier = back.policy if back else None
         return config.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
 
@@ -146,7 +135,7 @@ class Publisher:
         log: RoundLog,
         checked: tuple[str, ...],
         summed_kw: Floats | None,
-        metering: Metering = UNMEASURED,
+        measured: Measured,
         cause: str = "",
     ) -> Decided:
         """The round's outcome and evidence, from the `checked` farms' sum; or from none, for a `cause`."""
@@ -159,7 +148,7 @@ class Publisher:
             or self._may_be_a_thiefs()
         ):
             proposal = config.merge.after_gap(proposal, opened.outlook)
-        decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
+        decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
         if cause:
             reason = f"{decision.verdict.reason}: {cause}"
             decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
@@ -181,7 +170,8 @@ class Publisher:
             lost_before=self._gap_end,
         )
         rejections, self.rejections = self.rejections, RejectionLog()
-        verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(config, log, rejections))
+        raised = verdict.alarms + measured.alarms + _naming_alarms(config, log, rejections)
+        verdict = replace(verdict, alarms=raised)
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
         evidence = Evidence(
             feeder_id=feeder_id,
@@ -202,7 +192,8 @@ class Publisher:
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
-            measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
+            measured_kw=measured.draw_kw,
+            measured_caps_kw=measured.cap_kw,
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
             marks_unsigned=True,
         )

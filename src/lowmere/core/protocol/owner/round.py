@@ -8,18 +8,11 @@ from collections.abc import Callable, Iterable, Sequence
 from enum import Enum, auto
 from typing import NamedTuple, assert_never
 
-import numpy as np
-
-from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.limits.fallback import checked_caps_kw
-from lowmere.core.limits.for_feedback import feedback_inputs
-from lowmere.core.limits.state import load_state
-from lowmere.core.live.controller import Broadcast
-from lowmere.core.live.interface import UNMEASURED, CapsInForce, Metering, RoundChecked, RoundNews
-from lowmere.core.protocol.codec import decode
+from lowmere.core.limits.reserve import live_limits
+from lowmere.core.live.interface import CapsInForce, RoundChecked, RoundNews
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Check,
@@ -33,14 +26,11 @@ from lowmere.core.protocol.messages import (
     Reason,
     Receipt,
     Rejected,
-    Signal,
     Sketch,
     ToFarm,
     Unmask,
     Update,
-    rounded_down,
 )
-from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.keeper_committee import KeeperCommittee
 from lowmere.core.protocol.owner.participants import Participants
@@ -53,6 +43,7 @@ from lowmere.core.protocol.records import (
     Decided,
     Entry,
     Head,
+    Measured,
     Opened,
     Proposed,
     RoundLog,
@@ -78,9 +69,9 @@ class Phase(Enum):
     IDLE = auto()  # The last round is decided, and the next is not yet open.
     COLLECTING = auto()  # Farms upload their updates.
     SEALING = auto()  # No more are taken, and the last of them are being stored.
-    MERGING = auto()  # The updates become candidate policies.
+    MERGING = auto()  # The updates become a candidate policy.
     CHOOSING_KEEPERS = auto()  # for an attempt at the secure sum, once enough farms are connected
-    SUMMING = auto()  # Farms send their masked draws under each candidate.
+    SUMMING = auto()  # Farms send their masked draws.
     VERIFYING = auto()  # Keepers help to check the farms' range proofs.
     UNMASKING = auto()  # Keepers send their masks' totals, which reveal the sum.
 
@@ -140,16 +131,16 @@ class RoundMachine:
         entries: Iterable[Entry],
         first_round: int = 1,
         gap_end: int = 0,
-        metering: Callable[[int], Metering] = lambda interval: UNMEASURED,
+        measure: Callable[[int], Measured] = lambda interval: Measured(),
     ) -> None:
         """`head` and `entries` are what earlier owners stored: the last decided round, and any after it.
 
-        `first_round` and `gap_end` are as for `Publisher`. `metering` returns what the feeder's meters showed
-        in the hour before an interval.
+        `first_round` and `gap_end` are as for `Publisher`. `measure` returns what the live loop saw in
+        the hour before an interval.
         """
         self.config = config
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
-        self._measure = metering
+        self._measure = measure
         self._publisher = Publisher(own, first_round, config.settings.timetable, gap_end)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
@@ -161,7 +152,6 @@ class RoundMachine:
         # Not taken, but rejected only once the seal is stored: until then the next owner might take them.
         self._unanswered: dict[str, Update] = {}
         self._batch_s = self._all_in_s = math.inf
-        self._has_ordered_fallback = False  # since the last outcome
         self.session: SecAggSession | None = None  # from SUMMING to UNMASKING
         self._attempts_here = self._unsignable = 0
         self._committee = KeeperCommittee(config.feeder.feeder_id)
@@ -170,8 +160,7 @@ class RoundMachine:
                 self._apply(entry)
         if head:
             self._publisher.adopt(head)
-        if head and head.basis:  # There is no signal until farms can have an outcome.
-            self._report_check(head, ends_fallback=False)
+            self._report_check()
         self.phase = phase_at_takeover(self._log, self._publisher.round)
         seen = [site for log in self.logs for site in (*log.contributions, *log.summed)]
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
@@ -188,10 +177,8 @@ class RoundMachine:
 
     def counted(self, now: float, head: Head) -> None:
         """Take the head that this owner loaded, now with its votes. Call it before the first `advance`."""
-        loaded = self._publisher.head
         self._publisher.adopt(head)
-        if head.basis and loaded and (head.outcome != loaded.outcome or not loaded.basis):
-            self._report_check(head, ends_fallback=False)
+        self._report_check()
         self._bring_up_to_date(now, list(self.participants.present))
 
     def skip_through(self, unsignable: int) -> None:
@@ -255,12 +242,6 @@ class RoundMachine:
     def logs(self) -> list[RoundLog]:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
-
-    def sign_signal(self, sent: Broadcast, uptime_s: float, fence: int) -> Signal:
-        """The live loop's level as a signed message, dated `uptime_s` and bound to the last outcome."""
-        return self._publisher.signal(
-            self.config.feeder.feeder_id, fence, *rounded_down(uptime_s, sent.level), sent.firm_only
-        )
 
     def joined(self, now: float, card: SignedMaskKey) -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
@@ -474,8 +455,7 @@ class RoundMachine:
         if len(session.passed) < MIN_SUM:
             return self._refuse(now, log, _too_few(len(session.passed), "proved their values"))
         if not (undecided := session.undecided()):
-            summed_kw, metering = session.reveal(), self._metering(log)
-            return self._publisher.decide(now, self.config, log, session.passed, summed_kw, metering)
+            return self._decide(now, log, session.passed, session.reveal())
         silent = [keeper for group in undecided for keeper in group if keeper in session.silent()]
         if silent and not self._reached(now, session.ends_s):
             return None
@@ -500,12 +480,13 @@ class RoundMachine:
 
     def _refuse(self, now: float, log: RoundLog, cause: str) -> Decided:
         """The outcome of a round that has no sum, for this `cause`: the active version stays."""
-        return self._publisher.decide(now, self.config, log, (), None, self._metering(log), cause)
+        return self._decide(now, log, (), None, cause)
 
-    def _metering(self, log: RoundLog) -> Metering:
-        if not self.config.feeder.metered:
-            return UNMEASURED
-        return self._measure(log.opened.outlook.now)._replace(is_in_the_sum=log.attempts == 1)
+    def _decide(
+        self, now: float, log: RoundLog, checked: tuple[str, ...], summed_kw: Floats | None, cause: str = ""
+    ) -> Decided:
+        measured = self._measure(log.opened.outlook.now)
+        return self._publisher.decide(now, self.config, log, checked, summed_kw, measured, cause)
 
     # What may be sent, now that a majority has stored the entry.
 
@@ -546,9 +527,8 @@ class RoundMachine:
             case Decided():
                 self.session = None
                 self._publisher.adopt(entry.head)
-                had_ordered, self._has_ordered_fallback = self._has_ordered_fallback, False
                 self._send_fallback_order(list(everyone))
-                self._report_check(entry.head, ends_fallback=had_ordered and not self._has_ordered_fallback)
+                self._report_check()
                 self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
 
     def outbox(self) -> list[Send]:
@@ -571,15 +551,8 @@ class RoundMachine:
             self._log.apply(entry)
         return self._log
 
-    def _report_check(self, head: Head, ends_fallback: bool) -> None:
-        inputs = feedback_inputs(load_state(head.merge_state)) if self.config.feeder.metered else None
-        missed_s, cap_kw = -math.inf, np.zeros(DAY)  # Farms can't have an outcome that is not announced.
-        if announced := self._publisher.announced:
-            outcome = decode(announced.body, Outcome)
-            # A farm's clock may be ahead of ours.
-            missed_s = outcome.missed_s - min(MAX_SKEW_S, outcome.length_s / 8)
-            cap_kw = checked_caps_kw(outcome.limit, self.config.feeder.cap_kw)
-        self._news.append(RoundChecked(inputs, ends_fallback, missed_s, cap_kw))
+    def _report_check(self) -> None:
+        self._news.append(RoundChecked(*live_limits(self.config.feeder, self._publisher.trusted_state)))
 
     def _new_session(self, now: float, log: RoundLog, entry: Attempted) -> SecAggSession:
         assert log.proposal
@@ -621,7 +594,6 @@ class RoundMachine:
     def _send_fallback_order(self, site_ids: list[str]) -> None:
         """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback."""
         if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
-            self._has_ordered_fallback = True
             self._send(site_ids, FallBack(round))
 
     def _ask_keepers(self, now: float, session: SecAggSession, kind: type[Query | Unmask]) -> None:

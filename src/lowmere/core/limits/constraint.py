@@ -1,0 +1,146 @@
+"""The whole check of one constraint: the fallback allowance and the awards that fit under it.
+
+`inequality.py` sets the terms side by side. Arrays are by slot, and allowances are in kW per kWh of battery.
+"""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.tariff import RoundInputs, caps_kw
+from lowmere.core.limits.bids import NO_SALE, at_step, lowest_step
+from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.reserve import FarmBounds
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
+from lowmere.core.limits.summed import Summed
+
+USED = 1 - 1e-4  # of a cap. The rest is left spare, since allowances and terms are stored in 32 bits.
+
+
+class Constraint(NamedTuple):
+    """A limit on the summed power of some of a feeder's farms."""
+
+    members: Bools  # by installed farm
+    direction: Literal["import"]
+    cap_kw: Floats  # with the temporary caps that are known
+    firm_cap_kw: float  # the lowest that may come unannounced
+
+
+def constraints_of(feeder: Feeder, outlook: RoundInputs) -> list[Constraint]:
+    """A feeder's constraints. Its own import cap is the first, and so far the only one."""
+    everyone = np.ones(len(feeder.installed_sites), bool)
+    return [Constraint(everyone, "import", caps_kw(outlook), feeder.lowest_cap_kw)]
+
+
+class ConstraintCheck:
+    """Holds one constraint's members under its cap, given the sum of those that were `checked`."""
+
+    def __init__(
+        self,
+        limit: Constraint,
+        feeder: Feeder,
+        farms: FarmBounds,
+        checked: Bools,
+        summed: Summed,
+        held: Floats,
+    ) -> None:
+        """`held` is the highest fallback allowance that an absent farm may still have."""
+        self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
+        self._checked, self._missing = limit.members & checked, limit.members & ~checked
+        self._absent = self._missing & ~farms.is_unheard
+        self._unseen = Terms(
+            unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
+            uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
+        )
+        self.load_alone = Terms(
+            summed.load_kw,
+            farms.usual_kw[self._absent].sum(0),
+            farms.charging_kw(self._absent, held),
+            farms.usual_beyond_kw,
+        )
+
+    def fallback(self) -> tuple[Floats, Floats, Terms]:
+        """The fallback allowance, its slope and its terms. It fits each of the last seven days."""
+        feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
+        worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
+        no_sun = self._unseen._replace(
+            summed_kw=worst_kw,
+            absent_load_kw=np.full(DAY, farms.peak_kw[self._absent].sum()),
+            over_listing_kw=np.full(DAY, farms.beyond_kw[self._limit.members].sum()),
+            rise_kw=feeder.safety * feeder.design_rise * worst_kw,
+        )
+        cut_off = no_sun._replace(
+            guard_kw=np.full(DAY, self._unseen_by_anyone_kw()),
+            cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
+        )
+        allowance = self._per_kwh(cut_off, farms.losses, self._held)
+        # Storing its own surplus takes no farm's draw above its demand, and ends when it misses a round.
+        surplus = self._charging(no_sun, farms.losses, np.zeros(DAY), self._held)
+        allowance = np.where(
+            allowance > 0, allowance, np.where(surplus.total_kw <= USED * cap_kw, 0.0, CLOSED)
+        )
+        terms = self._charging(cut_off, farms.losses, allowance, self._held)
+        slope = no_sun.with_losses(farms.losses).total_kw / self._kwh(self._limit.members)
+        return (
+            allowance,
+            slope.clip(0),
+            terms.where(allowance > 0, surplus.where(allowance == 0, self.load_alone)),
+        )
+
+    def headroom(self, allowance: Floats) -> tuple[Floats, Terms]:
+        """The even award that fits the week's mean, and its terms. Farms get it when there is no sum."""
+        unsold, losses = self._unsold()
+        held = np.maximum(self._held, allowance)
+        headroom = self._per_kwh(unsold, losses, held)
+        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
+
+    def sale(self, allowance: Floats, now: int) -> tuple[Floats, Terms]:
+        """The lowest step of the ladder that fits the week's mean in each interval on sale, and its terms."""
+        (unsold, losses), slots = self._unsold(), slots_from(now)[:BID_SPAN]
+        unsold = self._charging(unsold, losses, np.zeros(DAY), np.maximum(self._held, allowance))
+        draws_kw = np.tile(unsold.summed_kw, (NO_SALE + 1, 1))
+        draws_kw[:NO_SALE, slots] = self._summed.bid_kw
+        totals_kw = unsold._replace(summed_kw=draws_kw).with_losses(losses).total_kw
+        step = unpack(pack(lowest_step((USED * self._limit.cap_kw - totals_kw)[:, slots])))
+        draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
+        sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
+        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)
+
+    def _unsold(self) -> tuple[Terms, float]:
+        """The awards' terms with no charging, and the losses. What the live loop must reserve is not sold."""
+        idle = self.load_alone._replace(absent_charging_kw=np.zeros(DAY))
+        if self._feeder.has_two_meters:
+            return idle, 0.0
+        return idle._replace(
+            unheard_kw=self._unseen.unheard_kw,
+            uninstalled_kw=self._unseen.uninstalled_kw,
+            guard_kw=np.full(DAY, self._farms.guard_kw),
+        ), self._farms.losses
+
+    def _unseen_by_anyone_kw(self) -> float:
+        """With all farms cut off, one may be at its connection, and another may have hidden its week."""
+        farms = self._farms
+        second_kw, first_kw = np.sort(np.append([0, 0], farms.import_kw[self._checked | self._absent]))[-2:]
+        hidden_kw = min(second_kw, farms.guard_kw) if self._feeder.guard == "declared" else second_kw
+        return float(first_kw + hidden_kw)
+
+    def _per_kwh(self, terms: Terms, losses: float, held: Floats) -> Floats:
+        """The highest allowance that fits on top of `terms`, if missing farms charge by at least `held`."""
+        room_kw = (USED * self._limit.cap_kw - terms.with_losses(losses).total_kw) / (1 + losses)
+        left_kw, held = room_kw - self._farms.charging_kw(self._missing, held), held.clip(0)
+        # Up to `held`, only the checked farms follow the allowance. Above it, all members do.
+        lower = left_kw / self._kwh(self._checked)
+        higher = held + (left_kw - held * self._kwh(self._checked)) / self._kwh(self._limit.members)
+        return np.where(lower < held, lower, higher).clip(0, OPEN)
+
+    def _charging(self, terms: Terms, losses: float, allowance: Floats, held: Floats) -> Terms:
+        """The terms with every member charging by an allowance, and the missing ones by at least `held`."""
+        return terms._replace(
+            summed_kw=terms.summed_kw + self._farms.charging_kw(self._checked, allowance),
+            absent_charging_kw=self._farms.charging_kw(self._missing, np.maximum(allowance, held)),
+        ).with_losses(losses)
+
+    def _kwh(self, farms: Bools) -> float:
+        return max(float(self._farms.battery_kwh[farms].sum()), 1e-9)

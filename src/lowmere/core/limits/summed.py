@@ -1,0 +1,60 @@
+"""What each farm puts in the hourly secure sum: 268 values from its own last seven days.
+
+No value is one reading. A day's values are each farm's highest demand in 90 minutes, so their sum bounds
+every quarter-hour, but can't be set against a meter or the live sum to show a farm that one of them lacks.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Floats, slots_from
+from lowmere.core.grid.history import WEEK_DAYS, Week
+from lowmere.core.grid.site import DAY, Site
+from lowmere.core.limits.bids import STEPS, Bids
+from lowmere.core.limits.peaks import possible_demand_kw
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.secagg.layout import SumLayout
+from lowmere.core.secagg.ranges import ValueKind
+
+BLOCK = 6  # slots
+LAYOUT = SumLayout(
+    {"load_kw": ValueKind.NET_BOUND, "days_kw": ValueKind.BOUND, "bid_kw": ValueKind.NET_BOUND},
+    load_kw=(DAY,),
+    days_kw=(WEEK_DAYS, DAY // BLOCK),
+    bid_kw=(STEPS, BID_SPAN),
+)
+
+
+class Summed(NamedTuple):
+    """One farm's values, or their sum. Noise and rounding only ever raise a sum."""
+
+    load_kw: Floats  # by slot: the week's mean of demand less solar
+    days_kw: Floats  # day x block: the highest demand, as if there were no sun
+    bid_kw: Floats  # step x interval: the week's mean draw, had the bids at that step been awarded
+
+    def worst_day_kw(self, shift: int) -> Floats:
+        """By slot, the highest demand of any day, within `shift` slots either way."""
+        near = (np.arange(DAY)[:, None] + np.arange(-shift, shift + 1)) % DAY
+        worst_kw: Floats = self.days_kw.max(0)[near // BLOCK].max(1)
+        return worst_kw
+
+
+NOBODY = Summed(**LAYOUT.unpack(np.zeros(LAYOUT.length)))
+
+
+def farms_values(site: Site, week: Week, now: int, bids: Bids | None, shadow_kw: float = 0.0) -> Floats:
+    """A farm's values in the order of LAYOUT, from its week before interval `now`.
+
+    At a time of day with no sound reading, as after a lost disk, it is at its connection on every day.
+    `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
+    """
+    by_slot, load_kw = slots_from(-now), week.demand_kw - week.solar_kw
+    days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
+    coming_kw = load_kw[:, :BID_SPAN]
+    rooms_kw = bids.rooms_kw(coming_kw).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
+    return LAYOUT.pack(
+        load_kw=load_kw.mean(0)[by_slot],
+        days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
+        bid_kw=coming_kw.mean(0) + rooms_kw,
+    )
