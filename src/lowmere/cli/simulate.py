@@ -43,9 +43,7 @@ def simulate(
     ] = None,
     farms_per_process: Annotated[
         int | None,
-        typer.Option(
-            min=1, help="Pack farms together.", show_default="1 if memory allows; by cores with a meter"
-        ),
+        typer.Option(min=1, help="Pack farms together.", show_default="one process a core"),
     ] = None,
     history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
     insist: Insist = False,

@@ -2,16 +2,21 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from functools import partial
+from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.protocol.messages import FromFarm, Hello, Pong, Rejected, Signal, ToFarm, Welcome
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.messages import FromFarm, Hello, Rejected, Signal, ToFarm, Welcome
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.plant.farm_faults import FarmFaults
+from lowmere.runtime.clock import Clock
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
+_LIVE = Signal, *get_args(LiveToFarm)
 
 
 class _Counted:
@@ -20,6 +25,7 @@ class _Counted:
     def __init__(self, address: str, connection: Connection) -> None:
         self.address, self._connection = address, connection
         self.sent = self.received = 0
+        self.delayed: deque[ToFarm] = deque()  # received, and not yet passed on
         self.on_received: Callable[[], None] = lambda: None
 
     async def send(self, message: FromFarm) -> None:
@@ -36,16 +42,18 @@ class _Counted:
 class FaultyLink:
     """Injects one farm's network faults. The controller is given its `dial`."""
 
-    def __init__(self, config: FarmConfig, dial: Connector, seed: int, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self, config: FarmConfig, dial: Connector, clock: Clock, seed: int, on_change: Callable[[], None]
+    ) -> None:
         """`on_change` is called whenever `to_owner` or `can_connect` may have changed."""
         self.to_owner: _Counted | None = None  # the connection on which it was welcomed, while that lasts
         self._replicas, self._dial, self._on_change = config.replicas, dial, on_change
         self._faults = FarmFaults(config.site.site_id, seed)
         self.spoiler = self._faults.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
-        self._round = 0
+        self._clock, self._round, self._round_began_s, self._site_faults = clock, 0, 0.0, SiteFaults()
         self._hello: Hello | None = None
-        self._is_deaf = self._is_turned_away = False
+        self._is_turned_away = False
         self._plugged_in = asyncio.Event()
         self._plugged_in.set()
         self._plugs: set[asyncio.Timeout] = set()
@@ -58,7 +66,7 @@ class FaultyLink:
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Take a new round's faults."""
-        self._round, self._is_deaf = round, faults.deaf
+        self._round, self._round_began_s, self._site_faults = round, self._clock.now_s(), faults
         self._faults.begin(round, faults)
         if not faults.cut_off:
             self._plugged_in.set()
@@ -100,12 +108,15 @@ class FaultyLink:
         self._maybe_drop(message)
 
     async def _receive(self, connection: _Counted) -> ToFarm:
-        """The next message that the faults let through."""
-        message = await connection.receive()
-        while self._is_deaf and isinstance(message, Signal):
-            message = await connection.receive()
-        if isinstance(message, Signal | Pong):
-            return message
+        """The next message that the faults let through. While the farm is away, the live loop's wait."""
+        while True:
+            is_away = self._site_faults.is_away(self._clock.now_s() - self._round_began_s)
+            if connection.delayed and not is_away:
+                return connection.delayed.popleft()
+            if not isinstance(message := await connection.receive(), _LIVE):
+                break
+            if not (self._site_faults.deaf and isinstance(message, Signal)):
+                connection.delayed.append(message)
         if self.to_owner is not connection and isinstance(message, Welcome | Rejected):
             self._is_turned_away = isinstance(message, Rejected)
             self.to_owner = None if self._is_turned_away else connection

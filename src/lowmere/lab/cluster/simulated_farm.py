@@ -44,7 +44,7 @@ class SimulatedFarm:
         self._version = 0
         self._recorder = HistoryRecorder(history, config, clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
-        self.link = FaultyLink(config, dial, fault_seed, self._report)
+        self.link = FaultyLink(config, dial, clock, fault_seed, self._report)
         self._disk = CrashingDisk(Path(config.data_dir), f"{fault_seed} {self.site_id}", self._on_crash)
         self._boot()
 

@@ -19,6 +19,7 @@ import msgspec
 import uvloop
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, stored_after
+from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.noise import noise_for
@@ -118,7 +119,12 @@ class Simulation:
                 f"--farm-parts is {farm_nodes}, but {len(self.hosts)} farm processes leave one empty"
             )
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
-        manifest |= {"hostile": faults.hostile(), "remote": remote}
+        manifest |= {
+            "faults": faults,
+            "hostile": faults.hostile(),
+            "remote": remote,
+            "sum_format": SUM_FORMAT,
+        }
         self.folder = RunFolder(
             out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
         )

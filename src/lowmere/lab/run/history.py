@@ -2,12 +2,12 @@
 
     history/host-N      one farm host's events, only ever appended to, each with a marker and a checksum
     history/large/HEX   a large message, once however many farms received it
-    history/owners      when the runner first saw each owner of a metered feeder
+    history/owners      when the runner first saw each owner, and what the feeders' meters read
     history/store       what the store still held when the run ended (store_records.py)
 
-Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
-kill loses nothing else. A power cut may lose or tear a tail, and a full disk leaves a hole. Bytes that are no
-event show a reader where.
+Only a farm's control steps and the messages of every tick are buffered, until its next event or the
+interval's end, so a kill loses nothing else. A power cut may lose or tear a tail, and a full disk leaves a
+hole. Bytes that are no event show a reader where.
 Folders from separate machines are joined by copying one over the other.
 """
 
@@ -28,6 +28,7 @@ from msgspec import Struct
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
+from lowmere.core.protocol.live_sum.messages import Poll, Report, TickAnswer, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     FromFarm,
@@ -50,6 +51,9 @@ STORE = "store"
 _MARKER = b"\xf0LM\x0f"
 _HOLE = b"\0"  # stands for events that could not be written
 _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
+
+TickMessage = Report | TickEntry | TickAnswer
+_EVERY_TICK = Signal, Poll, TickEntry
 
 
 class OnDisk(Struct, frozen=True, array_like=True):
@@ -122,16 +126,24 @@ class Synchronised(Event, frozen=True):
 
 
 class Stepped(Event, frozen=True):
-    """Consecutive control steps of one interval, and the live signals that the controller got among them."""
+    """Consecutive control steps of one interval, and the live loop's messages among them.
 
-    first_s: float  # the first step's time; the rest follow at `feeder_meter.STEP_S`
+    A farm with no battery has no steps. The live sum's polls are left out, since a report names its tick.
+    """
+
+    first_s: float  # the first step's time; the rest follow at `STEP_S`
     stored_kwh: float  # before it
     battery_kw: bytes  # what the battery gave in each step: float32, compressed
     signals: bytes  # for each, the count of these steps before it and its number: uint32, compressed
+    ticks: bytes = b""  # see `live_sum_ticks`
+
+    def live_sum_ticks(self) -> list[tuple[int, TickMessage]]:
+        """Each report and answer that it sent, and entry that it got, after the count of steps before it."""
+        return decode(zlib.decompress(self.ticks), list[tuple[int, TickMessage]]) if self.ticks else []
 
 
 class Dispatched(Event, frozen=True):
-    """One interval's dispatch. On a metered feeder it follows the interval's steps, and has their means."""
+    """One interval's dispatch. It follows the interval's steps, and has their means."""
 
     interval: int
     reading: SiteReading  # with the charge at its start
@@ -139,15 +151,21 @@ class Dispatched(Event, frozen=True):
 
 
 class OwnerSeen(Event, frozen=True):
-    """A worker holds a metered feeder under a new fence. It is the runner's event, and names no farm."""
+    """A worker holds a feeder under a new fence. It is the runner's event, and names no farm."""
 
     feeder_id: str
     fence: int
 
 
-AnyEvent = (
-    OwnerSeen | Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
-)
+class MetersRead(Event, frozen=True):
+    """The readings that a feeder's meters sent in one interval. It is the runner's event too."""
+
+    feeder_id: str
+    readings: list[tuple[str, float, float]]  # the meter's id, when it was taken, and kW
+
+
+_FarmEvent = Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
+AnyEvent = OwnerSeen | MetersRead | _FarmEvent
 
 
 class History:
@@ -212,6 +230,7 @@ class HistoryRecorder:
         self._replica_list = config.replica_list
         self._first_step = 0.0, 0.0  # its time, and the charge before it
         self._steps_kw, self._signals = array("f"), array("I")
+        self._ticks: list[tuple[int, TickMessage]] = []
         self.booted()
 
     def booted(self, readings_from: int = 0) -> None:
@@ -247,6 +266,8 @@ class HistoryRecorder:
 
         Call `dispatched` after an interval's last step. Signals and pongs are recorded by `above_faults`.
         """
+        if not self._history.folder:
+            return
         if not self._steps_kw:
             self._first_step = now_s, stored_kwh
         self._steps_kw.extend(battery_kw)
@@ -257,11 +278,14 @@ class HistoryRecorder:
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
+        if isinstance(message, Report | TickAnswer):
+            self._ticks.append((len(self._steps_kw), message))
+            return
         disk = self._on_disk() if isinstance(message, Ack | MaskedShare | Sketch | MaskTotal) else None
         self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
-        if isinstance(message, Signal):  # There are too many to keep twice.
+        if isinstance(message, _EVERY_TICK):  # There are too many to keep twice.
             return
         kept = self._history.name(message) if isinstance(message, Instruction) else encode(message)
         self._add(Received(*self._stamp(), connection, kept))
@@ -270,6 +294,10 @@ class HistoryRecorder:
         now_s = self._clock.now_s()
         if isinstance(message, Signal):
             self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
+        elif isinstance(message, Poll):
+            return
+        elif isinstance(message, TickEntry):
+            self._ticks.append((len(self._steps_kw), message))
         elif isinstance(message, Pong):
             self._add(Synchronised(*self._stamp(), now_s, message))
         elif isinstance(message, Instruction):
@@ -277,10 +305,11 @@ class HistoryRecorder:
 
     def _add(self, event: AnyEvent) -> None:
         """Buffered steps and signals go first, so that the file keeps the farm's own order."""
-        if self._steps_kw or self._signals:
-            packed = (zlib.compress(each.tobytes(), 1) for each in (self._steps_kw, self._signals))
-            self._history.add(Stepped(*self._stamp(), *self._first_step, *packed))
-            del self._steps_kw[:], self._signals[:]
+        if self._steps_kw or self._signals or self._ticks:
+            parts = self._steps_kw.tobytes(), self._signals.tobytes(), encode(self._ticks)
+            steps_kw, signals, ticks = (zlib.compress(part, 1) for part in parts)
+            self._history.add(Stepped(*self._stamp(), *self._first_step, steps_kw, signals, ticks))
+            del self._steps_kw[:], self._signals[:], self._ticks[:]
         self._history.add(event)
 
     def _on_disk(self) -> OnDisk:
