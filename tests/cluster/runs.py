@@ -8,13 +8,14 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 
+from lowmere.compile_cache import COMPILED_LATE
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.protocol.records import Evidence
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Faults, read_faults
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.lab.run.folder import stored_evidence
+from lowmere.lab.run.folder import LOGS, stored_evidence
 
 
 @dataclass
@@ -84,4 +85,6 @@ def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Ru
         (folder / "faults.json").write_text(json.dumps(faults))
         faults = read_faults(folder / "faults.json", fleet, None)
     Simulation(fleet, folder / "run", SimulationOptions(**options), faults).run()
+    logs = "".join(log.read_text(errors="replace") for log in (folder / "run" / LOGS).iterdir())
+    assert not [line for line in logs.splitlines() if COMPILED_LATE in line]
     return Run(fleet, folder / "run")

@@ -22,6 +22,7 @@ from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.control_messages import Adoption, Channel, Exchange, SetTime
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
+from lowmere.lab.cluster.message_counts import MessageCounts
 from lowmere.lab.cluster.ports import BLOCK, blocks_below
 from lowmere.lab.cluster.processes import ProcessGroup
 from lowmere.lab.cluster.runner import on_our_clock
@@ -103,6 +104,77 @@ async def test_a_paused_worker_is_asked_nothing_more_but_its_clock_runs_on(tmp_p
 def test_a_farms_wrong_wall_clock_is_taken_out_of_its_adoptions(error_s):
     held_s = time.time() - 7.5
     assert on_our_clock(Adoption(1, "", held_s + error_s)).held_s == pytest.approx(held_s, abs=1e-3)
+
+
+async def test_a_simulated_clock_knows_its_next_timer_and_runs_only_those_that_are_due():
+    clock = SimulatedClock(0.0)
+    early, late, cancelled = (asyncio.create_task(clock.sleep_until(due_s)) for due_s in (3.0, 10.0, 1.0))
+    await asyncio.sleep(0)
+    cancelled.cancel()
+    await asyncio.sleep(0)
+    assert clock.next_timer_s() == 3.0
+    clock.set_without_waking(3.0)
+    await asyncio.sleep(0)
+    assert not early.done()
+    clock.wake_sleepers()
+    await early
+    assert (late.done(), clock.next_timer_s()) == (False, 10.0)
+    late.cancel()
+
+
+# Telling when farms and owners have handled each other's messages.
+
+
+class Counted:
+    def __init__(self, sent=0, received=0):
+        self.sent, self.received, self.on_received = sent, received, lambda: None
+
+    def receive(self):
+        self.received += 1
+        self.on_received()
+
+
+async def is_waiting(task):
+    return not (await asyncio.wait([task], timeout=0.05))[0]
+
+
+async def test_only_connections_that_are_new_or_have_sent_something_are_reported():
+    connections = {"a": Counted(sent=2), "b": Counted(sent=5)}
+    counts = MessageCounts(lambda: connections)
+    assert await counts.newly_sent() == {"a": 2, "b": 5}
+    assert await counts.newly_sent() == {}
+    connections["a"].sent += 1
+    connections["b"] = Counted(sent=5)
+    assert await counts.newly_sent() == {"a": 3, "b": 5}
+
+
+async def test_catching_up_waits_for_every_message_on_every_connection():
+    connections = {"a": Counted(), "b": Counted()}
+    counts = MessageCounts(lambda: connections)
+    await counts.newly_sent()
+    waiting = asyncio.create_task(counts.catch_up({"a": 2, "b": 1}, 60))
+    for site_id in "aba":
+        assert await is_waiting(waiting)
+        connections[site_id].receive()
+    assert not await is_waiting(waiting)
+
+
+async def test_a_connection_that_ends_or_is_replaced_is_not_waited_for():
+    connections = {"ends": Counted(), "replaced": Counted(received=8)}
+    counts = MessageCounts(lambda: connections)
+    await counts.newly_sent()
+    connections["replaced"] = Counted()
+    waiting = asyncio.create_task(counts.catch_up({"replaced": 9, "ends": 1, "unknown": 1}, 60))
+    assert await is_waiting(waiting)
+    connections.pop("ends").on_received()
+    assert not await is_waiting(waiting)
+
+
+async def test_messages_that_never_come_are_given_up():
+    counts = MessageCounts({"a": Counted()}.copy)
+    await counts.newly_sent()
+    async with asyncio.timeout(30):
+        await counts.catch_up({"a": 1}, 0.01)
 
 
 # The recorder's packed control steps and live signals.
