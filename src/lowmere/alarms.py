@@ -35,6 +35,7 @@ class AlarmKind(StrEnum):
     SECOND_METER_MISSING = "second_meter_missing", NOTICE
     METER_FAULT = "meter_fault", ALARM
     METERS_DIFFER = "meters_differ", ALARM
+    NO_LIVE_SUM = "no_live_sum", NOTICE
     DRAW_NOT_RECORDED = "draw_not_recorded", ALARM
 
     # The meter against the farms' summed draw

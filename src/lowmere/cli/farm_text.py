@@ -65,9 +65,11 @@ def _now(live: RunningStatus) -> Iterator[str]:
     connection = "NOT STATED" if live.import_kw == UNSTATED_KW else f"{live.import_kw:g} kW"
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
-    if hold := live.hold:
-        part = f" and {hold.firm_part:.0%} of its firm charging at its usual load" if hold.firm_part else ""
-        yield f"           charging is held to {hold.left_kw:.1f} kW{part} until a signal or a later round"
+    if (grant_kw := live.grant_kw) is not None:
+        granted = (
+            f"may charge {grant_kw:.1f} kW" if grant_kw >= 0 else f"asked to discharge {-grant_kw:.1f} kW"
+        )
+        yield f"  grant    {granted}"
     if live.load_kw is None or live.stored_kwh is None:
         yield f"  battery  {_measured(live)}; told to be idle, until the problems above are put right"
         return

@@ -235,7 +235,7 @@ class Session:
             reply = self._handler.hear(message)
             self._heard_s = time.monotonic()
             if isinstance(message, messages.Signal):
-                self._signalled_s = -math.inf if message.level is None else self._heard_s
+                self._signalled_s = self._heard_s
             if reply:
                 await connection.send(reply)
 

@@ -23,7 +23,6 @@ from lowmere.farm.health import FaultFilter
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
-from lowmere.farm.withheld import WithheldFile
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
@@ -44,7 +43,7 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        files = WithheldFile(Path(config.data_dir)), GaugeFile(Path(config.data_dir))
+        files = (GaugeFile(Path(config.data_dir)),)
         self.loop = ControlLoop(self.round_client, driver, self._writer, *files, clock, config.shadow)
 
     async def run(self) -> None:
@@ -88,7 +87,7 @@ class FarmApp:
         await self._writer.write(4 * SEND_WAIT_S)  # The command reads savings and messages from the file.
         machine, loop, limit = self.round_client.machine, self.loop, self._import_limit()
         sample, command, bounds = loop.sample, loop.command, loop.command.bounds
-        ceiling_kw = bounds and (bounds.bold_kw if limit.kind == "bold" else bounds.firm_kw)
+        ceiling_kw = bounds and (bounds.award_kw if limit.kind == "bold" else bounds.allowance_kw)
         active = machine.limits.active_limits(self.round_client.moment())
         within_kw = local.binding_share_kw(machine.site, self._interval(), active)
         return RunningStatus(
@@ -110,7 +109,7 @@ class FarmApp:
             stored_kwh=sample.stored_kwh if command.is_tracked else None,
             ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
             limit=limit,
-            hold=loop.hold,
+            grant_kw=float(loop.battery.control_state["grant_kw"]) if command.bounds else None,
             plan=self._plan(),
         )
 
@@ -123,23 +122,24 @@ class FarmApp:
             return ImportLimit("firm", "it has no battery to steer")
         if not bounds:
             return ImportLimit("firm", "it can't steer the battery")
-        level = _finite(machine.battery.signal_level(moment))
+        signal = machine.battery.fresh_signal(moment.uptime_s)
+        level = signal and (-max(signal.discharge, 0.0) or 1 - signal.cut)
         if machine.limits.check_refusal:
             why = "it could not answer the last check"
         elif self._why_in_fallback():
             why = "it is in fallback"
         elif not (machine.outcome and machine.outcome.limit.cleared):
-            why = "the last round took no bids, as on a feeder with no meter"
-        elif bounds.bold_kw <= bounds.firm_kw:
+            why = "the last round sold nothing"
+        elif bounds.award_kw <= bounds.allowance_kw:
             why = "its bids were awarded no more at present"
-        elif level is not None and machine.battery.signal.is_firm_only:
-            why = "only one of the feeder's meters reports"
-        elif level is not None:
+        elif signal and not signal.releases_awards:
+            why = "the feeder's meters are in doubt, or only one reports"
+        elif signal:
             return ImportLimit("bold", "the live signal is fresh", level)
         elif controller.signal_trouble:
             why = f"it refuses the live signal: {controller.signal_trouble}"
         else:
-            why = machine.battery.signal.why_no_level(moment.uptime_s)
+            why = machine.battery.signal.why_none(moment.uptime_s)
         return ImportLimit("firm", why, level)
 
     def _why_in_fallback(self) -> str | None:

@@ -13,14 +13,13 @@ from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.database import IntervalRecord
 from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.round_client import RoundClient
-from lowmere.farm.withheld import WRITE_WAIT_S, Withheld, WithheldFile
-from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.runtime.clock import INTERVAL_S, Clock
 
 log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
-UNTOLD_KW = 0.1  # A hold that takes less is not worth a line in the status.
+WRITE_WAIT_S = 1.0  # A slower write goes on by itself, as the battery can't wait.
 
 
 class ControlLoop:
@@ -31,7 +30,6 @@ class ControlLoop:
         controller: RoundClient,
         driver: Driver,
         writer: BufferedWriter,
-        withheld_file: WithheldFile,
         gauge_file: GaugeFile,
         clock: Clock,
         shadow: bool,
@@ -45,17 +43,13 @@ class ControlLoop:
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
-        self._withheld_file, self._gauge_file = withheld_file, gauge_file
+        self._gauge_file = gauge_file
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
-        self._has_heard_outcome = False  # since it started
         self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
 
     async def resume(self) -> None:
-        """Take up the readings, the interval in progress and what was withheld, from before a restart."""
-        state, withheld = self.battery.control_state, self._withheld_file.load()
-        state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
-        state["firm_part"] = withheld.firm_part
-
+        """Take up the readings and the interval in progress, from before a restart."""
+        state = self.battery.control_state
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
             count, floor_kwh = self._gauge_file.load()
             self.battery.response.resume(self._clock.uptime_s(), self._gauge_file.load_unshown())
@@ -103,7 +97,6 @@ class ControlLoop:
             await self._driver.close()
         except Exception as error:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
-        await self._withheld_file.save(self._withheld())
         if self.battery.site.backup_kwh:
             gauge, unshown = self.battery.gauge, self.battery.response.unshown
             await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge, None, unshown)
@@ -111,10 +104,8 @@ class ControlLoop:
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
         sample = await self._read()
-        await self._round_client.await_due_signal()
-        await self._hold_if_unrecorded()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
-        self.command = command = self._round_client.turn(sample, self._round_client.open_wait_s)
+        self.command = command = self._round_client.turn(sample)
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
@@ -128,21 +119,6 @@ class ControlLoop:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
-        await self._keep_withheld(is_confirmed)
-
-    async def _hold_if_unrecorded(self) -> None:
-        """Withhold everything if its first outcome is of a metered round that it has no record of.
-
-        Its disk is lost, old or full, or it was off. So it can't know what that round's signals withheld.
-        """
-        trust = self._round_client.machine.trust
-        if self._has_heard_outcome or trust.rebooted or not (outcome := trust.outcome):
-            return
-        self._has_heard_outcome = True
-        if outcome.policy.allowances.headroom and (
-            outcome.round not in trust.saved.bids or await self._withheld_file.refuses_writes()
-        ):
-            self.battery.note_while_idle(self._round_client.moment(), outcome, 0.0)
 
     async def _keep_floor(self, setpoint_kw: float) -> None:
         """Save the least charge that this command can leave. Only a discharge waits for the write."""
@@ -150,31 +126,6 @@ class ControlLoop:
         lasts_s = COMMAND_TIMEOUT_S + self.battery.response.assumed_s
         if gauge.move_floor(self._clock.uptime_s(), setpoint_kw, lasts_s, site):
             await self._gauge_file.save(None, gauge, WRITE_WAIT_S if setpoint_kw < 0 else 0.0)
-
-    async def _keep_withheld(self, is_clock_confirmed: bool) -> None:
-        state, moment = self.battery.control_state, self._round_client.moment()
-        if is_clock_confirmed:  # Only then is a hold surely from the future, where no round would end it.
-            state["withheld_s"] = min(state["withheld_s"].item(), moment.now_s + MAX_SKEW_S)
-        if math.isnan(self.battery.signal_level(moment)):
-            await self._withheld_file.save(self._withheld())
-        else:
-            await self._withheld_file.save_while_live(self._withheld(), moment.now_s)
-
-    @property
-    def hold(self) -> Withheld | None:
-        """What a lapsed signal is holding the battery to; None if nothing is."""
-        withheld, bounds = self._withheld(), self.command.bounds
-        has_lapsed = math.isnan(self.battery.signal_level(self._round_client.moment()))
-        if not (has_lapsed and bounds and bounds.checked_s < withheld.at_s):
-            return None
-        room_kw = bounds.firm_kw - self.battery.control_state["load_kw"]
-        is_light = room_kw > withheld.left_kw + max(bounds.usual_room_kw, 0.0) + UNTOLD_KW
-        return withheld if withheld.firm_part < 1 or is_light else None
-
-    def _withheld(self) -> Withheld:
-        state = self.battery.control_state
-        at_s, left_kw, part = (state[name].item() for name in ("withheld_s", "withheld_to_kw", "firm_part"))
-        return Withheld(at_s, left_kw, part) if at_s else Withheld()
 
     async def _read(self) -> DeviceSample:
         try:
@@ -201,9 +152,4 @@ class ControlLoop:
             except Exception as error:
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
-            level = self.battery.signal_level(self._round_client.moment())
-            if command.troubles or math.isnan(level):
-                self.battery.slow_start.stopped(now_s)
-            else:
-                self.battery.slow_start.followed(now_s, level, hold_s)
         return {}

@@ -11,7 +11,6 @@ from pathlib import Path
 from lowmere.client.connection import Connector, dialler
 from lowmere.client.session import Session
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.core.grid.time import OPEN_WAIT_S
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
@@ -44,7 +43,6 @@ from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 
 log = logging.getLogger(__name__)
 
-NEXT_SIGNAL_S = 0.5  # the longest that the battery waits, after an outcome, for that outcome's first signal
 FRESH_S = 30.0  # A message that waited for longer than this must not be taken to show a fast clock.
 
 
@@ -85,7 +83,6 @@ class RoundClient:
         self._fresh_until_s = math.inf  # the uptime until which no message can have waited for over FRESH_S
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
-        self._signal_due_s = -math.inf
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # why the last save failed
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
@@ -96,11 +93,6 @@ class RoundClient:
     def skew_s(self) -> float:
         """By how much our clock is ahead of the coordinator's, counting any setting of it since."""
         return 0.0 if self._true_boot_s is None else _boot_s() - self._true_boot_s
-
-    @property
-    def open_wait_s(self) -> float:
-        """For how long after a round's start, by our clock, it is not yet taken for missed."""
-        return OPEN_WAIT_S + min(max(self.skew_s, 0.0), MAX_SKEW_S)
 
     @property
     def clock_is_wrong(self) -> bool:
@@ -128,14 +120,11 @@ class RoundClient:
         self.machine.trust.use_keys(identity)
         self.link.hang_up()
 
-    def turn(self, sample: DeviceSample, open_wait_s: float = 0.0) -> BatteryCommand:
-        """The battery controller's answer to a sample taken now.
-
-        `open_wait_s` allows for an `Open` that is on its way. In simulated time, messages take none.
-        """
+    def turn(self, sample: DeviceSample) -> BatteryCommand:
+        """The battery controller's answer to a sample taken now."""
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
         trouble = f"{self.skew_s:+.0f} s from the coordinator's" if self.clock_is_wrong else ""
-        return self.machine.battery.turn(self.moment(), sample, open_wait_s, trouble)
+        return self.machine.battery.turn(self.moment(), sample, trouble)
 
     def hello(self, lost: str | None) -> Hello:
         """The first message on a connection. `lost` is the owner that it has just lost."""
@@ -167,19 +156,7 @@ class RoundClient:
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
         if isinstance(message, Open | NewRoundInputs | SignedOutcome | FallBack | SiteConfig):
             self.news.set()
-        had_signal = self._has_signal()
-        reply = self._react(message) if isinstance(message, Instruction) else None
-        if isinstance(message, SignedOutcome) and had_signal and not self._has_signal():
-            self._signal_due_s = time.monotonic() + NEXT_SIGNAL_S
-        return reply
-
-    async def await_due_signal(self) -> None:
-        """Wait briefly for a new outcome's first live signal, if that outcome has just voided the last one.
-
-        A command between the two would take every battery on the feeder to its firm limit and back.
-        """
-        while time.monotonic() < self._signal_due_s and not self._has_signal():
-            await asyncio.sleep(NEXT_SIGNAL_S / 50)
+        return self._react(message) if isinstance(message, Instruction) else None
 
     def _take_list(self) -> None:
         """Gives the machine a newer replica list, and has the owner say everything again."""
@@ -190,9 +167,6 @@ class RoundClient:
             self.link.forget_owner()
             self.news.set()
 
-    def _has_signal(self) -> bool:
-        return self.machine.battery.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None
-
     def is_owed_a_message(self) -> bool:
         """Whether the owner should be sending something now, so that silence means it has failed."""
         if self._open is None:
@@ -202,9 +176,9 @@ class RoundClient:
         return time.monotonic() >= self._quiet_until_s
 
     def _take_signal(self, message: Signal | Pong) -> Ping | None:
-        """Wakes the control loop if the level has changed. A pong gets no answer, so pings can't loop."""
+        """Wakes the control loop if there is a new signal. A pong gets no answer, so pings can't loop."""
         receiver, uptime_s = self.machine.battery.signal, self._clock.uptime_s()
-        was = receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only
+        was = receiver.held
         if isinstance(message, Pong):
             receiver.synchronised(message)
         else:
@@ -216,7 +190,7 @@ class RoundClient:
                 self.signal_trouble = str(error)
                 return None
             self.signal_trouble = ""
-        if (receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only) != was:
+        if receiver.held != was:
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(self._vouched_s(), uptime_s) if must_ping else None

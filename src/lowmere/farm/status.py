@@ -15,7 +15,6 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.errors import UserError
-from lowmere.farm.withheld import Withheld
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +62,7 @@ class RunningStatus(Struct, frozen=True):
     limit: ImportLimit
     plan: list[PlannedStep]
     within_kw: float | None = None  # in fallback: the share, as any temporary cap scales it
-    hold: Withheld | None = None  # that a lapsed signal has left
+    grant_kw: float | None = None  # the most that it may charge now; negative if it is asked to discharge
 
 
 def claim(folder: Path) -> int:

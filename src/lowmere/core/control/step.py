@@ -4,15 +4,12 @@ Every setpoint comes from `turn`: it validates a sample, and takes a `step` on i
 3 s, and the simulators every 5 s. It does no I/O, and keeps what it remembers in a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
-`limit` the bold import limit while there is a fresh live signal and the firm one otherwise:
+`limit` the award while a fresh live signal releases it, and the fallback allowance otherwise:
 
+    battery <= grant                                  see grant.py; storing its own surplus needs none
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
     battery <= room(share)                            in fallback
     battery <= max(0, import_kw - load)               a fuse knows no means
-    battery <= signal * what it would charge          if the signal is positive, and at most HOLDING_LEVEL
-    battery <= signal * min(load, battery kW)         if it is not: the feeder asks for discharge
-    battery <= what the last signal left it           once that has lapsed, until a later round is heard;
-               + part * its usual firm charging       `part` is 0 up to HOLDING_LEVEL, and rises to 1 at 1
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
@@ -20,12 +17,10 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
 that the battery has taken in it so far, and `soon` is about SOON_S.
 
 `room` is the power that ends the interval with its mean draw at the bound, if the load stays. So when the
-load jumps or the signal lapses, the battery first backs off and then gives back what it has charged in this
-interval. A mean that is already over the limit is made good `soon`, and not over all that is `left`: later
-the load may be too high for that, or too low to take any discharge.
-
-Losing the signal never releases what it withheld: the feeder's meter may have shown load that the firm limit
-was not checked for, and only the next round will see it.
+load jumps, the battery first backs off and then gives back what it has charged in this interval. A mean that
+is already over the limit is made good `soon`, and not over all that is `left`: later the load may be too high
+for that, or too low to take any discharge. What it charged under a grant fitted the feeder's measured draw,
+so a lapse asks for none of that back.
 """
 
 import math
@@ -34,6 +29,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
+from lowmere.core.control.grant import renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
 from lowmere.core.control.tracking import (
@@ -41,6 +37,7 @@ from lowmere.core.control.tracking import (
     COVERED,
     DEMAND,
     DRAW,
+    INTERVAL,
     LATE_S,
     LOAD,
     SETPOINT,
@@ -51,15 +48,12 @@ from lowmere.core.control.tracking import (
 )
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.settings import HOLDING_LEVEL
 
-NO_SIGNAL = math.nan
 SOON_S = 15.0  # or twice that if a figure is late, since the making up is then seen late too
 # A correction is spread over at least this many of the battery's response times, or it would overshoot.
 RESPONSES = 3.0
 # Of the connection: a smaller excess may be a meter's noise, while the battery charges right up to it.
 METER_NOISE = 0.02
-SHOWN_S = 30.0  # longer than a signal lives, so charging that has lasted this long began before the last one
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 # Discharge slows as the charge nears `backup_kwh`, so that a late gauge or a last command can't go below it.
 BACKUP_TAPER_S = 45.0
@@ -70,13 +64,11 @@ REFILL_SLACK = 0.02
 class Bounds(NamedTuple):
     """What binds a farm's battery in one interval. Limits are on the farm's draw, in kW."""
 
-    firm_kw: float  # the import limit with no live signal; -inf where charging is disabled
-    bold_kw: float  # and with one; the firm limit again if that signal can only withhold
+    allowance_kw: float  # the fallback allowance, which needs no signal; -inf where it may not charge
+    award_kw: float  # what the sale gave it, which only a grant releases
     share_kw: float = math.inf  # finite only in fallback
     import_kw: float = math.inf  # the connection, which bounds every sample and not just the mean
     backup_kwh: float = 0.0
-    checked_s: float = 0.0  # the start of the round that checked the limits
-    usual_room_kw: float = math.inf  # under the firm limit at the farm's usual load, as the check summed it
 
 
 class StepInputs(NamedTuple):
@@ -91,11 +83,11 @@ IDLE = StepInputs(Targets(), Bounds(-math.inf, -math.inf), BatteryParams(0.0, 0.
 
 
 @numba.njit(cache=True)
-def turn(state, clocks, figures, ratings, inputs, signal, firm_only):  # type: ignore[no-untyped-def]
+def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-untyped-def]
     """The validator's verdict on a sample. The battery's kW until the next is left in `state.setpoint_kw`.
 
     `clocks` is the time and the uptime in s. `figures` is the meter's, the solar's and the battery's kW, and
-    the stored kWh. A signal that is `firm_only` can withhold charging, but releases none beyond firm.
+    the stored kWh. `signal` is the newest `HeardSignal`, however old.
     """
     (now_s, uptime_s), (grid_kw, solar_kw, battery_kw, stored_kwh) = clocks, figures
     verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
@@ -105,23 +97,20 @@ def turn(state, clocks, figures, ratings, inputs, signal, firm_only):  # type: i
         if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
-        if firm_only:
-            bounds = inputs.bounds
-            inputs = StepInputs(inputs.targets, Bounds(bounds[0], bounds[0], *bounds[2:]), inputs.battery)
-        state.setpoint_kw = throttle * step(state, sample, inputs, signal) + 0.0  # never -0.0
+        renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
+        state.setpoint_kw = throttle * step(state, sample, inputs) + 0.0  # never -0.0
     return verdict
 
 
 @numba.njit(cache=True)
-def step(state, sample, inputs, signal):  # type: ignore[no-untyped-def]
+def step(state, sample, inputs):  # type: ignore[no-untyped-def]
     """The battery's kW until the next sample; positive is charging.
 
-    `state` is a `STATE` record, which is updated. `signal` is the live signal's level, from -1 to 1, or
-    NO_SIGNAL if the farm has no fresh one.
+    `state` is a `STATE` record that holds the grant, and is updated.
     """
     targets, bounds, battery = inputs
     track(state, sample, _saving_per_h(sample, targets, battery))
-    limit_kw = bounds.firm_kw if np.isnan(signal) else bounds.bold_kw
+    limit_kw = bounds.award_kw if state.releases_awards else bounds.allowance_kw
     load_kw, left = _load_range_kw(state)[1], _left(state)
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
     wanted_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left)
@@ -129,17 +118,22 @@ def step(state, sample, inputs, signal):  # type: ignore[no-untyped-def]
     short_kwh = bounds.backup_kwh - slack_kwh - max(sample.stored_kwh, 0.0)
     if short_kwh > 0:
         wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)
-    return bounded_kw(state, sample, wanted_kw, bounds, battery, signal)
+    return bounded_kw(state, sample, wanted_kw, bounds, battery)
 
 
 @numba.njit(cache=True)
-def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: ignore[no-untyped-def]
-    """As much of `wanted_kw` as the bounds and the signal allow. Unsampled time counts as at the bound."""
-    limit_kw = bounds.firm_kw if np.isnan(signal) else bounds.bold_kw
+def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-untyped-def]
+    """As much of `wanted_kw` as the bounds and the grant allow. Unsampled time counts as at the bound."""
+    limit_kw = mean_limit_kw = bounds.allowance_kw
+    if state.releases_awards:
+        limit_kw = mean_limit_kw = bounds.award_kw
+        state.awarded_in = state.mean[INTERVAL]
+    elif state.awarded_in == state.mean[INTERVAL]:
+        mean_limit_kw = max(limit_kw, bounds.award_kw)
     (least_load_kw, load_kw), left = _load_range_kw(state), _left(state)
     into_s, covered_s = state.now_s % INTERVAL_S, state.mean[COVERED]
     pace = past_to_left = covered_s / INTERVAL_S / left
-    if limit_kw > -np.inf and _spare_kw(state, limit_kw) < 0:
+    if mean_limit_kw > -np.inf and _spare_kw(state, mean_limit_kw) < 0:
         soon_s = max(SOON_S * (2 if state.meter_sync_score < 0 else 1), RESPONSES * state.response_s)
         pace = covered_s / min(soon_s, INTERVAL_S - into_s)
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
@@ -148,17 +142,11 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
         battery.kw,
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
         _connection_room_kw(state, load_kw, bounds.import_kw),
-        max(_room_kw(state, load_kw, limit_kw, pace), -charged_kw * pace),
+        max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
     )
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
-    if not np.isnan(signal):
-        if signal <= HOLDING_LEVEL:
-            power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
-        note_signal(state, state.now_s, signal, max(power_kw, 0.0))
-    elif bounds.checked_s < state.withheld_s:
-        added_kw = state.firm_part * max(min(power_kw, bounds.usual_room_kw), 0.0)
-        power_kw = min(power_kw, state.withheld_to_kw + added_kw)
+    power_kw = min(power_kw, max(state.grant_kw, -most_out_kw if load_kw >= 0 else -load_kw))
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
     lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else 1 - into_s / INTERVAL_S
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
@@ -168,24 +156,6 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     if over_kw > most_out_kw and over_kw * STEADY_S > _spare_kw(state, bounds.share_kw) * covered_s:
         most_out_kw = over_kw
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0
-
-
-@numba.njit(cache=True)
-def note_signal(state, now_s, signal, charging_kw):  # type: ignore[no-untyped-def]
-    """Remember what the battery must keep to if this signal lapses.
-
-    A rise in charging counts once it has lasted SHOWN_S. Until then, the feeder's meters may have shown it to
-    no signal, and its room may have been given to other farms.
-    """
-    state.withheld_s = now_s  # At level 1 too: that found room for its usual firm charging, and no more.
-    state.firm_part = max(signal - HOLDING_LEVEL, 0.0) / (1 - HOLDING_LEVEL)
-    lasted_s = now_s - state.lasting_since_s
-    if not 0 <= lasted_s < 2 * SHOWN_S:  # It has had no signal lately.
-        state.withheld_to_kw, state.lasting_kw, state.lasting_since_s = charging_kw, charging_kw, now_s
-    elif lasted_s >= SHOWN_S:
-        state.withheld_to_kw, state.lasting_kw, state.lasting_since_s = state.lasting_kw, charging_kw, now_s
-    state.withheld_to_kw = min(state.withheld_to_kw, charging_kw)
-    state.lasting_kw = min(state.lasting_kw, charging_kw)
 
 
 @numba.njit(cache=True, inline="always")

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numba
 import numpy as np
 
+from lowmere.core.control.grant import GRANT_FIELDS
 from lowmere.core.grid.time import INTERVAL_S
 
 # A figure is one device's reported value. It is late if it trails the other device's.
@@ -34,11 +35,8 @@ STATE = np.dtype(
         ("count", "i8"),
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
         ("setpoint_kw", "f8"),  # as last commanded
-        ("withheld_to_kw", "f8"),  # the charging that the last signal left
-        ("withheld_s", "f8"),  # when it last had one; 0 if it has had none
-        ("firm_part", "f8"),  # of its firm charging, that this signal lets it add to `withheld_to_kw`
-        ("lasting_kw", "f8"),  # the least charging under a signal
-        ("lasting_since_s", "f8"),  # since this time
+        ("awarded_in", "f8"),  # the last interval in which a signal released its award
+        *GRANT_FIELDS,
         ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power
         # The site meter validator's:
         ("largest_kw", "f8"),  # of the figures that were believed, fading
@@ -84,7 +82,8 @@ class IntervalMean(NamedTuple):
 def new_states(count: int) -> Any:
     """An array of `STATE` records that have seen no sample."""
     states = np.zeros(count, STATE)
-    states["now_s"] = states["peak_kw"] = states["largest_s"] = states["lasting_since_s"] = -np.inf
+    states["now_s"] = states["peak_kw"] = states["largest_s"] = states["signal_s"] = -np.inf
+    states["awarded_in"], states["lapses_s"] = -1, np.inf
     states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1

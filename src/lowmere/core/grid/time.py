@@ -6,7 +6,6 @@ from typing import NamedTuple
 INTERVAL_S = 900
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
-OPEN_WAIT_S = 30.0  # for which a farm awaits a round's `Open`: enough for a slow network, or a new owner
 
 
 class Timetable(NamedTuple):

@@ -1,1 +1,1 @@
-"""The live loop's feedback control: from a feeder's meters to the signal that scales charging down."""
+"""The owner's side of the live loop: from a feeder's measured draw to the signal that sets farms' grants."""

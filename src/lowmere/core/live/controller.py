@@ -1,475 +1,285 @@
-"""The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
+"""The owner's side of the live loop: readings of the feeder's draw go in, and decisions come out.
 
-A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
-If it is given that one's level and means, it takes them over. Times are on the feeder's clock.
+With two meters it steers by the higher. With fewer it steers by the live sum of the farms' own meters, plus a
+reserve. It never takes both: a meter less that sum would show the draw of a farm that is missing from it.
+
+A pure machine, and all in memory: a new owner needs nothing from the last. Times are on the feeder's clock.
 """
 
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.core.grid.tariff import caps_kw, steep_falls
+from lowmere.core.grid.arrays import Bools, pack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits import settings
-from lowmere.core.limits.settings import HOLDING_LEVEL
-from lowmere.core.live.absences import Absences
-from lowmere.core.live.interface import CapsInForce, FeedbackInputs, Metering, RoundChecked, RoundNews
-from lowmere.core.live.meter_monitor import BY_COMPARISON, IMPOSSIBLE, FeederMeterMonitor, MeterFault
-from lowmere.core.live.regulator import PERIOD_S, Regulator, margin
+from lowmere.core.limits.reserve import live_limits
+from lowmere.core.live.farms_sum import FarmsSum
+from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNews
+from lowmere.core.live.ledger import Ledger
+from lowmere.core.live.means import HOLD_S, IntervalMeans, MeasuredInterval, breach_alarm
+from lowmere.core.live.meter_monitor import METER_ERROR
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters
+from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.live.response_time import ResponseTimes
-from lowmere.core.live.returns import STEADY_S, Returns
-from lowmere.core.live.span_guard import LOOK_AHEAD_S, SpanGuard
+from lowmere.core.live.status import LiveStatus
+from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges, SumReading
 
-COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
-METERS_NEEDED = 2  # for the bold allowance, since one meter can't show that it reads low
-KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
-ALARM_AFTER_S = 60.0  # of a meter's silence, so that a change of owner raises none
-_FAULTS: dict[MeterFault, str] = {
-    "silent": "has sent no reading, and is not used",
-    "late": "sends its readings too late, and is not used",
-    "stuck": "is stuck at one value, and is not used",
-    "impossible": f"reads over {IMPOSSIBLE} times the cap, and is not used",
-    "frozen": "does not follow the changes that another meter shows, so one is wrong. It is not used",
-    "higher": "read far more than both the cap and another meter, and is not used",
-    "lower": "reads less than another meter, so one of them is wrong. The signal goes by the higher",
-}
+LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
+EXCESS_LIFE_S = 30.0  # of a lone meter's word
+NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 
 
-class Broadcast(NamedTuple):
-    """What to tell the farms."""
+class _Sent(NamedTuple):
+    """The last decision, and what it rested on."""
 
-    level: float | None  # None sends them to their firm limit at once
-    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
-
-
-_NOT_RESUMED = -math.inf, Broadcast(None), 0.0
-
-
-class LiveStatus(Struct, frozen=True):
-    """The feeder at this moment, for the operator."""
-
-    draw_kw: float | None  # the highest fresh reading; None if there is none
-    measured_s: float | None
-    mean_kw: float | None  # in this interval so far
-    cap_kw: float
-    level: float | None  # of the signal; None while none is sent
-    why_no_signal: str  # empty while one is sent
-    meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
-    alarms: tuple[Alarm, ...]  # about the meters
-    is_doubted: bool  # The farms' summed draw shows that the reading is too low, so it is not steered by.
-    firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
-    bold_room_kw: float | None  # and at level 1
-    firm_only: bool = False  # Too few meters report, so a signal can only withhold.
-    over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
-    response_s: float = 0.0  # that the signal allows for batteries to answer it
-    notices: tuple[Alarm, ...] = ()  # about the batteries
-    on_fallback: bool = False  # Farms may have only fallback's allowance, so the level may be far too high.
-    away_kw: float = 0.0  # of the batteries at farms that have left, and for which room is kept
-
-
-class MeasuredInterval(NamedTuple):
-    """The readings of one interval, so far."""
-
-    covered_s: float
-    mean_kw: float
-    cap_kw: float  # its mean over the same time, since a cap may be set or cancelled at any moment
-    disputed_kw: float = 0.0  # of `mean_kw`: what a meter that is known to read lower did not show
-
-    @property
-    def is_covered(self) -> bool:
-        """Whether there were enough for its mean to count as known."""
-        return self.covered_s >= COVERED * INTERVAL_S
-
-    def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
-        """These readings and more of the same interval, together."""
-        covered_s = self.covered_s + more.covered_s
-        pairs = zip(self[1:], more[1:], strict=True)
-        return MeasuredInterval(covered_s, *(a + (b - a) * more.covered_s / covered_s for a, b in pairs))
+    at_s: float
+    decision: Decision
+    seen: Measurement
+    reserves_kw: dict[str, float]
 
 
 class FeederController:
-    """Judges a feeder's meters, keeps their interval means, and decides the signal."""
+    """Measures one feeder's draw, keeps its interval means, and decides its signal."""
 
     def __init__(self) -> None:
-        self.responses, self.absences = ResponseTimes(), Absences()
-        self._returns = Returns()
-        self._usual_cap_kw = 0.0
-        self._firm_only = True  # as of the last tick
-        self._first_read_s = math.inf  # since the last time that no meter reported
-        self.cap_kw: Floats | None = None  # by slot; None with no meter
-        self._inputs: FeedbackInputs | None = None
-        self.revoked: tuple[str, ...] | None = None  # the feeder's revoked meters, once they are known
-        self._monitors: dict[str, FeederMeterMonitor] = {}
-        self._sound_s: dict[str, float] = {}  # when each meter last had no fault
-        self.intervals: dict[int, MeasuredInterval] = {}
-        self._regulator: Regulator | None = None
-        self._spans = SpanGuard(0.0)  # made afresh whenever the level is
-        self._began_s = math.inf  # at the first tick
-        self._looked_s = -math.inf  # at the last
-        self._known_s = -math.inf  # at the last tick or reading
-        self._read_s = self._ticked_s = self._counted_s = -math.inf
-        self._sent: float | None = None
-        self._needed_in = -1  # the last interval in which a signal could matter
-        self._was_sent_in_round = False  # If so, silence would leave farms a hold until the next outcome.
-        self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
-        self._resumed = _NOT_RESUMED  # when the last owner's signal expires, that signal, and its span
-        self._checked = RoundChecked(None)
-        self._all_start = False  # whether it has just been told that farms left fallback
-        self._was_on_fallback = False  # at the last level: whether farms may have taken its allowance unasked
-        self._was_firm_only = False  # at the last level
-        self._bold_until_s = 0.0  # until when a signal may have released more than the firm allowance
-        self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
+        self.responses = ResponseTimes()
+        self.site_ids: tuple[str, ...] = ()  # the installed sites, in the order of every array by farm
+        self.recipients: Bools = np.zeros(0, bool)  # Only these farms may be sent the last decision.
+        self._feeder: Feeder | None = None
+        self._merge_state = b""
+        self._cap_kw = self._sold_kw = [0.0] * DAY  # by slot
+        self._battery_kw = np.zeros(0)
+        self._ranges: dict[Quantity, Ranges] = {}
+        self._meters, self._means, self._regulator = FeederMeters(), IntervalMeans(), Regulator()
+        self._sums: FarmsSum | None = None
+        self._ledger: Ledger | None = None  # from the first tick with this roster
+        self._sum: SumReading | None = None  # the last of draws
+        self._excess = -math.inf, 0.0  # when a lone meter last answered, and its kW over the sum
+        self._sent: _Sent | None = None
+        self._has_new_reading = False
+        self._began_s = self._over_since_s = math.inf
+        self._known_s = -math.inf  # at the last tick
 
-    @property
-    def is_metered(self) -> bool:
-        """Whether the operator has the feeder steered by meters."""
-        return self.cap_kw is not None
+    # What it is told.
 
     def follow(self, *news: RoundNews) -> None:
         """Take what the round machine has to tell, oldest first."""
+        was = self._feeder, self._merge_state
         for each in news:
             if isinstance(each, CapsInForce):
-                feeder, outlook = each
-                self._price_falls = steep_falls(outlook)
-                self.responses.begin(feeder)
-                self.absences.begin(feeder)
-                self.cap_kw = caps_kw(outlook) if feeder.metered else None
-                self._usual_cap_kw = feeder.cap_kw
+                self._feeder, self._cap_kw = each.feeder, caps_kw(each.outlook).tolist()
             else:
-                if each.ends_fallback or self._is_span_estimated:
-                    self.end_fallback()
-                self._inputs, self._checked, self._was_sent_in_round = each.inputs, each, False
-                self.absences.note_outcome()
+                self._merge_state = each.merge_state
+        if news and (feeder := self._feeder) and was != (feeder, self._merge_state):
+            bounds, sold_kw = live_limits(feeder, self._merge_state)
+            if tuple(bounds.site_ids) != self.site_ids or (bounds.battery_kw != self._battery_kw).any():
+                self.site_ids, self._battery_kw = tuple(bounds.site_ids), bounds.battery_kw
+                self._ledger = self._sum = None
+            self._sums, self._sold_kw = FarmsSum(feeder, bounds), sold_kw.tolist()
+            self._ranges = {
+                Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw),
+                Quantity.BATTERY: Ranges.of_batteries(bounds.battery_kw),
+            }
+            self.responses.begin(feeder)
 
-    def end_fallback(self) -> None:
-        """Start the level afresh at the next tick. In fallback it could rise with no effect on the draw."""
-        self._all_start = True
+    def begin(self, now_s: float) -> None:
+        """Note that it is in charge from now on, so that a lack of readings is told in time."""
+        self._began_s = min(self._began_s, now_s)
+        self._ledger = self._ledger or Ledger(now_s, self._battery_kw)
 
-    def resume(
-        self,
-        expires_s: float,
-        sent: Broadcast,
-        room_kw: tuple[float, float],
-        on_fallback: bool = False,
-        away_kw: float = 0.0,
-    ) -> None:
-        """Take the last owner's signal, which farms hold until `expires_s`. Call it before the first tick.
-
-        `room_kw` is the firm and the bold room that it was made for. The rest is as in its status.
-        """
-        self.absences.inherit(away_kw)
-        self._was_on_fallback, self._was_firm_only = on_fallback, sent.firm_only
-        self._bold_until_s = max(expires_s, 0.0)  # Its earlier signals are not known.
-        self._resumed = expires_s, sent, room_kw[0 if sent.firm_only else 1]
+    def enrol(self, meter_ids: Collection[str]) -> None:
+        """Take the feeder's enrolled meters, without the revoked."""
+        self._meters.enrol(meter_ids)
 
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
-        ours, self.intervals = self.intervals, dict(intervals)
-        for interval, measured in ours.items():
-            self._add(interval, measured)
-        for meter_id in meter_ids:
-            self._monitors.setdefault(meter_id, FeederMeterMonitor())
-            self._sound_s.setdefault(meter_id, now_s)
+        for interval, measured in sorted(intervals.items()):
+            self._means.add(interval, measured)
+        if so_far := intervals.get(now := int(now_s // INTERVAL_S)):
+            over_kw = so_far.mean_kw - so_far.disputed_kw - aim_kw(so_far.cap_kw, 0.0, 0.0)
+            self._regulator.inherit(now, max(over_kw, 0.0) * so_far.covered_s)
+        self._meters.expect(now_s, meter_ids)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
-        """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
-        if self.cap_kw is None:
+        """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
+        if self._feeder and self.is_metered and meter_id in self._meters.enrolled:
+            self._meters.read(now_s, meter_id, measured_s, kw, self._feeder.cap_kw)
+            if reading := self._meters.reading:
+                self._note_draw(now_s, reading.kw, reading.disputed_kw)
+
+    def read_sum(self, now_s: float, reading: SumReading) -> None:
+        """Take a live sum. It is dropped unless it is over the present `ranges`."""
+        if not self._sums or reading.quantity != self.quantity or len(reading.age) != len(self.site_ids):
             return
-        self._known_s = now_s
-        scale_kw = max(self._usual_cap_kw, float(self._inputs.idle_kw[_slot(now_s)]) if self._inputs else 0.0)
-        monitor = self._monitors.setdefault(meter_id, FeederMeterMonitor())
-        if monitor.arrived_s > now_s + settings.SILENT_S:  # The clock was set back, so this would seem old.
-            monitor = self._monitors[meter_id] = FeederMeterMonitor()
-            self._regulator = None
-        self._sound_s.setdefault(meter_id, now_s)
-        if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
-            monitor.note_impossible(now_s)
-            return
-        monitor.note(now_s, min(measured_s, now_s), kw, scale_kw)
-        fresh = [each for each in self._monitors.values() if each.is_fresh(now_s)]
-        for one in fresh:
-            one.compare([each for each in fresh if each is not one], scale_kw)
+        if self.is_metered:
+            self._meters.gain_check.note_sum(now_s, reading, self._battery_kw, self._cap_kw[_slot(now_s)])
+        else:
+            self._sum = reading
+            self._note_draw(now_s, *self._sums.draw_kw(reading))
 
-    def note_connected(self, now_s: float, site_ids: Container[str]) -> None:
-        """Take the farms that are connected, before a tick. That matters only while there is a level."""
-        if self._regulator:
-            self.absences.note(now_s, site_ids)
+    def read_excess(self, now_s: float, kw: float) -> None:
+        """Take a lone meter's word that it reads this much more than the last sum. It only lowers grants."""
+        self._excess = now_s, kw
 
-    def forget(self, meter_id: str) -> None:
-        """Drop a meter that has been revoked, and what it showed about the others."""
-        self._sound_s.pop(meter_id, None)
-        if self._monitors.pop(meter_id, None):
-            for monitor in self._monitors.values():
-                monitor.forget_comparisons()
+    def _note_draw(self, now_s: float, draw_kw: float, disputed_kw: float) -> None:
+        cap_kw, self._has_new_reading = self._cap_kw[_slot(now_s)], True
+        self._means.note(now_s, draw_kw, cap_kw, disputed_kw)
+        is_over = draw_kw - (0.0 if self.is_metered else disputed_kw) > cap_kw
+        self._over_since_s = min(self._over_since_s, now_s) if is_over else math.inf
 
-    def is_due(self, now_s: float) -> bool:
-        """Whether a tick would compute a new level. With none in force, the first reading is used at once."""
-        return not self._regulator or not 0 <= now_s - self._ticked_s < 0.9 * PERIOD_S
-
-    def awaits_a_reading(self, now_s: float) -> bool:
-        """Whether a meter that reports has sent nothing since the last level was computed."""
-        return any(each.arrived_s <= self._ticked_s for each in self._reporting(now_s))
-
-    def tick(self, now_s: float) -> Broadcast | None:
-        """What to send now; None if nothing is needed. A tick that is not due repeats the last level."""
-        self._began_s, self._looked_s, self._known_s = min(self._began_s, now_s), now_s, now_s
-        self._sound_s |= {name: now_s for name, each in self._monitors.items() if not each.fault(now_s)}
-        reporting = self._reporting(now_s)
-        self._returns.note(now_s, {name for name, each in self._monitors.items() if each in reporting})
-        firm_only = self._has_too_few_meters(now_s)
-        self._read_s = max(self._read_s, self._began_s) if firm_only else now_s
-        self._first_read_s = min(self._first_read_s, now_s) if reporting else math.inf
-        # Meters never start at the same instant, and the last owner's signal is still in force meanwhile.
-        is_starting = firm_only and not self._regulator and 0 <= now_s - self._first_read_s < PERIOD_S
-        inputs, monitor = self._inputs, None if is_starting else self._highest(reporting)
-        if monitor:
-            lower_kw = [each.kw for each in reporting if each.fault(now_s) == "lower"]
-            self._count(monitor, monitor.kw - min(lower_kw, default=monitor.kw))
-        self._firm_only = firm_only
-        is_over = monitor and self.cap_kw is not None and monitor.kw > self.cap_kw[_slot(now_s)]
-        self._under_cap_s = min(self._under_cap_s, now_s) if is_over else now_s
-        if not monitor or not inputs or not inputs.is_trusted or self.cap_kw is None:
-            was_sent, self._sent, self._regulator = self._sent, None, None
-            if now_s - self._began_s > settings.SILENT_S and now_s < self._resumed[0]:
-                was_sent, self._resumed = self._resumed[1].level, _NOT_RESUMED
-            return None if was_sent is None else Broadcast(None)
-        self._was_sent_in_round |= self._resumed[1].level is not None
-        level = self._level(now_s, monitor, inputs, float(self.cap_kw[_slot(now_s)]))
-        if level > HOLDING_LEVEL:
-            away_kw = self.absences.away(monitor.measured_s).least_kw
-            draw_kw = inputs.correction * monitor.kw + min(away_kw, self._span_kw(inputs, _slot(now_s)))
-            part = self._firm_part(now_s, draw_kw, inputs, self.cap_kw) if level == 1 else 0.0
-            level = HOLDING_LEVEL + part * (1 - HOLDING_LEVEL)
-        is_sold = inputs.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0
-        if is_sold and level > 0 and not firm_only:
-            self._bold_until_s = now_s + LOOK_AHEAD_S
-        was_holding = self._sent is not None and self._sent < 1  # Farms hold on until they hear a level of 1.
-        if level < 1 or was_holding or is_sold:
-            self._needed_in = int(now_s // INTERVAL_S)
-        self._was_sent_in_round |= self._needed_in == now_s // INTERVAL_S
-        self._sent = level if self._was_sent_in_round else None
-        return None if self._sent is None else Broadcast(level, firm_only)
-
-    def measured_kw(self, now: int) -> Floats:
-        """The mean draw in each of the four intervals before `now`; NaN where there were too few readings."""
-        intervals = (self.intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now))
-        return np.array([each.mean_kw if each and each.is_covered else np.nan for each in intervals])
-
-    def metering(self, now: int) -> Metering:
-        """What the check of the round that began in interval `now` needs to know, as of the last news."""
-        is_reading = not self._looked_s - self._read_s >= INTERVAL_S
-        breaches = tuple(
-            breach_alarm(interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.disputed_kw)
-            for interval, each in sorted(self.intervals.items())
-            if now - INTERVALS_PER_HOUR <= interval < now and each.is_covered and each.mean_kw > each.cap_kw
-        )
-        return Metering(
-            self.measured_kw(now), is_reading, breaches + self.alarms(self._known_s), revoked=self.revoked
-        )
-
-    def status(self, now_s: float) -> LiveStatus:
-        """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
-        now, inputs = int(now_s // INTERVAL_S), self._inputs
-        faults = {name: each.fault(now_s) for name, each in self._monitors.items()}
-        monitor = self._highest(self._reporting(now_s))
-        firm_kw, bold_kw = inputs.room_kw(now % DAY) if inputs else (None, None)
-        return LiveStatus(
-            draw_kw=monitor.kw if monitor else None,
-            measured_s=monitor.measured_s if monitor else None,
-            mean_kw=self.intervals[now].mean_kw if now in self.intervals else None,
-            cap_kw=0.0 if self.cap_kw is None else float(self.cap_kw[now % DAY]),
-            level=self._sent,
-            why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
-            meters=faults,
-            alarms=self.alarms(now_s),
-            is_doubted=bool(monitor and inputs and not inputs.is_trusted),
-            firm_room_kw=firm_kw,
-            bold_room_kw=bold_kw,
-            firm_only=self._has_too_few_meters(now_s),
-            over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
-            response_s=self.responses.allowed_s,
-            notices=self.responses.notices(),
-            on_fallback=self._was_on_fallback or self._is_span_estimated,
-            away_kw=self.absences.expected_kw,
-        )
-
-    def alarms(self, now_s: float) -> tuple[Alarm, ...]:
-        """What the operator must know about the meters."""
-        found = []
-        if len(self._monitors) < METERS_NEEDED and now_s - self._began_s >= ALARM_AFTER_S:
-            heard = "only one feeder meter of the two needed has" if self._monitors else "no feeder meter has"
-            text = f"{heard} sent a reading, so farms keep to their firm limits"
-            kind = AlarmKind.SECOND_METER_MISSING if self._monitors else AlarmKind.METER_MISSING
-            found.append(Alarm(kind, text))
-        for meter_id, monitor in sorted(self._monitors.items()):
-            if (fault := monitor.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
-                kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
-                found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
-            elif now_s - self._returns.unsteady_s.get(meter_id, now_s) >= STEADY_S + ALARM_AFTER_S:
-                text = (
-                    f"the feeder meter {meter_id} keeps dropping out, so it does not count as a second meter"
-                )
-                found.append(Alarm(AlarmKind.METER_FAULT, text))
-        return tuple(found)
+    # What it decides.
 
     @property
-    def _is_span_estimated(self) -> bool:
-        """If so, the level says as little of what farms charge as it does in fallback."""
-        return bool(self._inputs and self._inputs.is_estimated)
+    def is_metered(self) -> bool:
+        """Whether the feeder has enough meters to be steered by them."""
+        return bool(self._feeder and self._feeder.metered) and len(self._meters.enrolled) >= METERS_NEEDED
 
-    def _reporting(self, now_s: float) -> list[FeederMeterMonitor]:
-        return [each for each in self._monitors.values() if each.is_reporting(now_s)]
+    @property
+    def quantity(self) -> Quantity:
+        """What the feeder's live sum must add up."""
+        return Quantity.BATTERY if self.is_metered else Quantity.DRAW
 
-    def _has_too_few_meters(self, now_s: float) -> bool:
-        """Whether the bold allowance must be withheld. A meter that comes and goes is still steered by."""
-        steady = (each for name, each in self._monitors.items() if name not in self._returns.unsteady_s)
-        return sum(each.is_reporting(now_s) for each in steady) < METERS_NEEDED
+    @property
+    def ranges(self) -> Ranges | None:
+        """The ranges of that sum, in the order of `site_ids`; None until the roster is known."""
+        return self._ranges.get(self.quantity)
 
-    def _level(
-        self, now_s: float, monitor: FeederMeterMonitor, inputs: FeedbackInputs, cap_kw: float
-    ) -> float:
-        slot, draw_kw, is_due = _slot(now_s), inputs.correction * monitor.kw, self.is_due(now_s)
-        span_kw, response_s = self._span_kw(inputs, slot), self.responses.allowed_s
-        spare_kw = max((1 - margin(response_s)) * cap_kw - draw_kw, 0.0)
-        if not self._regulator:
-            first_level, fits_kw = self._first_level(now_s, inputs, draw_kw, spare_kw)
-            self._regulator, self._spans = Regulator(response_s, first_level), SpanGuard(fits_kw)
-            self._regulator.hold(1.0, now_s + response_s - PERIOD_S)
-        self._regulator.response_s = response_s
-        self._start_afresh(now_s, self._regulator, inputs)
-        away = self.absences.away(monitor.measured_s - response_s)
-        kept_kw = max(self._regulator.level, 0.0) * min(away.most_kw, span_kw)
-        spare_kw = max(spare_kw - kept_kw, 0.0)
-        coming_kw = self._span_kw(inputs, _slot(now_s + LOOK_AHEAD_S))
-        self._spans.fit(self._regulator, now_s, monitor.measured_s, (span_kw, coming_kw), spare_kw)
-        if not is_due:
-            return self._regulator.level
-        covered_s, mean_kw, mean_cap_kw, *_ = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, cap_kw))
-        mean_kw *= cap_kw / mean_cap_kw if mean_cap_kw else 1.0  # A new cap does not count backwards.
-        self._ticked_s, so_far = now_s, (covered_s, inputs.correction * mean_kw)
-        reading, idle_kw = (monitor.measured_s, draw_kw), float(inputs.idle_kw[slot])
-        # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
-        is_disputed = any(
-            each.fault(now_s) == "frozen" and each.kw > monitor.kw for each in self._monitors.values()
+    def is_due(self, now_s: float) -> bool:
+        """Whether it is time for a signal: every PERIOD_S, and sooner while the meters read over the cap.
+
+        It waits a little for a second meter's reading of the same moment. A cut is followed early only once
+        the reading can show it, or if the draw has risen further.
+        """
+        reading, sent = self._meters.reading, self._sent
+        waited_s = now_s - (sent.at_s if sent else self._began_s - 0.95 * PERIOD_S)
+        if not reading or 0 <= waited_s < LEAST_GAP_S:
+            return False
+        is_whole = reading.meters >= METERS_NEEDED and reading.newest_s - reading.oldest_s < LEAST_GAP_S
+        if not 0 <= waited_s < 0.95 * PERIOD_S + (0.0 if is_whole else LEAST_GAP_S):
+            return True
+        if not sent:
+            return False
+        is_news = not sent.decision.cut or reading.kw > sent.seen.draw_kw + 2 * sent.seen.noise_kw
+        is_shown = reading.oldest_s >= sent.at_s + sent.decision.response_s
+        return self._over_since_s <= now_s and (is_shown or (is_news and sent.decision.discharge <= 0))
+
+    def tick(self, now_s: float, connected: Bools | None = None) -> Decision | None:
+        """The next signal, for `recipients`; None with no new reading, which lets grants lapse in the end.
+
+        `connected` are the farms that can be sent it, and by default all.
+        """
+        if now_s < self._known_s:  # The clock was set back, so nothing that is dated still holds.
+            self._ledger, self._regulator, self._began_s = None, Regulator(), now_s
+        self.begin(now_s)
+        ledger, self._known_s = self._ledger, now_s
+        has_new_reading, self._has_new_reading = self._has_new_reading, False
+        if not (ledger and has_new_reading):
+            return None
+        response_s = self.responses.allowed_s
+        reached = self._battery_kw > 0 if connected is None else connected & (self._battery_kw > 0)
+        # A cap that is about to fall is met in time.
+        cap_kw = min(self._cap_kw[_slot(now_s)], self._cap_kw[_slot(now_s + response_s + PERIOD_S)])
+        if self.is_metered and (reading := self._meters.look(now_s)):
+            (check := self._meters.gain_check).expire(now_s)
+            self.recipients = reached
+            draw_kw, oldest_s = max(reading.kw, reading.kw / check.gain), reading.oldest_s
+            unseen_kw = ledger.unseen_kw(oldest_s, response_s)
+            battery_kw = float(self._battery_kw @ self.recipients)
+            figures = draw_kw, draw_kw - reading.kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
+            seen, reserves_kw = Measurement(oldest_s, *figures), dict[str, float]()
+            releases_awards = reading.meters >= METERS_NEEDED and check.found_s == math.inf
+        elif not self.is_metered and self._sums and (summed := self._fresh_sum(now_s)):
+            excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
+            seen, reserves_kw = self._sums.measure(summed, _slot(now_s), ledger, response_s, excess_kw)
+            self.recipients = reached & ~summed.absent
+            oldest_s, releases_awards = summed.taken_s - LATE_TICKS * TICK_S, True
+        else:
+            return None
+        parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[_slot(now_s)], response_s)
+        decision = Decision(*parts, now_s - oldest_s, response_s, releases_awards)
+        ledger.note(now_s, decision.increment, self.recipients)
+        self._sent = _Sent(now_s, decision, seen, reserves_kw)
+        return decision
+
+    def _fresh_sum(self, now_s: float) -> SumReading | None:
+        return self._sum if self._sum and 0 <= now_s - self._sum.taken_s <= 1.2 * TICK_S else None
+
+    # What it reports.
+
+    @property
+    def intervals(self) -> dict[int, MeasuredInterval]:
+        """The draw in each recent interval."""
+        return self._means.intervals
+
+    def measured(self, now: int) -> Measured:
+        """What goes into the evidence of the round that began in interval `now`."""
+        hour = self._means.last_hour(now)
+        breaches = tuple(
+            breach_alarm(interval * INTERVAL_S, *each[1:])
+            for interval, each in hour.items()
+            if each.is_breach(self.is_metered)
         )
-        most_rise_kw = settings.METER_ERROR * cap_kw if is_disputed else math.inf
-        return self._regulator.next_level(
-            now_s, reading, so_far, cap_kw, span_kw, idle_kw, most_rise_kw, away
+        means = [hour.get(each) for each in range(now - INTERVALS_PER_HOUR, now)]
+        draw_kw, cap_kw = np.transpose([each[1:3] if each else (np.nan, np.nan) for each in means])
+        alarms = self._alarms(max(self._known_s, now * INTERVAL_S))
+        return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
+
+    def status(self, now_s: float) -> LiveStatus:
+        """The feeder's draw, its last signal and its meters' faults, as of `now_s`."""
+        draw_kw = measured_s = None
+        if self.is_metered and (reading := self._meters.look(now_s)):
+            draw_kw, measured_s = reading.kw, reading.newest_s
+        elif not self.is_metered and self._sums and (summed := self._fresh_sum(now_s)):
+            draw_kw, measured_s = self._sums.draw_kw(summed)[0], summed.taken_s
+        sent = self._sent if self._sent and 0 <= now_s - self._sent.at_s <= HOLD_S else None
+        why = "no meter has a usable reading" if self.is_metered else "the farms' live sum gives no reading"
+        so_far = self.intervals.get(int(now_s // INTERVAL_S))
+        return LiveStatus(
+            draw_kw=draw_kw,
+            measured_s=measured_s,
+            mean_kw=so_far.mean_kw if so_far else draw_kw,
+            cap_kw=self._cap_kw[_slot(now_s)],
+            why_no_signal="" if sent else why,
+            meters=self._meters.faults(now_s) if self.is_metered else {},
+            alarms=self._alarms(now_s),
+            is_doubted=self._meters.gain_check.found_s <= now_s,
+            over_cap_s=0.0 if draw_kw is None else max(now_s - self._over_since_s, 0.0),
+            response_s=self.responses.allowed_s,
+            notices=self.responses.notices() + self._notices(now_s),
+            source="meters" if self.is_metered else "farms",
+            cut=sent.decision.cut if sent else None,
+            increment_kw=sent.decision.increment * sent.seen.battery_kw if sent else 0.0,
+            discharge_kw=max(sent.decision.discharge, 0.0) * sent.seen.battery_kw if sent else 0.0,
+            discharge=max(sent.decision.discharge, 0.0) if sent else 0.0,
+            releases_awards=bool(sent and sent.decision.releases_awards),
+            sold_kw=self._sold_kw[_slot(now_s)],
+            reserves_kw=sent.reserves_kw if sent else {},
+            absent_farms=int(np.count_nonzero(self._sum.absent)) if self._sum and not self.is_metered else 0,
         )
 
-    def _firm_part(self, now_s: float, draw_kw: float, inputs: FeedbackInputs, cap_kw: Floats) -> float:
-        """The part of the firm allowance that fits on top of this draw, from now until the next round.
+    def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
+        if self.is_metered:
+            return self._meters.alarms(now_s, self._began_s)
+        if not (self._feeder and self._feeder.metered and self._meters.enrolled):
+            return ()
+        text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
+        found = [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
+        # It answers each sum, so without sums its silence shows nothing.
+        if self._sum and self._sum.taken_s - max(self._excess[0], self._began_s) >= NO_SUM_AFTER_S:
+            found.append(Alarm(AlarmKind.METER_FAULT, "the feeder's only meter has no reading"))
+        return tuple(found) if now_s - self._began_s >= ALARM_AFTER_S else ()
 
-        The draw above the usual load may be load or charging, and a lapse ends neither. If not all fits after
-        a steep fall in price, none is given: until then batteries may be carrying more load than it shows.
-        """
-        slots = (_slot(now_s) + np.arange(1 + INTERVALS_PER_HOUR)) % DAY
-        extra_kw, error_kw = draw_kw - inputs.idle_kw[slots[0]], settings.METER_ERROR * cap_kw[slots]
-        room_kw = cap_kw[slots] - error_kw - inputs.idle_kw[slots] - extra_kw
-        room_kw, firm_kw = room_kw.clip(0), inputs.firm_span_kw[slots]
-        is_short = (room_kw < firm_kw) & (extra_kw > error_kw)
-        if is_short[1:][self._price_falls[slots[1:]].cumsum() > 0].any():
-            return 0.0
-        return float((room_kw[is_short] / firm_kw[is_short]).min(initial=1.0))
-
-    def _span_kw(self, inputs: FeedbackInputs, slot: int) -> float:
-        """Of the firm room and the bold, the one that the level scales."""
-        return inputs.room_kw(slot)[0 if self._firm_only else 1]
-
-    def _first_level(
-        self, now_s: float, inputs: FeedbackInputs, draw_kw: float, spare_kw: float
-    ) -> tuple[float, float]:
-        """The last owner's level while farms hold it, or else one that fits whatever they are doing.
-
-        It comes with the span that it was made for. The new level is within the firm allowance, the headroom,
-        and the draw above the usual load. It is 0 if farms may be giving back, which would pass for headroom.
-        """
-        (expires_s, sent, span_kw), self._resumed = self._resumed, _NOT_RESUMED
-        if sent.level is not None and now_s < expires_s:
-            return sent.level, span_kw
-        slot = _slot(now_s)
-        most_kw = min(inputs.room_kw(slot)[0], spare_kw, draw_kw - float(inputs.idle_kw[slot]))
-        span_kw = self._span_kw(inputs, slot)
-        return 0.0 if self._may_give_back(now_s) else max(most_kw, 0.0) / max(span_kw, 1.0), span_kw
-
-    def _may_give_back(self, now_s: float) -> bool:
-        """Whether farms may have charged beyond firm in this interval. On firm limits they return it."""
-        return now_s // INTERVAL_S <= self._bold_until_s // INTERVAL_S
-
-    def _start_afresh(self, now_s: float, regulator: Regulator, inputs: FeedbackInputs) -> None:
-        """Hold the level at 0 when farms leave fallback or their firm limits, and when power turns cheap.
-
-        The level then says nothing of what they charge. Nor does the draw show the room, since batteries may
-        be carrying load that no round has checked. Only a reading that is taken at level 0 shows it.
-        """
-        slot, coming = _slot(now_s), _slot(now_s + LOOK_AHEAD_S)
-        on_fallback = now_s >= self._checked.missed_s or self._is_cut(slot)
-        leaves_firm = self._was_firm_only and not self._firm_only and self._may_give_back(now_s)
-        if self._all_start or leaves_firm or (self._was_on_fallback and not on_fallback):
-            regulator.hold(0.0, now_s + regulator.response_s)
-            self._spans = SpanGuard(self._span_kw(inputs, slot))
-        self._all_start, self._was_on_fallback, self._was_firm_only = False, on_fallback, self._firm_only
-        next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
-        turns_cheap = next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming]
-        if turns_cheap or (self._is_cut(slot) and not self._is_cut(coming)):
-            regulator.hold(0.0, next_s + regulator.response_s)
-
-    def _is_cut(self, slot: int) -> bool:
-        """Whether the slot's cap is under the one that the farms' limits were checked for."""
-        return self.cap_kw is not None and bool((self.cap_kw < self._checked.checked_cap_kw)[slot])
-
-    def _count(self, monitor: FeederMeterMonitor, disputed_kw: float) -> None:
-        """Add a reading to its interval's mean. It stands for the time since the last one counted."""
-        seconds = monitor.measured_s - self._counted_s
-        if -settings.LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
-            return
-        self._counted_s = monitor.measured_s
-        if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.
-            return
-        seconds, interval = min(seconds, 2 * PERIOD_S), int(monitor.measured_s // INTERVAL_S)
-        cap_kw, so_far = float(self.cap_kw[interval % DAY]), self.intervals.get(interval)
-        if not so_far:  # By number and not by age, since the clock may have jumped ahead.
-            earlier = sorted(each for each in self.intervals if each < interval)
-            self.intervals = {each: self.intervals[each] for each in earlier[1 - KEPT_INTERVALS :]}
-        elif interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
-            cap_kw = so_far.cap_kw
-        self._add(interval, MeasuredInterval(seconds, monitor.kw, cap_kw, disputed_kw))
-
-    def _add(self, interval: int, more: MeasuredInterval) -> None:
-        """Add to an interval, unless it is full or has ended, as by a last owner whose clock was ahead."""
-        so_far = self.intervals.get(interval) or more._replace(covered_s=0.0)
-        if so_far.covered_s < INTERVAL_S and not (so_far.is_covered and interval + 1 in self.intervals):
-            self.intervals[interval] = so_far.plus(more)
-
-    def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
-        if not self._inputs:
-            return "no round has been checked with the meter yet"
-        if not self._inputs.is_trusted:
-            return "the meter reads far less than the farms say that they draw"
-        if None in faults.values() or "lower" in faults.values():
-            return "none is needed: the firm limits allow as much, and the draw is under the cap"
-        return "no meter has a usable reading"
-
-    @staticmethod
-    def _highest(monitors: Iterable[FeederMeterMonitor]) -> FeederMeterMonitor | None:
-        return max(monitors, key=lambda monitor: monitor.kw, default=None)
-
-
-def breach_alarm(start_s: float, mean_kw: float, cap_kw: float, disputed_kw: float) -> Alarm:
-    """The alarm for an interval whose measured mean was over the cap, if only by one of the meters."""
-    hours, minutes = divmod(int(start_s) // 60 % (24 * 60), 60)
-    start, lower_kw = f"from {hours:02}:{minutes:02}", mean_kw - disputed_kw
-    if lower_kw > cap_kw:
-        text = f"was breached: {start} the meter's mean was {mean_kw:.0f} kW"
-    else:
-        text = f"may have been breached: {start} the meters' means were {mean_kw:.0f} and {lower_kw:.0f} kW"
-    return Alarm(AlarmKind.CAP_BREACHED, f"the cap of {cap_kw:.0f} kW {text}")
+    def _notices(self, now_s: float) -> tuple[Alarm, ...]:
+        summed_s = self._sum.taken_s if self._sum else self._began_s
+        if self.is_metered or not self.site_ids or now_s - summed_s < NO_SUM_AFTER_S:
+            return ()
+        text = "the live sum gives no reading, so farms keep to their fallback allowances"
+        return (Alarm(AlarmKind.NO_LIVE_SUM, text),)
 
 
 def _slot(now_s: float) -> int:

@@ -1,7 +1,7 @@
 """Finds the faults of a feeder's meters: of each by itself, and of each against the others.
 
 One meter can't show that it reads low, since the draw also falls when batteries stop charging. So the loop
-steers by the highest of the meters that report, and releases the bold allowance only while two do.
+steers by the highest of the meters that report, and releases awards only while two do.
 
     silent, late, stuck, impossible    seen in one meter's own readings        it does not count as reporting
     frozen                             it holds still while another moves      nor does this one
@@ -16,12 +16,18 @@ from collections import deque
 from collections.abc import Collection
 from typing import Literal
 
-from lowmere.core.limits import settings
-
 MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
 BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
 
 IMPOSSIBLE = 10  # times the feeder's usual cap
+METER_ERROR = 0.01  # a sound meter's own error, as a fraction
+METER_MISMATCH = 0.04  # a difference from another meter that shows a fault
+SMALL_DRAW = 0.1  # of the cap: too little to judge a meter by
+SILENT_S = 12.0  # with no new reading, or no new value
+LATE_S = 20.0  # from a reading's being taken until it arrives; and a comparison's memory
+TRIMMED_READINGS = 5  # whose trimmed mean takes out noise, and a spike at one meter
+STILL = 0.0025  # of the cap: a meter that stays within this while another moves is frozen
+MOST_DRAW = 2.0  # of the cap, or of another meter's reading: more than any feeder draws
 
 
 class FeederMeterMonitor:
@@ -32,14 +38,14 @@ class FeederMeterMonitor:
         self.arrived_s = self._changed_s = -math.inf
         self._unusable_s = -math.inf  # when a reading last arrived that counts as none
         self._unusable_as: MeterFault = "silent"
-        self._recent: deque[tuple[float, float]] = deque(maxlen=settings.TRIMMED_READINGS)  # time and kW
+        self._recent: deque[tuple[float, float]] = deque(maxlen=TRIMMED_READINGS)  # time and kW
         self._period_s = math.inf  # between its last two readings
         self._under = 0.0  # the part of the time lately that it was under another
         self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
-        self._left_behind_s = math.inf  # when one of those first spanned settings.METER_MISMATCH
+        self._left_behind_s = math.inf  # when one of those first spanned METER_MISMATCH
         self._is_higher = False
 
     def note_impossible(self, now_s: float) -> None:
@@ -47,8 +53,8 @@ class FeederMeterMonitor:
         self._unusable_s, self._unusable_as = now_s, "impossible"
 
     def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float) -> None:
-        """Take a reading. `scale_kw` is the higher of the feeder's usual cap and its usual load."""
-        if measured_s < self.measured_s and now_s - measured_s > settings.LATE_S:
+        """Take a reading. `scale_kw` is the feeder's usual cap."""
+        if measured_s < self.measured_s and now_s - measured_s > LATE_S:
             self._unusable_s, self._unusable_as = now_s, "late"
         if not (measured_s > self.measured_s and math.isfinite(kw)):
             return
@@ -56,7 +62,7 @@ class FeederMeterMonitor:
         self._period_s = measured_s - self.measured_s
         if kw != self.kw:
             self._changed_s = measured_s
-        if abs(kw - self._still_kw) > settings.STILL * scale_kw:
+        if abs(kw - self._still_kw) > STILL * scale_kw:
             self._still_s, self._still_kw = measured_s, kw
             self._spans_kw, self._left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
@@ -66,10 +72,10 @@ class FeederMeterMonitor:
         credible = [each for each in others if not each._is_higher]
         is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
         elapsed_s, self._compared_s = (
-            min(self.measured_s - self._compared_s, settings.SILENT_S),
+            min(self.measured_s - self._compared_s, SILENT_S),
             self.measured_s,
         )
-        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / settings.LATE_S)
+        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / LATE_S)
         if not credible:
             # Those that left it behind have failed since, so it may have been right. But if it reads less
             # than they last did, going by it would release what they had withheld.
@@ -77,21 +83,18 @@ class FeederMeterMonitor:
                 self._spans_kw, self._left_behind_s = {}, math.inf
             return
         other_kw = max(each.kw for each in credible)
-        if self.kw > settings.MOST_DRAW * max(scale_kw, other_kw):
+        if self.kw > MOST_DRAW * max(scale_kw, other_kw):
             self._is_higher = True
-        elif other_kw >= settings.SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
+        elif other_kw >= SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
         for each in credible:
-            if (
-                len(each._recent) < settings.TRIMMED_READINGS
-                or each._recent[0][0] < self._still_s + settings.SILENT_S
-            ):
+            if len(each._recent) < TRIMMED_READINGS or each._recent[0][0] < self._still_s + SILENT_S:
                 continue  # It may only be showing, a little later, the last move of this one.
             middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
             seen_kw = (*self._spans_kw.get(each, ()), sum(middle_kw) / len(middle_kw))
             self._spans_kw[each] = min(seen_kw), max(seen_kw)
             moved_kw = max(max(seen_kw) - min(seen_kw), each._step_kw(self._period_s))
-            if moved_kw >= settings.METER_MISMATCH * scale_kw:
+            if moved_kw >= METER_MISMATCH * scale_kw:
                 self._left_behind_s = min(self._left_behind_s, each.measured_s)
 
     def forget_comparisons(self) -> None:
@@ -109,11 +112,11 @@ class FeederMeterMonitor:
 
     def fault(self, now_s: float) -> MeterFault | None:
         """The gravest thing that is wrong with it, if anything is."""
-        if not 0 <= now_s - self.arrived_s <= settings.SILENT_S:
-            return self._unusable_as if 0 <= now_s - self._unusable_s <= settings.SILENT_S else "silent"
-        if self.arrived_s - self.measured_s > settings.LATE_S:
+        if not 0 <= now_s - self.arrived_s <= SILENT_S:
+            return self._unusable_as if 0 <= now_s - self._unusable_s <= SILENT_S else "silent"
+        if self.arrived_s - self.measured_s > LATE_S:
             return "late"
-        if self.measured_s - self._changed_s >= settings.SILENT_S:
+        if self.measured_s - self._changed_s >= SILENT_S:
             return "stuck"
         if self._is_higher:
             return "higher"
@@ -134,12 +137,9 @@ class FeederMeterMonitor:
 
     @property
     def _is_frozen(self) -> bool:
-        return self.measured_s - self._left_behind_s >= settings.SILENT_S
+        return self.measured_s - self._left_behind_s >= SILENT_S
 
 
 def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
     """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
-    return (
-        other_kw - kw
-        > settings.METER_MISMATCH * max(abs(kw), abs(other_kw)) + settings.METER_ERROR * scale_kw
-    )
+    return other_kw - kw > METER_MISMATCH * max(abs(kw), abs(other_kw)) + METER_ERROR * scale_kw

@@ -1,119 +1,125 @@
-"""The feedback controller that turns the feeder's measured draw into the live signal's level.
+"""The rule that turns a feeder's measured draw into a cut, an increment and a request for discharge.
 
-The level is one number for all farms. From 1 down to 0 it scales their charging, and from 0 down to -1 it
-asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
+The cap applies to a quarter-hour's mean. With `d` the batteries' response time, and `noise` the reading's:
 
-    aim    = (1 - margin) * cap
-    target = aim - max(mean so far - aim, 0) * covered / left
-    effect <- effect + gain * (target - draw - what earlier levels have yet to change)
+    aim       = cap * (1 - MARGIN - MARGIN_PER_S * d) - 4 * noise / sqrt(readings in an interval)
+    excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -LIFT * cap)
+    cut       = 2**n * excess / room sold,                     n = cuts in a row that have left a clear excess
+    increment = (-excess - increments that the reading can't show yet) / the batteries' kW
+    discharge = 2**m * sure excess / the batteries' kW,        m likewise; at most 0 until a whole cut shows
 
-where `effect` is the level in kW: times the bold charging above 0, and FULL_DISCHARGE * cap below.
-Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries. Only a
-bound on their delay is known, so of all the delays up to that, the one that asks for the least change counts.
-What a level releases to farms that are away is still on its way too, for however long they stay away.
+The sure excess leaves out the reserve, which bounds what may be there, and is no reason to empty batteries.
+journal/one-signal.md has the trials.
 """
 
 import math
-from collections import deque
+from typing import NamedTuple
 
-from lowmere.core.grid.site import MAX_RESPONSE_S
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits import settings
-from lowmere.core.live.absences import NOBODY_AWAY, Away
 
-PERIOD_S = 5.0  # between levels
+PERIOD_S = 10.0  # between signals
+MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the very end of an interval
+MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
+LIFT = 0.01  # of the cap: the most by which the draw may pass the aim, to use what the interval has left
+LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
+LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
+_MOST_FACTOR = 1024.0
 
 
-def margin(lag_s: float) -> float:
-    """The part of the cap kept for a meter's error, and a step in load that waits `lag_s` for an answer."""
-    return settings.METER_ERROR + settings.MARGIN_PER_S * max(lag_s, 2 * PERIOD_S)
+class Measurement(NamedTuple):
+    """What one reading says of a feeder, in kW."""
+
+    taken_s: float
+    draw_kw: float
+    unsure_kw: float  # the part of `draw_kw` that may not be there
+    reserve_kw: float  # the most that may be there besides
+    noise_kw: float  # the standard deviation of `draw_kw`
+    unseen_kw: float  # increments that have been sent, and that the reading can't show yet
+    battery_kw: float  # of the farms that will be sent the signal
+
+
+def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
+    """The mean draw that the loop steers for."""
+    return cap_kw * (1 - MARGIN - MARGIN_PER_S * response_s) - 4 * noise_kw / math.sqrt(INTERVAL_S / PERIOD_S)
+
+
+class _Escalation:
+    """Doubles an answer each time that a reading shows the last one to have been too little."""
+
+    def __init__(self) -> None:
+        self._factor, self._doubled_s = 1.0, -math.inf
+
+    def factor(self, now_s: float, is_needed: bool, shown_s: float) -> float:
+        """`shown_s` is the time up to which the reading shows what was sent."""
+        if not is_needed:
+            self._factor, self._doubled_s = 1.0, -math.inf
+        elif shown_s >= self._doubled_s:
+            self._factor, self._doubled_s = min(2 * self._factor, _MOST_FACTOR), now_s
+        return self._factor
 
 
 class Regulator:
-    """Computes the level every PERIOD_S. It remembers only the levels that may still be taking effect."""
+    """Applies the rule to each reading. Nothing that it remembers is needed for safety."""
 
-    def __init__(self, response_s: float, first_level: float) -> None:
-        """`response_s` is the time from a level's being sent until batteries have answered. It may change."""
-        self.level, self.response_s = first_level, response_s
-        self._sent = deque([(-math.inf, first_level)])
-        self._over_since_s, self._over_kw = math.inf, 0.0
-        self._last_kw = math.inf
-        self._held_until_s = -math.inf
+    def __init__(self) -> None:
+        self._interval, self._decided_s = -1, -math.inf
+        # In this interval, in kW s: the excess with the reserve, and the sure excess. Then the last of each.
+        self._ahead = self._surely_ahead = self._over_kw = self._surely_over_kw = 0.0
+        self._cuts, self._discharges = _Escalation(), _Escalation()
+        self._stopped_s = math.inf  # since when all charging has been cut
+        self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
 
-    def hold(self, most: float, until_s: float) -> None:
-        """Bring the level down to `most` if it is higher. Only a reading after `until_s` may raise it."""
-        self._held_until_s, self.level = max(self._held_until_s, until_s), min(self.level, most)
-        self._sent = deque((sent_s, min(level, most)) for sent_s, level in self._sent)
+    def inherit(self, interval: int, ahead_kws: float) -> None:
+        """Take over by how much an interval's draw had passed the aim under the last owner, in kW s."""
+        if interval > self._interval:
+            self._interval, self._ahead, self._surely_ahead = interval, 0.0, 0.0
+        if interval == self._interval:
+            self._ahead, self._surely_ahead = self._ahead + ahead_kws, self._surely_ahead + ahead_kws
 
-    def is_held(self, measured_s: float) -> bool:
-        """Whether a reading is too early to raise the level."""
-        return measured_s <= self._held_until_s
+    def decide(
+        self, now_s: float, seen: Measurement, cap_kw: float, sold_kw: float, response_s: float
+    ) -> tuple[float, float, float]:
+        """The cut, the increment and the discharge, as in a `Decision`."""
+        excess_kw, sure_kw = self._excesses_kw(now_s, seen, cap_kw, response_s)
+        shown_s, battery_kw = seen.taken_s - response_s, max(seen.battery_kw, 1.0)
+        clear_kw = 0.0 if seen.draw_kw > cap_kw else 2 * seen.noise_kw  # an excess that noise can't explain
 
-    def next_level(
-        self,
-        now_s: float,
-        reading: tuple[float, float],
-        so_far: tuple[float, float],
-        cap_kw: float,
-        span_kw: float,
-        idle_kw: float,
-        most_rise_kw: float = math.inf,
-        away: Away = NOBODY_AWAY,
-    ) -> float:
-        """The next level, from -1 to 1.
+        self._eased_s = min(self._eased_s, now_s) if sure_kw < -seen.noise_kw else math.inf
+        if shown_s >= self._eased_s:
+            self._is_discharging = False
+        elif shown_s >= self._stopped_s and sure_kw > 0:
+            self._is_discharging = True
+        factor = self._discharges.factor(now_s, self._is_discharging and sure_kw > clear_kw, shown_s)
+        discharge = max(factor / 2, 1.0) * sure_kw / battery_kw
+        if self._is_discharging:
+            return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
-        `reading` is the time and kW of the latest reading, and `so_far` the seconds that readings cover in
-        this interval, and their mean kW. `span_kw` is what batteries could charge under the bold allowance,
-        and `idle_kw` the feeder's expected draw without them. It releases at most `most_rise_kw` more.
-        """
-        (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
-        cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self.response_s
-        up_kw, down_kw = (
-            max(span_kw, settings.SMALL_DRAW * cap_kw),
-            settings.FULL_DISCHARGE * max(cap_kw, draw_kw),
+        charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
+        cut = _within(
+            self._cuts.factor(now_s, excess_kw > clear_kw, shown_s) * excess_kw / charging_kw, 0.0, 1.0
         )
-        aim_kw = (1 - margin(lag_s)) * cap_kw
-        left_s = max(INTERVAL_S - now_s % INTERVAL_S, settings.LEAST_LEFT_S)
-        target_kw = aim_kw - max(mean_kw - aim_kw, 0.0) * covered_s / left_s
+        self._stopped_s = min(self._stopped_s, now_s) if cut == 1 else math.inf
+        increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
+        return cut, increment, _within(discharge, -1.0, 0.0)
 
-        # After a sudden load, taking back charging that nobody uses would cut nothing.
-        if self._last_kw <= cap_kw and draw_kw > (1 + margin(lag_s)) * cap_kw:
-            used = max(self._last_kw - idle_kw, 0.0) / up_kw
-            if self.level > used:
-                self.level, self._sent = used, deque([(-math.inf, used)])
-        self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw or self.is_held(measured_s) else 1.0
-        while len(self._sent) > 1 and self._sent[1][0] <= measured_s - MAX_RESPONSE_S:
-            self._sent.popleft()
-        levels = self.level, *self.levels_shown(measured_s)
-        effect_kw, *shown_kw = (each * (up_kw if each > 0 else down_kw) for each in levels)
-        seen_kw = shown_kw[0]
-        # The draw may show any of those levels. Move only as far as is right whichever it shows.
-        least_kw, most_kw = (
-            each - max(each, 0.0) * min(away_kw / up_kw, 1.0) + target_kw - draw_kw
-            for each, away_kw in ((min(shown_kw), away.most_kw), (max(shown_kw), away.least_kw))
+    def _excesses_kw(
+        self, now_s: float, seen: Measurement, cap_kw: float, response_s: float
+    ) -> tuple[float, float]:
+        """The excess with the reserve, and the sure one. Time with no reading counts as at the aim."""
+        interval, into_s = divmod(now_s, INTERVAL_S)
+        if interval != self._interval:
+            self._interval, self._ahead, self._surely_ahead = int(interval), 0.0, 0.0
+        held_s = min(max(now_s - self._decided_s, 0.0), into_s, 2 * PERIOD_S)
+        self._ahead += self._over_kw * held_s
+        self._surely_ahead += self._surely_over_kw * held_s
+        over_kw = seen.draw_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
+        self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
+        self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
+        return (
+            self._over_kw + max(self._ahead / left_s, -LIFT * cap_kw),
+            self._surely_over_kw + max(self._surely_ahead / left_s, -LIFT * cap_kw),
         )
-        gain = 1.0 if draw_kw > cap_kw else settings.GAIN
-        effect_kw += min(gain * (min(max(effect_kw, least_kw), most_kw) - effect_kw), most_rise_kw)
-        if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
-            effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))
-        self.level = min(effect_kw / up_kw if effect_kw > 0 else max(effect_kw / down_kw, -1.0), most)
-        self._sent.append((now_s, self.level))
-        return self.level
 
-    def levels_shown(self, measured_s: float) -> list[float]:
-        """The levels that a reading may show, oldest first: batteries take from PERIOD_S to `response_s`."""
-        shown: list[float] = []
-        for sent_s, level in self._sent:
-            if sent_s <= measured_s - self.response_s:
-                shown = [level]
-            elif sent_s <= measured_s - PERIOD_S or not shown:
-                shown.append(level)
-        return shown
 
-    def _cuts_have_failed(self, now_s: float, over_kw: float, lag_s: float) -> bool:
-        """Whether the feeder has stayed well over its cap through a cut, as when nobody was charging."""
-        if over_kw <= 0 or over_kw < self._over_kw / 2:
-            self._over_since_s, self._over_kw = math.inf, 0.0
-        if over_kw > 0 and self._over_since_s == math.inf:
-            self._over_since_s, self._over_kw = now_s, over_kw
-        return now_s - self._over_since_s >= lag_s + PERIOD_S
+def _within(value: float, least: float, most: float) -> float:
+    return min(max(value, least), most)

@@ -1,17 +1,16 @@
 """Everything that a farm and the coordinator say to each other, in the order of a round."""
 
 import hashlib
-import math
 from typing import Annotated, ClassVar, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.settings import HOLDING_LEVEL
 from lowmere.core.protocol.codec import Message, Number, decode, encode
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
+from lowmere.core.protocol.signal_messages import Signal as Signal
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.ranges import GridConnection
 from lowmere.learning.update import LocalUpdate
@@ -22,7 +21,6 @@ MAX_KEY_CHANGES = 128  # in a Hello
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
 # A question or an answer in another format is passed over. Those of 0.1.0 have no such field, so read as 0.
 SUM_FORMAT = 3
-LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time down to these.
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
@@ -317,57 +315,6 @@ class NewerVersion(Message, frozen=True):
     outcome: SignedOutcome
 
 
-class Signal(Message, frozen=True):
-    """The live signal: how much of its bold charging a farm may use. It is never stored."""
-
-    round: Number  # of the outcome that it is for
-    version: Number
-    fence: int  # of the owner that sent it
-    issued_s: float  # on that owner's uptime
-    level: float | None  # from -1 to 1; None withdraws the signal at once
-    signature: bytes = b""
-    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
-
-
-class ShortSignal(Message, frozen=True, tag="S"):
-    """A signal as it goes down a farm's line: its time and level count whole steps.
-
-    It is 16 bytes shorter, and one is sent every 5 s, so it saves a farm about 8 MB in 30 days.
-    """
-
-    round: Number
-    version: Number
-    fence: int
-    issued: Annotated[int, Meta(ge=0)]
-    level: Annotated[int, Meta(ge=-LEVEL_STEPS, le=LEVEL_STEPS)]
-    signature: bytes
-
-    def signal(self) -> Signal:
-        """The signal that was signed."""
-        issued_s, level = self.issued / STEPS_PER_S, self.level / LEVEL_STEPS
-        return Signal(self.round, self.version, self.fence, issued_s, level, self.signature)
-
-
-def rounded_down(issued_s: float, level: float | None) -> tuple[float, float | None]:
-    """A time and a level that the short form can hold. A withdrawal keeps its time, so that it is newest.
-
-    A level over HOLDING_LEVEL is left as it is, since its last step says what farms may add after a lapse.
-    """
-    if level is None:
-        return issued_s, None
-    rounded = level if level > HOLDING_LEVEL else math.floor(level * LEVEL_STEPS) / LEVEL_STEPS
-    return math.floor(issued_s * STEPS_PER_S) / STEPS_PER_S, rounded
-
-
-def shortened(signal: Signal) -> Signal | ShortSignal:
-    """The short form, if that loses nothing."""
-    if signal.level is None or not (0 <= signal.issued_s < 2**32 and -1 <= signal.level <= 1):
-        return signal
-    steps = int(signal.issued_s * STEPS_PER_S), int(signal.level * LEVEL_STEPS)
-    short = ShortSignal(signal.round, signal.version, signal.fence, *steps, signal.signature)
-    return short if encode(short.signal()) == encode(signal) else signal
-
-
 FromFarm = (
     Hello
     | Renew
@@ -404,6 +351,5 @@ def from_farm(data: bytes) -> FromFarm:
 
 
 def to_farm(data: bytes) -> ToFarm:
-    """A message for a farm, decoded, with a `ShortSignal` expanded. Raises Malformed."""
-    message = decode(data, cast(type[ToFarm | ShortSignal], ToFarm | ShortSignal))
-    return message.signal() if isinstance(message, ShortSignal) else message
+    """A message for a farm, decoded. Raises Malformed."""
+    return decode(data, cast(type[ToFarm], ToFarm))

@@ -1,12 +1,11 @@
 """What a feeder's owner stores. A round is a short log of these; any owner can go on from any prefix."""
 
 from dataclasses import dataclass, field
-from typing import NamedTuple, assert_never
+from typing import assert_never
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.alarms import Alarm
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.check import CheckResult
 from lowmere.core.limits.envelope import SafetyLimits
@@ -70,14 +69,6 @@ class Verified(Record, frozen=True):
     attempt: int
     left_out: tuple[str, ...]  # of the farms that were `Summed`
     named: dict[str, str]  # those that are surely at fault, and why
-
-
-class Measured(NamedTuple):
-    """What the live loop saw in the four intervals before a round. It is recorded, and decides nothing."""
-
-    draw_kw: bytes = b""  # packed means; NaN where unknown
-    cap_kw: bytes = b""  # in force in each
-    alarms: tuple[Alarm, ...] = ()
 
 
 class Evidence(Struct, frozen=True):

@@ -20,7 +20,7 @@ from msgspec import Meta, Struct
 from lowmere.client.meter_session import MeterSession
 from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.limits.settings import LATE_S
+from lowmere.core.live.meter_monitor import LATE_S
 from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.api.login import bearer_token

@@ -19,10 +19,8 @@ from lowmere.core.protocol.messages import (
     NAMED_FOR,
     FromFarm,
     Rejected,
-    Signal,
     ToFarm,
     from_farm,
-    shortened,
 )
 from lowmere.core.protocol.meter_messages import ToMeter
 from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
@@ -41,7 +39,7 @@ LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 def frame(message: ToFarm | ToMeter) -> bytes:
     """A binary WebSocket frame. Made once, it can be written to any number of farms."""
-    data = encode(shortened(message) if isinstance(message, Signal) else message)
+    data = encode(message)
     if len(data) < 126:
         return struct.pack("!BB", 0x82, len(data)) + data
     if len(data) < 2**16:

@@ -148,13 +148,9 @@ class MeterServer:
         self._tell_owner(meters)
 
     def _tell_owner(self, meters: Meters) -> None:
-        """Tell the owner which meters are revoked, so that it forgets what they read and taught the check."""
+        """Tell the owner which meters are enrolled, so that it forgets what a revoked one read."""
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
-            owner.feedback.revoked = tuple(
-                sorted(name for name, each in meters.enrolments.items() if each.revoked)
-            )
-            for meter_id in owner.feedback.revoked:
-                owner.feedback.forget(meter_id)
+            owner.follow_meters(meters)
 
     def _direct(self, meter: _Meter) -> None:
         if not (view := self._view):

@@ -11,8 +11,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lowmere.core.grid.tariff import caps_kw
-from lowmere.core.grid.time import MAX_SKEW_S, OPEN_WAIT_S
+from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.controller import FeederController
 from lowmere.core.protocol.messages import (
     Ack,
@@ -35,10 +34,11 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
 from lowmere.replica.coordinator.roster_sync import RosterSync
-from lowmere.replica.coordinator.signal_sender import Lease, SignalSender, read_last_signal
+from lowmere.replica.coordinator.signal_sender import Lease, SignalSender
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.catalogue import FeederConfig, read_feeder_config, read_prices_and_caps
 from lowmere.store.client import Client
+from lowmere.store.credentials import Meters, read_meters
 from lowmere.store.feeder_log import FeederLog, Fenced, persist, withdraw_future_rounds
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import first_unused_round
@@ -124,15 +124,14 @@ class Owner:
             self._is_restoring = stored.gap.is_restoring
             self._first_round_ever = 0 if head or entries else stored.gap.first_round
             config, history = self._config_of(stored), (head, entries, stored.gap.first_round, stored.gap.end)
-            machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.metering)
+            machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.measured)
             await self._read_overrides(machine)
             await self._begin(machine)
             await self._revise(machine)
-            if self.feedback.is_metered:
-                self.feedback.resume(*await persist(partial(read_last_signal, self._client, self.feeder_id)))
+            await self._read_meters()
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
             self.signals = signals = SignalSender(
-                machine, self.feedback, self.fence, lease, self._clock, self.connections
+                self.feeder_id, self.fence, self._own.key, self.feedback, lease, self._clock, self.connections
             )
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._count_at_takeover(machine, head))
@@ -141,7 +140,7 @@ class Owner:
                 self.machine = machine
                 self.loaded.set()
                 tasks.create_task(self._follow_clock(machine))
-                tasks.create_task(self._drive(machine, signals, counting))
+                tasks.create_task(self._drive(machine, counting))
                 tasks.create_task(signals.run())
                 tasks.create_task(self.roster_sync.free_shares())
                 if self._guard:
@@ -164,8 +163,6 @@ class Owner:
         self.connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)
         self._flush(machine)
-        if self.signals:
-            self.signals.greet(connection)
         try:
             while (message := await connection.receive()) and self.connections.get(site_id) is connection:
                 match message:
@@ -178,7 +175,6 @@ class Owner:
                     case HealthReport():
                         self.new_reports[site_id] = message
                         self.feedback.responses.report(site_id, message.response_s)
-                        self.feedback.absences.report(site_id, message.faults)
                         continue
                     case Rejected():
                         machine.reject(site_id, message)
@@ -211,6 +207,13 @@ class Owner:
         """
         if self.signals:
             self.signals.read_meter(meter_id, measured_s, kw)
+
+    def follow_meters(self, meters: Meters) -> None:
+        """Tell the live loop which meters have joined and are not revoked. That decides what it steers by."""
+        enrolments = meters.enrolments.items()
+        self.feedback.enrol(
+            [name for name, each in enrolments if (each.key != b"" or each.posts_to_api) and not each.revoked]
+        )
 
     def announce(self, welcome: Welcome) -> None:
         """Set the welcome for farms, and send it to those that are here if it names a new standby."""
@@ -254,6 +257,9 @@ class Owner:
             self._guard.confirmed_s = orders.clock_confirmed_s
         self._flush(machine)
 
+    async def _read_meters(self) -> None:
+        self.follow_meters(await persist(lambda _: read_meters(self._client, self.feeder_id)))
+
     async def _revise(self, machine: RoundMachine) -> None:
         """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
         first, _ = self._outlook_intervals(machine)
@@ -269,21 +275,16 @@ class Owner:
         now, is_running = int(now_s // INTERVAL_S), machine.round == machine.config.settings.round_at(now_s)
         return outlook.now if outlook and is_running else now, now
 
-    async def _take_news(self, machine: RoundMachine, signals: SignalSender) -> None:
+    async def _take_news(self, machine: RoundMachine) -> None:
         """Act on all that the operator has changed. Anything that happens afterwards sets `_wakeup`."""
         while self._has_news:
             await self._read_overrides(machine)
             await persist(self.roster_sync.refresh)
-            was = machine.outlook
+            await self._read_meters()
             await self._revise(machine)
-            signals.follow_roster()
-            if was and (now := machine.outlook) and (caps_kw(now) > caps_kw(was)).any():
-                signals.tick()  # Farms that a cut had held back start again as soon as they hear of its end.
         self._wakeup.clear()
 
-    async def _take_news_until(
-        self, counting: asyncio.Task[T], machine: RoundMachine, signals: SignalSender
-    ) -> T:
+    async def _take_news_until(self, counting: asyncio.Task[T], machine: RoundMachine) -> T:
         """The count's result. It can take hours, in which orders, caps and revocations must still act."""
         counting.add_done_callback(lambda _: self._wakeup.set())
         round = machine.round
@@ -291,20 +292,18 @@ class Owner:
             while not counting.done():
                 self._has_news |= machine.round != round  # No `Open` brings farms that round's caps.
                 round = machine.round
-                await self._take_news(machine, signals)
+                await self._take_news(machine)
                 if not counting.done() and machine.round == round:
                     await self._wakeup.wait()
             return counting.result()
         finally:
             counting.cancel()
 
-    async def _drive(
-        self, machine: RoundMachine, signals: SignalSender, first_count: asyncio.Task[None]
-    ) -> None:
+    async def _drive(self, machine: RoundMachine, first_count: asyncio.Task[None]) -> None:
         """Once the last outcome's votes are in: store each entry that the machine asks for, and tell it."""
-        await self._take_news_until(first_count, machine, signals)
+        await self._take_news_until(first_count, machine)
         while True:
-            await self._take_news(machine, signals)
+            await self._take_news(machine)
             if self._is_early(machine):
                 await asyncio.sleep(CLOCK_LOOK_S)
                 continue
@@ -323,30 +322,20 @@ class Owner:
                 await self._fault_hook(self.feeder_id, entry, True)
             if isinstance(entry, Decided):  # Each replica now signs it from the store: see signing.py.
                 counting = asyncio.create_task(self._count_votes(entry.head))
-                count = await self._take_news_until(counting, machine, signals)
+                count = await self._take_news_until(counting, machine)
                 entry = replace(entry, head=count.head or entry.head)
             if isinstance(entry, Opened):
                 for site_id in sorted(self.connections.keys() - machine.config.site_ids):
                     self.connections[site_id].close()
             machine.stored(self._now(), entry)
             self._flush(machine)
-            if isinstance(entry, Opened):
-                signals.follow_roster()
-                self._signal_afresh_if_late(machine.config.settings.start_of(entry.round), signals)
             if isinstance(entry, Summed):
                 self._log_missing_draws(machine, entry.round)
             if isinstance(entry, Decided):
                 machine.skip_through(count.unsignable_through(machine.config.settings, self._clock.now_s()))
-                signals.tick()  # A signal is bound to its round, so the last one has just stopped counting.
                 fields = {**self.fields, "round": entry.round, "version": entry.evidence.version}
                 reason = entry.evidence.verdict.reason
                 log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)
-
-    def _signal_afresh_if_late(self, start_s: float, signals: SignalSender) -> None:
-        """Call it when a round has opened. Farms that had taken it for missed now all leave fallback."""
-        if self._clock.now_s() >= start_s + OPEN_WAIT_S:
-            self.feedback.end_fallback()
-            signals.tick()
 
     def _is_early(self, machine: RoundMachine) -> bool:
         """Whether the round that is running is in the future. No replica would sign it, so it must wait."""

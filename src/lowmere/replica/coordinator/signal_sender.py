@@ -1,4 +1,4 @@
-"""Sends a feeder's live signal to its farms (P8). The feeder's controller decides the level.
+"""Sends a feeder's live signal to its farms (P8). The feeder's controller decides what it says.
 
 It sends only under a `Lease`: an owner's recent proof from the store that it still owns its feeder.
 What a round says is stored first, so the fence stops an old owner. The live signal is not stored, and needs
@@ -6,27 +6,24 @@ this instead. It is no etcd lease: nothing waits for it to end, and a new owner 
 """
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable, Mapping
+from itertools import compress
 
-from msgspec import Struct
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.core.live.controller import Broadcast, FeederController, LiveStatus
-from lowmere.core.live.regulator import PERIOD_S
-from lowmere.core.protocol.messages import Signal
-from lowmere.core.protocol.owner.round import RoundMachine
-from lowmere.core.protocol.signal import LIFE_S
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.ledger import OVERLAP_S
+from lowmere.core.protocol.signal import sign_signal, signal_of
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.coordinator.clock_guard import ClockReading
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
 from lowmere.runtime.clock import Clock
-from lowmere.store.client import Client, read_record
 from lowmere.store.feeder_log import persist
-from lowmere.store.layout import FeederKeys
 
 RENEW_S = 1.0
-LEASE_S = 3.0  # from asking for the proof; long enough to sit out an election in the store
-# The timer is this much late, so that a reading which comes at the same moment is used by that tick.
-TIE_S = 0.001
+LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
 
 
 class Lease:
@@ -57,103 +54,69 @@ class Lease:
         self._asked = asked
 
 
-class _LastSignal(Struct, frozen=True):
-    """The part of a `DrawRecord` that a new owner needs before its first signal."""
-
-    now_s: float
-    status: LiveStatus
-
-
-async def read_last_signal(
-    client: Client, feeder_id: str, deadline_s: float
-) -> tuple[float, Broadcast, tuple[float, float], bool, float]:
-    """The last owner's last recorded signal, as `FeederController.resume` takes it."""
-    if not (record := await read_record(client, FeederKeys(feeder_id).live, _LastSignal, deadline_s)):
-        return -math.inf, Broadcast(None), (0.0, 0.0), False, 0.0
-    status = record.status
-    room_kw = status.firm_room_kw or 0.0, status.bold_room_kw or 0.0
-    sent = Broadcast(status.level, status.firm_only)
-    return record.now_s + LIFE_S, sent, room_kw, status.on_fallback, status.away_kw
-
-
 class SignalSender:
-    """Ticks the live loop and broadcasts its signal. It runs beside the round, and never waits for it."""
+    """Ticks the live loop as readings come, and sends its signal. It never waits for the round."""
 
     def __init__(
         self,
-        machine: RoundMachine,
-        feedback: FeederController,
+        feeder_id: str,
         fence: int,
+        key: Ed25519PrivateKey,
+        feedback: FeederController,
         lease: Lease,
         clock: Clock,
         connections: Mapping[str, PeerSocket],
     ) -> None:
-        self._machine, self._fence, self._lease, self._clock = machine, fence, lease, clock
-        self._feedback, self._connections = feedback, connections
-        self._was_metered = asyncio.Event()
-        self._with_battery: frozenset[str] = frozenset()
-        self.last: Signal | None = None  # the last tick's signal
-        self._framed: bytes | None = None  # the same, ready to write
-        self._due_s = clock.now_s()  # the timer's next tick, on the feeder's clock
+        self._feeder_id, self._fence, self._key = feeder_id, fence, key
+        self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections
+        self.last: Signal | None = None  # that it sent
         self._awaits_lease = False
-        self.follow_roster()
 
     @property
     def has_lease(self) -> bool:
         """Whether it may send a signal now."""
         return self._lease.is_held()
 
-    async def run(self) -> None:
-        """Tick until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
-        await self._was_metered.wait()
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._lease.keep_renewed(self._send_missed_tick))
-            tasks.create_task(self._keep_ticking())
+    def ranges(self) -> Ranges | None:
+        """Those of the live sum that the feeder needs; None until its roster is known."""
+        return self._feedback.ranges
 
-    def follow_roster(self) -> None:
-        """Take up the roster of the round that has just opened, and a meter that has just been added."""
-        feeder = self._machine.config.feeder
-        self._with_battery = frozenset(site.site_id for site in feeder.sites if site.battery.kwh)
-        if self._feedback.is_metered:
-            self._was_metered.set()
+    async def run(self) -> None:
+        """Keep the lease until cancelled, or Fenced."""
+        self._feedback.begin(self._clock.now_s())
+        await self._lease.keep_renewed(self._send_missed_tick)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
-        """Take a reading, and tick at once if a new level is due and every meter has been heard for it."""
+        """Take a meter's reading, and send a signal if one is due."""
         now_s = self._clock.now_s()
         self._feedback.read(now_s, meter_id, measured_s, kw)
-        if self._feedback.is_due(now_s) and not self._feedback.awaits_a_reading(now_s):
-            self._due_s = now_s + PERIOD_S + TIE_S
+        if self._feedback.is_metered and self._feedback.is_due(now_s):
             self.tick()
 
-    def greet(self, connection: PeerSocket) -> None:
-        """Send one farm the last signal: when it joins, and at each tick. The signal carries its own time."""
-        if self._framed and connection.site_id in self._with_battery:
-            connection.write(self._framed)
+    def read_sum(self, reading: SumReading) -> None:
+        """Take a live sum. One of draws is answered with a signal at once."""
+        self._feedback.read_sum(self._clock.now_s(), reading)
+        if not self._feedback.is_metered:
+            self.tick()
+
+    def read_excess(self, kw: float) -> None:
+        """Take by how much the feeder's only meter reads more than the last sum."""
+        self._feedback.read_excess(self._clock.now_s(), kw)
 
     def tick(self) -> None:
-        """Sign the signal once, and write it to every farm with a battery; without the lease, do nothing."""
-        if not self._was_metered.is_set():
-            return
+        """Sign the next signal once, and write it to the farms that it counts on. It needs the lease."""
         # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
-        uptime_s, now_s = self._clock.uptime_s(), self._clock.now_s()
+        uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._feedback.site_ids
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
-        self._feedback.note_connected(now_s, self._connections)
-        sent = self._feedback.tick(now_s)
-        self.last = signal = sent and self._machine.sign_signal(sent, uptime_s, self._fence)
-        self._framed = frame(signal) if signal else None
-        if signal:
-            for connection in self._connections.values():
-                self.greet(connection)
+        connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
+        if decision := self._feedback.tick(now_s, connected):
+            self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
+            framed = frame(self.last)
+            for site_id in compress(site_ids, self._feedback.recipients.tolist()):
+                self._connections[site_id].write(framed)
 
     def _send_missed_tick(self) -> None:
         if self._awaits_lease:
             self.tick()
-
-    async def _keep_ticking(self) -> None:
-        while True:
-            await self._clock.sleep_until(self._due_s)
-            if (now_s := self._clock.now_s()) >= self._due_s:
-                self._due_s = max(self._due_s + PERIOD_S, now_s + TIE_S)
-                self.tick()

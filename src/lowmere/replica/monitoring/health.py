@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.live.controller import breach_alarm
+from lowmere.core.live.means import breach_alarm
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts

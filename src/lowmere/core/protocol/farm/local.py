@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from lowmere.core.control.demand_curve import demand_curve_kw
 from lowmere.core.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.control.meter_validator import SiteRatings
 from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
-from lowmere.core.control.step import NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import MeterHistory, Week

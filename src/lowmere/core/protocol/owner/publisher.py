@@ -10,6 +10,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.time import Timetable
 from lowmere.core.limits.alarms import OVER_LISTING
+from lowmere.core.live.interface import Measured
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.merge import Proposal
 from lowmere.core.protocol.messages import NAMED_FOR, Reason, SignedOutcome
@@ -17,7 +18,7 @@ from lowmere.core.protocol.outcome import Outcome, policy_sha256, signature_of, 
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.records import Decided, Evidence, Head, Measured, Opened, RoundLog
+from lowmere.core.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.validation import validate_times
 

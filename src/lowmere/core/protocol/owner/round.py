@@ -11,8 +11,7 @@ from typing import NamedTuple, assert_never
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.reserve import live_limits
-from lowmere.core.live.interface import CapsInForce, RoundChecked, RoundNews
+from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Check,
@@ -43,7 +42,6 @@ from lowmere.core.protocol.records import (
     Decided,
     Entry,
     Head,
-    Measured,
     Opened,
     Proposed,
     RoundLog,
@@ -552,7 +550,7 @@ class RoundMachine:
         return self._log
 
     def _report_check(self) -> None:
-        self._news.append(RoundChecked(*live_limits(self.config.feeder, self._publisher.trusted_state)))
+        self._news.append(RoundChecked(self._publisher.trusted_state))
 
     def _new_session(self, now: float, log: RoundLog, entry: Attempted) -> SecAggSession:
         assert log.proposal

@@ -1,0 +1,114 @@
+"""A farm's grant: the most power that the live signal lets its battery take (P8).
+
+The grant is a lease. It is zero at boot, each signal sets it anew, and nothing of it is saved. With w the
+battery's kW, and `measured` its power in the samples that the owner's reading may rest on:
+
+    ceiling = the lowest of (measured + the increments that this sample could not show yet)
+    base    = min(setpoint, ceiling), and under a cut at most (1 - cut) * the power measured now
+    grant   = max(0, base + increment * w)
+    grant   = min(0, min(0, measured now) - discharge * w)    if discharge > 0, or the last grant was < 0
+
+The owner counts the same measured power and the same increments, so the grants add up to no more than its
+reading plus the headroom that it shares out. Power that a battery did not take, because it stalled or was
+full, is no longer its own. Cuts and discharge build on measured power too, so repeating them does not
+compound while a slow battery has yet to answer.
+
+LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
+slowly, so that an owner which still steers the others sees the rise coming.
+"""
+
+import math
+from typing import Any, NamedTuple
+
+import numba
+
+LIFE_S = 25.0  # from a signal's issue; with 3 s between samples, a battery is on its allowance within 30 s
+INCREMENT_LIFE_S = 12.0  # from its issue: after that, the owner may have shared out the same headroom again
+CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
+
+_SAMPLES, _INCREMENTS = 32, 16  # enough for the oldest reading, and for the slowest battery's response
+GRANT_FIELDS = [
+    ("grant_kw", "f8"),  # negative while the feeder asks for discharge
+    ("releases_awards", "i8"),  # whether its last signal did, and has not lapsed
+    ("signal_s", "f8"),  # when that signal was issued. All times here are the farm's uptime.
+    ("lapses_s", "f8"),  # inf until the first sample
+    ("kept_kw", "f8"),  # the charging from which it climbs after a lapse
+    ("sample_count", "i8"),
+    ("samples", "f8", (_SAMPLES, 2)),  # a ring: the time, and the battery's measured kW
+    ("increment_count", "i8"),
+    ("increments", "f8", (_INCREMENTS, 2)),  # a ring: when each was taken, and its kW
+]
+
+
+class HeardSignal(NamedTuple):
+    """A live signal, dated by the farm's uptime. The other fields are those of the owner's `Decision`."""
+
+    issued_s: float
+    cut: float = 0.0
+    increment: float = 0.0
+    discharge: float = 0.0
+    reading_age_s: float = 0.0
+    response_s: float = 0.0
+    releases_awards: bool = True
+
+    def is_fresh(self, uptime_s: float) -> bool:
+        """Whether it has yet to lapse."""
+        return uptime_s < self.issued_s + LIFE_S
+
+
+NO_SIGNAL = HeardSignal(-math.inf)
+
+
+def long_lapsed(states: Any) -> None:
+    """Make farms' states those of farms that have run with no signal for long, and are on their allowance."""
+    states["lapses_s"] = -1e9
+
+
+@numba.njit(cache=True)
+def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
+    """Bring `state.grant_kw` up to date at a sample. Only a signal that is newer than the last one counts."""
+    row = state.sample_count % _SAMPLES
+    state.samples[row, 0], state.samples[row, 1] = uptime_s, measured_kw
+    state.sample_count += 1
+    if state.lapses_s == math.inf:
+        state.lapses_s = uptime_s + LIFE_S
+    if state.signal_s < signal.issued_s and uptime_s < signal.issued_s + LIFE_S:
+        _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)
+    if uptime_s < state.lapses_s:
+        state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
+    else:
+        climbed_kw = battery_kw * (uptime_s - state.lapses_s) / CLIMB_S
+        state.grant_kw, state.releases_awards = min(state.kept_kw + climbed_kw, battery_kw), False
+
+
+@numba.njit(cache=True)
+def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
+    state.signal_s, state.lapses_s = signal.issued_s, signal.issued_s + LIFE_S
+    state.releases_awards = signal.releases_awards
+    if signal.discharge > 0 or state.grant_kw < 0:
+        state.grant_kw = min(min(measured_kw, 0.0) - signal.discharge * battery_kw, 0.0)
+        return
+    base_kw = min(setpoint_kw, _ceiling_kw(state, signal.issued_s - signal.reading_age_s, signal.response_s))
+    if signal.cut > 0:
+        base_kw = min(base_kw, (1 - signal.cut) * measured_kw)
+    added_kw = signal.increment * battery_kw if uptime_s <= signal.issued_s + INCREMENT_LIFE_S else 0.0
+    state.grant_kw = max(base_kw + added_kw, 0.0)
+    row = state.increment_count % _INCREMENTS
+    state.increments[row, 0], state.increments[row, 1] = uptime_s, added_kw
+    state.increment_count += 1
+
+
+@numba.njit(cache=True)
+def _ceiling_kw(state, read_s, response_s):  # type: ignore[no-untyped-def]
+    """The least that the owner can have counted for this battery, in a reading taken since `read_s`."""
+    ceiling_kw, unseen_kw = math.inf, 0.0
+    newest, oldest = state.increment_count - 1, max(state.increment_count - _INCREMENTS, 0)
+    for sample in range(state.sample_count - 1, max(state.sample_count - _SAMPLES, 0) - 1, -1):
+        sampled_s = state.samples[sample % _SAMPLES, 0]
+        while newest >= oldest and state.increments[newest % _INCREMENTS, 0] > sampled_s - response_s:
+            unseen_kw += state.increments[newest % _INCREMENTS, 1]
+            newest -= 1
+        ceiling_kw = min(ceiling_kw, state.samples[sample % _SAMPLES, 1] + unseen_kw)
+        if sampled_s <= read_s:
+            break
+    return ceiling_kw

@@ -1,0 +1,120 @@
+"""A feeder's meters together: which reading to steer by, whether awards may be released, and the alarms."""
+
+import math
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.live.meter_monitor import (
+    BY_COMPARISON,
+    IMPOSSIBLE,
+    SILENT_S,
+    FeederMeterMonitor,
+    MeterFault,
+)
+
+METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
+ALARM_AFTER_S = 60.0  # of a fault, so that a change of owner raises none
+_FAULTS: dict[MeterFault, str] = {
+    "silent": "has sent no reading, and is not used",
+    "late": "sends its readings too late, and is not used",
+    "stuck": "is stuck at one value, and is not used",
+    "impossible": f"reads over {IMPOSSIBLE} times the cap, and is not used",
+    "frozen": "does not follow the changes that another meter shows, so one is wrong. It is not used",
+    "higher": "read far more than both the cap and another meter, and is not used",
+    "lower": "reads less than another meter, so one of them is wrong. The signal goes by the higher",
+}
+
+
+class MeterReading(NamedTuple):
+    """What the meters that report say together."""
+
+    oldest_s: float  # when the oldest of their readings was measured
+    newest_s: float
+    kw: float  # the highest
+    disputed_kw: float  # of that: what a meter that is known to read lower does not show
+    meters: int  # how many
+
+
+class FeederMeters:
+    """Judges each meter, and keeps the check of their common gain. Times are on the feeder's clock."""
+
+    def __init__(self) -> None:
+        self.enrolled: frozenset[str] = frozenset()
+        self.gain_check = GainCheck()
+        self.reading: MeterReading | None = None  # as of the last `read` or `look`
+        self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
+        self._sound_s: dict[str, float] = {}  # when each last had no fault
+
+    def enrol(self, meter_ids: Collection[str]) -> None:
+        """Go by these meters. What any other has read, or shown about these, is forgotten."""
+        self.enrolled = frozenset(meter_ids)
+        if revoked := self._monitors.keys() - self.enrolled:
+            self.gain_check, self.reading = GainCheck(), None
+            for meter_id in revoked:
+                del self._monitors[meter_id], self._sound_s[meter_id]
+            for monitor in self._monitors.values():
+                monitor.forget_comparisons()
+
+    def expect(self, now_s: float, meter_ids: Iterable[str]) -> None:
+        """Note meters that have been heard before, so that their silence is a fault."""
+        for meter_id in self.enrolled.intersection(meter_ids) - self._monitors.keys():
+            self._monitors[meter_id], self._sound_s[meter_id] = FeederMeterMonitor(), now_s
+
+    def read(self, now_s: float, meter_id: str, measured_s: float, kw: float, usual_cap_kw: float) -> None:
+        """Take an enrolled meter's reading. One from the future counts as taken now."""
+        monitor = self._monitors.get(meter_id)
+        if not monitor or monitor.arrived_s > now_s + SILENT_S:  # The clock was set back.
+            monitor = self._monitors[meter_id] = FeederMeterMonitor()
+            self._sound_s[meter_id] = now_s
+        if abs(kw) > IMPOSSIBLE * usual_cap_kw:
+            monitor.note_impossible(now_s)
+        else:
+            monitor.note(now_s, min(measured_s, now_s), kw, usual_cap_kw)
+            fresh = [each for each in self._monitors.values() if each.is_fresh(now_s)]
+            for one in fresh:
+                one.compare([each for each in fresh if each is not one], usual_cap_kw)
+        if reading := self.look(now_s):
+            self.gain_check.note_meters(reading.newest_s, reading.kw)
+
+    def look(self, now_s: float) -> MeterReading | None:
+        """The reading as of now; None if no meter has a usable one."""
+        times_s, figures_kw, lower_kw = [], [], math.inf
+        for meter_id, monitor in self._monitors.items():
+            if (fault := monitor.fault(now_s)) is None:
+                self._sound_s[meter_id] = now_s
+            elif fault == "lower":
+                lower_kw = min(lower_kw, monitor.kw)
+            else:
+                continue
+            times_s.append(monitor.measured_s)
+            figures_kw.append(monitor.kw)
+        self.reading = None
+        if times_s:
+            kw = max(figures_kw)
+            self.reading = MeterReading(min(times_s), max(times_s), kw, max(kw - lower_kw, 0.0), len(times_s))
+        return self.reading
+
+    def faults(self, now_s: float) -> dict[str, MeterFault | None]:
+        """Every meter that has been heard, and its fault."""
+        return {meter_id: each.fault(now_s) for meter_id, each in sorted(self._monitors.items())}
+
+    def alarms(self, now_s: float, began_s: float) -> tuple[Alarm, ...]:
+        """What the operator must know about the meters of a feeder that has been steered since `began_s`."""
+        found = []
+        if len(self._monitors) < METERS_NEEDED and now_s - began_s >= ALARM_AFTER_S:
+            heard = "only one feeder meter of the two needed has" if self._monitors else "no feeder meter has"
+            kind = AlarmKind.SECOND_METER_MISSING if self._monitors else AlarmKind.METER_MISSING
+            found.append(Alarm(kind, f"{heard} sent a reading, so farms keep to their fallback allowances"))
+        for meter_id, fault in self.faults(now_s).items():
+            if fault and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
+                kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
+                found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
+        if now_s - self.gain_check.found_s >= ALARM_AFTER_S:
+            text = (
+                f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, "
+                "so they read low. Their reading is corrected, and farms keep to their fallback allowances"
+            )
+            found.append(Alarm(AlarmKind.METER_READS_LOW, text))
+        return tuple(found)

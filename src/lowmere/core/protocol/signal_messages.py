@@ -1,0 +1,30 @@
+"""The live signal as it goes down a farm's line. One is sent every 10 s, so it holds small integers."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from lowmere.core.protocol.codec import Message
+
+STEPS_PER_S = 64  # of a signal's time
+WHOLE = 2**16 - 1  # a part of 1
+
+Part = Annotated[int, Meta(ge=0, le=WHOLE)]
+Seconds = Annotated[int, Meta(ge=0, le=3600)]
+
+
+class Signal(Message, frozen=True, tag="S"):
+    """An owner's `Decision`, from which each farm works out its grant. It is never stored.
+
+    It names no round: the room that it shares out was measured, and each farm's own outcome bounds its part.
+    """
+
+    fence: int  # of the owner that sent it
+    issued: Annotated[int, Meta(ge=0, lt=2**48)]  # on that owner's uptime
+    cut: Part
+    increment: Part
+    discharge: Annotated[int, Meta(ge=-WHOLE, le=WHOLE)]
+    reading_age_s: Seconds
+    response_s: Seconds
+    releases_awards: bool
+    signature: bytes = b""
