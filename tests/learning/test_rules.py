@@ -6,12 +6,11 @@ import numpy as np
 import pytest
 
 from lowmere.core.grid.arrays import pack, unpack
-from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.rules import rule_named, rule_names
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
-from tests.limits.test_check import World
+from tests.limits.coop import FEEDER, Coop
 
 COUNT = len(PARAMETERS)
 
@@ -57,12 +56,19 @@ def test_reward_raises_a_weight_and_violation_lowers_it(rule):
     assert by_reward.min() > 0 and by_reward.sum() <= 1 + 1e-9
 
 
-def test_without_the_check_plain_averaging_is_published_and_breaches():
-    world = World()
-    world.merge = CheckedMerge(Feeder("f", world.cap_kw, world.sites), "fedavg", noise_kw=2.0, check=False)
-    world.run(24)
-    assert all(decision.policy for decision in world.decisions)
-    assert world.draw_kw().max() > 1.2 * world.cap_kw
+@pytest.mark.parametrize("rule", rule_names())
+def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
+    rng, ids = np.random.default_rng(0), [site.site_id for site in FEEDER.sites[:24]]
+    honest = {i: LocalUpdate(pack(rng.uniform(-0.1, 0.1, COUNT)), *rng.random(2), b"") for i in ids}
+    lying = honest | {"03": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, b"")}
+    first, second, backwards = (
+        CheckedMerge(FEEDER, rule).propose(b"", STARTING_POLICY, Coop().outlook, updates)
+        for updates in (honest, lying, dict(reversed(lying.items())))
+    )
+    assert second == backwards
+    assert unpack(second.weights).max() <= 2 / 24
+    moved = unpack(second.candidates[0].parameters) - unpack(first.candidates[0].parameters)
+    assert np.abs(moved).max() <= 4 / 24 * MAX_STEP
 
 
 @pytest.fixture
@@ -86,8 +92,8 @@ def other_package(tmp_path, monkeypatch):
 
 def test_another_package_adds_a_rule_and_its_step_is_bounded(other_package):
     assert "leap" in rule_names()
-    world, update = World(rule="leap"), LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, b"")
-    proposal = world.merge.propose(b"", STARTING_POLICY, world.outlook(), {"000": update})
+    merge, update = CheckedMerge(FEEDER, "leap"), LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, b"")
+    proposal = merge.propose(b"", STARTING_POLICY, Coop().outlook, {"00": update})
     assert unpack(proposal.candidates[0].parameters) == pytest.approx(MAX_STEP)
 
 
@@ -97,12 +103,3 @@ def test_another_package_cannot_replace_a_rule_or_add_junk(other_package):
         rule_named("junk")
     with pytest.raises(ValueError, match=r"choose from .*leap"):
         rule_named("missing")
-
-
-def test_grossly_false_peaks_raise_an_alarm():
-    world, farms = World().run(1), range(24)
-    assert not any("overstate" in alarm.text for alarm in world.decisions[0].verdict.alarms)
-    lies = {i: LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, pack([700] * 6)) for i in world.ids[:3]}
-    world.state = world.merge.propose(world.state, world.active, world.outlook(), lies).state
-    decision = world.decide(*world.check(farms), farms)
-    assert any("overstate" in alarm.text for alarm in decision.verdict.alarms)

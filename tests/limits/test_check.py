@@ -1,252 +1,227 @@
-"""Real farms and a real merge in one process, judged by the feeder's true draw."""
+"""A round's check, judged by what the farms' own traces would draw under its limits (P3, RND-8)."""
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import pack, unpack
-from lowmere.core.grid.site import DAY, Battery, Feeder, Site, stored_after
-from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.scales import CLOSED
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.limits.inequality import TERM_WORDS, Terms
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
 from lowmere.core.limits.state import load_state
-from lowmere.core.protocol.merge import CheckedMerge
-from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.learning.rules import rule_names
-from lowmere.learning.update import MAX_STEP, LocalUpdate
-from tests.one_farm import Farm, checked
+from lowmere.core.limits.summed import LAYOUT
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.validation import _require_row
+from tests.limits.coop import CAP_KW, EVERYONE, FARMS, FEEDER, START, Coop, changed, steady_kw
 
-START = 20_000 * DAY
-WEEK = 7 * DAY
-HOURS = 72
-SLOTS = np.arange(DAY)
-PRICES = np.where((SLOTS >= 80) & (SLOTS < 92), 0.1, 0.3)  # cheap just after the evening milking
-PRICES[68:72] = 0.4
+SLOTS = np.arange(WEEK + 9 * DAY) % DAY
 
 
-class World:
-    def __init__(self, farms=24, rule="default"):
-        self.rng = rng = np.random.default_rng(3)
-        self.size = rng.pareto(3, farms) + 0.4
-        milking = 0.25 + sum(np.exp(-(((SLOTS - peak) / 6) ** 2)) for peak in (28, 74))
-        demand_kw = self.size[:, None] * np.tile(milking, 11) * rng.lognormal(0, 0.15, (farms, 11 * DAY))
-        self.cap_kw = 50.0 * farms
-        self.demand_kw = demand_kw * 0.85 * self.cap_kw / demand_kw.sum(0).max()
-        self.caps_kw = np.full(11 * DAY, self.cap_kw)
-        kw = 70 * self.size * (np.arange(farms) % 8 != 7)
-        self.sites = tuple(Site(f"{i:03}", 50.0, Battery(2.5 * p, p, 0.95, 0.03)) for i, p in enumerate(kw))
-        self.ids = [site.site_id for site in self.sites]
-        self.merge = CheckedMerge(Feeder("f", self.cap_kw, self.sites), rule, noise_kw=2.0)
-        self.farms = [Farm.of(site) for site in self.sites]
-        for farm, demand_kw in zip(self.farms, self.demand_kw, strict=True):
-            farm.history.record(START, demand_kw[:WEEK], np.zeros(WEEK))
-        self.stored_kwh = [site.battery.kwh / 2 for site in self.sites]
-        self.held = [(STARTING_POLICY, None, None, -9)] * farms
-        self.state, self.active, self.hour = b"", STARTING_POLICY, 0
-        self.powers_kw, self.decisions = [], []
-
-    @property
-    def now(self):
-        return WEEK + 4 * self.hour
-
-    def outlook(self):
-        first = self.now - DAY
-        bought, caps_kw = PRICES[(first + np.arange(2 * DAY)) % DAY], self.caps_kw[self.now :][:DAY]
-        return RoundInputs(
-            START + self.now, START + first, pack(bought), pack(bought / 4), self.cap_kw, pack(caps_kw)
+def random_coop(seed):
+    """Uneven farms with routines, spikes and sun, on a feeder whose settings are drawn too."""
+    rng, farms = np.random.default_rng(seed), 12
+    size = 10 * (rng.pareto(3, (farms, 1)) + 0.4)
+    routine = 0.3 + np.exp(-(((SLOTS - rng.integers(20, 80, (farms, 1))) / 6) ** 2))
+    demand_kw = size * routine * rng.lognormal(0, 0.3, routine.shape)
+    solar_kw = size * rng.uniform(0, 2, (farms, 1)) * np.exp(-(((SLOTS - 48) / 10) ** 2))
+    cap_kw = rng.uniform(1, 8) * demand_kw.sum(0).max()
+    sites = tuple(
+        Site(f"{i:02}", cap_kw / farms, Battery(kw * rng.uniform(1, 4), kw, 0.95, 0), top + kw, sun)
+        for i, (kw, top, sun) in enumerate(
+            zip(4 * size[:, 0], demand_kw.max(1), solar_kw.max(1), strict=True)
         )
-
-    def contributions(self, farms):
-        outlook = self.outlook()
-        return {
-            self.ids[i]: self.farms[i].train(*self.held[i][:2], outlook, self.stored_kwh[i], self.rng)
-            for i in farms
-        }
-
-    def check(self, farms):
-        outlook = self.outlook()
-        # Training is the slow part, and safety doesn't rest on it.
-        contributions = self.contributions(farms if self.hour % 6 == 0 else ())
-        proposal = self.merge.propose(self.state, self.active, outlook, contributions)
-        if len(farms) < 8:
-            return proposal, None
-        summed_kw = sum(self.farms[i].check_vector(proposal.candidates, outlook) for i in farms)
-        return proposal, summed_kw + self.rng.exponential(2.0, len(summed_kw))
-
-    def decide(self, proposal, summed_kw, farms):
-        return self.merge.decide(
-            proposal, self.active, self.outlook(), [self.ids[i] for i in farms], summed_kw
-        )
-
-    def run(self, hours, silent=()):
-        for _ in range(hours):
-            farms = [i for i in range(len(self.ids)) if i not in silent]
-            decision = self.decide(*self.check(farms), farms)
-            self.state, self.active = decision.state, decision.policy or self.active
-            self.decisions.append(decision)
-            for i in farms:
-                self.held[i] = (self.active, decision.limit, self.outlook(), self.hour)
-            for step in range(self.now, self.now + 4):
-                self.powers_kw.append(sum(self.dispatch(i, step) for i in range(len(self.ids))))
-            self.hour += 1
-        return self
-
-    def dispatch(self, i, step):
-        *held, heard = self.held[i]
-        self.farms[i].history.observe(START + step, self.demand_kw[i, step], 0.0)
-        power_kw = self.farms[i].setpoint(START + step, self.stored_kwh[i], *held, self.hour - heard > 3)
-        self.stored_kwh[i] = stored_after(self.sites[i].battery, self.stored_kwh[i], power_kw)
-        return power_kw
-
-    def draw_kw(self):
-        return self.demand_kw.sum(0)[WEEK : self.now] + self.powers_kw
-
-    def assert_safe_and_still_charging(self):
-        span = slice(WEEK, self.now)
-        assert (self.draw_kw() <= np.maximum(self.caps_kw[span], self.demand_kw.sum(0)[span]) + 1e-6).all()
-        assert max(self.powers_kw[-DAY:]) > 0.1 * self.cap_kw
-        assert all(d.verdict.checked_peak_kw <= d.verdict.cap_kw for d in self.decisions if d.policy)
+    )
+    feeder = Feeder("f", cap_kw, sites, bool(rng.integers(2)), firm_cap_kw=rng.uniform(0.5, 1) * cap_kw)
+    feeder = replace(feeder, design_rise=rng.uniform(0, 0.5), losses=rng.uniform(0, 0.1))
+    coop = Coop(feeder, demand_kw, solar_kw)
+    coop.now += 4 * int(rng.integers(20))
+    absent = [tuple(rng.choice(farms, rng.integers(4), replace=False)) for _ in range(2)]
+    return coop.run(hours=2).run(away=absent[0], left_out=absent[1], has_sum=rng.random() < 0.8)
 
 
-@pytest.mark.parametrize("rule", ["default", "frozen"])
-def test_it_publishes_and_uses_most_of_the_cap(rule):
-    world = World(rule=rule).run(HOURS)
-    world.assert_safe_and_still_charging()
-    assert all(decision.policy for decision in world.decisions)
-    assert world.draw_kw()[-DAY:].max() > 0.85 * world.cap_kw  # The one-off term keeps 4 of 24 peaks.
-    assert unpack(world.active.parameters).any() == (rule == "default")
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(st.integers(0, 2**32))
+def test_the_fallback_allowance_fits_each_day_with_the_design_rise_and_the_awards_fit_their_mean(seed):
+    coop = random_coop(seed)
+    feeder, days = coop.feeder, slice(coop.column - WEEK, coop.column)
+    demand_kw, solar_kw = (kw[:, days].reshape(-1, 7, DAY) for kw in (coop.demand_kw, coop.solar_kw))
+    held = [np.minimum(unpack(i.allowance), unpack(j.fallback_allowance)) for i, j in coop.held.values()]
+    charging_kw = sum(
+        np.minimum(np.roll(each, -coop.slot).clip(0) * site.battery.kwh, site.battery.kw)
+        for each, site in zip(held, feeder.sites, strict=True)
+    )
+    draws_kw = (1 + feeder.losses) * ((1 + feeder.design_rise) * demand_kw.sum(0) + charging_kw)
+    assert (draws_kw <= feeder.lowest_cap_kw)[:, np.roll(coop.allowance, -coop.slot) > 0].all()
+
+    mean_kw, is_awarded = (demand_kw - solar_kw)[:, :, 0].mean(1).sum(), False
+    for row, farm in enumerate(coop.farms):
+        if coop.held[row][1] is not coop.limit:
+            mean_kw += coop.charging_kw(row, has_missed_round=True)[0]
+            continue
+        for load_kw in demand_kw[row, :, 0] - solar_kw[row, :, 0]:
+            award_kw = local.award_kw(farm.site, coop.limit, coop.bids[row], coop.now, load_kw)
+            is_awarded |= award_kw is not None
+            mean_kw += 0 if award_kw is None else min(award_kw - load_kw, farm.site.battery.kw) / 7
+    assert not is_awarded or mean_kw <= feeder.cap_kw
+
+    for terms, summed, reserve in (
+        (coop.terms, coop.result.summed_kw, coop.result.reserve_kw),
+        (coop.award_terms, coop.result.award_summed_kw, coop.result.award_reserve_kw),
+    ):
+        assert not coop.published or terms.total_kw.max() <= feeder.cap_kw
+        assert not summed or terms.total_kw == pytest.approx(unpack(summed) + unpack(reserve), abs=0.01)
+    for row in coop.limit.fallback_allowance, coop.limit.headroom:
+        _require_row("limit", row, CLOSED, OPEN)
 
 
-@pytest.mark.parametrize("rule", ["fedavg", "penalty"])
-def test_a_merge_over_the_cap_in_sum_is_refused_and_the_limit_keeps_the_feeder_safe(rule):
-    world = World(rule=rule).run(HOURS)
-    world.assert_safe_and_still_charging()
-    for decision in world.decisions:
-        assert decision.policy is None
-        assert decision.verdict.checked_peak_kw > decision.verdict.cap_kw
-        assert "no longer passes" in decision.verdict.alarms[0].text
+def test_the_sum_has_268_values_and_every_term_has_words():
+    assert LAYOUT.length == 268 and tuple(TERM_WORDS) == Terms._fields
 
 
-def test_plain_averaging_is_published_on_a_roomy_feeder():
-    world = World(rule="fedavg")
-    world.cap_kw, world.caps_kw = 5 * world.cap_kw, 5 * world.caps_kw
-    assert world.run(1).decisions[0].policy
+def test_the_fallback_allowance_takes_all_the_room_that_its_terms_leave():
+    coop = Coop(replace(FEEDER, firm_cap_kw=3500.0)).run()
+    terms = Terms(*(kw[0] for kw in coop.terms))
+    worst_kw = terms.summed_kw - FARMS * 400 * coop.allowance[0]
+    assert coop.published and terms.total_kw == pytest.approx(CAP_KW, rel=2e-4)
+    assert 1200 < worst_kw < 1260 and terms.rise_kw == pytest.approx(0.28 * worst_kw)
+    assert (terms.guard_kw, terms.cut_kw) == (800, 500)
+    assert terms.losses_kw == pytest.approx(3500 * 0.03 / 1.03, rel=1e-3)
 
 
-@pytest.mark.parametrize("who", ["half", "largest"])
-def test_silent_farms(who):
-    world = World().run(18)
-    silent = {"half": range(0, 24, 2), "largest": np.argsort(-world.size)[:4]}[who]
-    world.run(HOURS - 18, silent).assert_safe_and_still_charging()
+def test_safety_multiplies_the_design_rise():
+    usual, doubled = (Coop(replace(FEEDER, safety=each)).run().terms.rise_kw for each in (1.0, 2.0))
+    assert doubled == pytest.approx(2 * usual)
 
 
-def test_with_everyone_silent_farms_charge_under_the_firm_cap_for_days():
-    world = World().run(18).run(24, silent=range(24))
-    world.assert_safe_and_still_charging()
-    world.run(HOURS - 42, silent=range(24))
-    # The last round heard is in hour 17: fallback starts in hour 21. tests/hard_fleets has the whole week.
-    powers_kw, fallback = np.array(world.powers_kw), slice(21 * 4, None)
-    assert powers_kw[fallback].max() > 0.1 * world.cap_kw
-    assert world.draw_kw()[fallback][powers_kw[fallback] > 0].max() <= 0.5 * world.cap_kw
-    assert 0.1 * world.cap_kw < powers_kw[45 * 4 :].max()
-    assert not any(decision.policy for decision in world.decisions[18:])
-    assert (world.draw_kw() <= world.cap_kw).all()
+@pytest.mark.parametrize(("shift_h", "closed"), [(0.0, range(48, 54)), (1.0, range(44, 58))])
+def test_one_days_peak_closes_the_allowance_within_the_design_shift(shift_h, closed):
+    demand_kw = steady_kw()
+    demand_kw[:, 2 * DAY + 48 : 2 * DAY + 54] *= 2.8
+    coop = Coop(replace(FEEDER, design_shift_h=shift_h), demand_kw).run()
+    assert coop.published and list(np.flatnonzero(coop.allowance == CLOSED)) == list(closed)
 
 
-@pytest.mark.parametrize("shift", [-4, 4])
-def test_a_clock_change(shift):
-    world = World()
-    world.demand_kw[:, WEEK + DAY :] = np.roll(world.demand_kw, shift, 1)[:, WEEK + DAY :]
-    world.run(HOURS).assert_safe_and_still_charging()
+def test_where_only_the_firm_cap_is_full_a_farm_may_store_its_surplus_until_it_misses_a_round():
+    solar_kw = np.where(np.arange(FARMS)[:, None] == 0, 80.0, 0 * steady_kw())
+    coop = Coop(replace(FEEDER, firm_cap_kw=None), solar_kw=solar_kw).run()
+    assert (coop.allowance == 0).all() and coop.charging_kw(1)[0] == 0
+    assert coop.charging_kw(0)[0] == pytest.approx(-coop.load_kw(0))
+    assert coop.charging_kw(0, has_missed_round=True) == (0, 0)
 
 
-def test_a_cold_spell_raises_the_reserve():
-    world = World()
-    world.demand_kw[:, WEEK + DAY + 60 :] *= 1.3
-    world.run(HOURS).assert_safe_and_still_charging()
-    before_kw, after_kw = (unpack(world.decisions[hour].verdict.terms["seen_kw"]).max() for hour in (38, -1))
-    assert after_kw > 2 * before_kw
+def test_a_round_whose_load_alone_does_not_fit_is_refused_and_still_sells_where_there_is_room():
+    coop = Coop().run()
+    coop.caps.append(TemporaryCap(START + 40, START + 48, 1000.0, 0))
+    coop.run()
+    assert not coop.published and coop.result.checked_peak_kw > coop.result.cap_kw == 1000
+    assert coop.kinds == {
+        AlarmKind.OVERLOAD_FORECAST,
+        AlarmKind.NO_ROOM_TO_CHARGE,
+        AlarmKind.VERSION_TIGHTENED,
+    }
+    assert list(np.flatnonzero(coop.allowance == CLOSED)) == list(range(40, 48))
+    assert 0.85 * CAP_KW < coop.awarded_draw_kw() <= CAP_KW
 
 
-def test_a_temporary_cap_is_obeyed_at_once_though_some_farms_cannot_hear_of_it():
-    world = World().run(44)
-    world.caps_kw[world.now : world.now + 12] *= 0.75
-    world.run(HOURS - 44, silent=range(4)).assert_safe_and_still_charging()
-
-
-def test_batteries_help_and_an_alarm_is_raised_when_load_alone_is_over_the_cap():
-    world = World().run(24)
-    morning = slice(DAY + 24, DAY + 33)
-    world.caps_kw[WEEK:][morning] *= 0.6
-    world.run(12)
-    assert world.demand_kw.sum(0)[WEEK:][morning].max() > 0.7 * world.cap_kw
-    assert world.draw_kw()[morning].max() < 0.6 * world.cap_kw
-    assert "with no charging" in world.decisions[24].verdict.alarms[-1].text
-
-
-def test_a_feeder_too_small_for_a_sum_runs_on_limits_alone():
-    world = World(farms=6).run(HOURS)
-    world.assert_safe_and_still_charging()
-    assert not any(decision.policy for decision in world.decisions)
-
-
-def test_every_published_slot_passed_the_check():
-    world = World().run(3)
-    proposal, summed_kw = world.check(range(20))
-    decision = world.decide(proposal, summed_kw, range(20))
-    offered = np.array([unpack(candidate.allowances.firm) for candidate in proposal.candidates])
-    published = replace(STARTING_POLICY, allowances=decision.policy.allowances)
-    assert (offered != unpack(published.allowances.firm)).all(0).any(), "some slots lie between candidates"
-    true_kw = sum(checked(farm, [published], world.outlook()).draw_kw[0] for farm in world.farms[:20])
-    assert (true_kw <= unpack(decision.verdict.summed_kw)).all()
-    total_kw = unpack(decision.verdict.summed_kw) + unpack(decision.verdict.reserve_kw)
-    assert total_kw.max() == pytest.approx(decision.verdict.checked_peak_kw)
-    assert total_kw.max() <= world.cap_kw + 1e-3
-    assert (offered[-1] == CLOSED).all()
+def test_batteries_must_take_on_at_least_the_load_that_is_over_the_cap():
+    coop = Coop()
+    coop.caps.append(TemporaryCap(START + 40, START + 48, 1000.0, 0))
+    part = unpack(coop.run().limit.required_discharge)
+    assert list(np.flatnonzero(part)) == list(range(40, 48))
+    assert ((1 - part[40:48]) * FARMS * 30 <= 1000).all()
 
 
 @pytest.mark.parametrize(
-    "spoil", [lambda s: s * 0, lambda s: s - 1e4, lambda s: s * np.nan, lambda s: s[:-1]]
+    "run",
+    [
+        {"feeder": changed(range(30, 40), replace(FEEDER, uninstalled_peak_kw=CAP_KW), installed=False)},
+        {"feeder": changed(range(30, 40), installed=False)},
+        {"away": range(30, 40)},
+        {"feeder": replace(FEEDER, losses=0.5, cap_kw=1400.0)},
+    ],
+    ids=["the operator's figure", "uninstalled", "never heard", "guard and losses"],
 )
-def test_an_implausible_sum_refuses_tightens_and_raises_an_alarm(spoil):
-    world = World().run(3)
-    proposal, summed_kw = world.check(range(24))
-    honest, decision = (world.decide(proposal, s, range(24)) for s in (summed_kw, spoil(summed_kw)))
-    assert decision.policy is None
-    assert "implausible" in decision.verdict.alarms[0].text
-    assert (unpack(decision.limit.allowance) < unpack(honest.limit.allowance))[80:92].all()
+def test_a_reserve_stops_charging_but_asks_for_no_discharge_and_refuses_no_round(run):
+    coop = Coop().run(hours=2, **run)
+    assert coop.published and not unpack(coop.limit.required_discharge).any()
+    assert {coop.charging_kw(row) for row in range(30)} == {(0, 0)}
 
 
-@pytest.mark.parametrize("rule", rule_names())
-def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
-    world = World(rule=rule)
-    honest = world.contributions(range(24))
-    lying = honest | {"003": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, pack([1e30] * 6))}
-    first, second, backwards = (
-        world.merge.propose(b"", STARTING_POLICY, world.outlook(), contributions)
-        for contributions in (honest, lying, dict(reversed(lying.items())))
-    )
-    assert second == backwards
-    assert unpack(second.weights).max() <= 2 / 24
-    moved = unpack(second.candidates[0].parameters) - unpack(first.candidates[0].parameters)
-    assert np.abs(moved).max() <= 4 / 24 * MAX_STEP
-    assert "003" not in load_state(second.state).peaks
+def test_with_two_meters_unseen_sites_close_the_fallback_allowance_but_not_the_sale():
+    coop = Coop(changed(range(30, 40), replace(FEEDER, metered=True), installed=False)).run(hours=2)
+    assert (coop.allowance == CLOSED).all() and coop.awarded_draw_kw() > 0.99 * CAP_KW
+    coop.run(replace(coop.feeder, meters=1))
+    assert {coop.charging_kw(row) for row in range(30)} == {(0, 0)}
 
 
-def test_the_state_survives_a_change_of_roster():
-    world = World().run(2)
-    sites = (*world.sites[1:], replace(world.sites[0], site_id="new"))
-    world.merge = CheckedMerge(Feeder("f", world.cap_kw, sites), noise_kw=2.0)
-    world.run(1, silent=[0])
-    assert world.decisions[-1].policy
-    assert sorted(load_state(world.state).peaks) == world.ids[1:]
+def test_a_farm_that_has_lost_its_readings_counts_at_its_connection_on_every_day():
+    demand_kw = steady_kw()
+    demand_kw[0, : WEEK - 8] = np.nan
+    usual, lost = Coop().run(), Coop(demand_kw=demand_kw).run()
+    assert (lost.terms.rise_kw - usual.terms.rise_kw)[:80] == pytest.approx(0.28 * (400 - 30), rel=0.02)
 
 
-def test_the_summed_draw_and_the_event_hold_the_events_true_draw_when_the_noise_is_small():
-    world = World().run(3)
-    proposal, _ = world.check(range(24))
-    true_kw = sum(farm.check_vector(proposal.candidates, world.outlook()) for farm in world.farms)
-    events_kw = []
-    for mean_noise_kw in 0.0, 20.0:  # In these two sums it happens to be 0.
-        world.merge = CheckedMerge(Feeder("f", world.cap_kw, world.sites), "default", noise_kw=mean_noise_kw)
-        events_kw.append(unpack(world.decide(proposal, true_kw, range(24)).verdict.terms["event_kw"]))
-    assert (events_kw[1] >= events_kw[0] - 0.01).all()
+def test_a_battery_in_shadow_mode_is_reserved_for_in_full_and_bids_nothing():
+    usual, shadow = Coop().run(hours=2), Coop()
+    shadow.farms[0].shadow_kw = 200.0
+    shadow.run(hours=2)
+    assert shadow.terms.rise_kw - usual.terms.rise_kw == pytest.approx(0.28 * 200, rel=1e-3)
+    assert load_state(shadow.state).highest_kw["00"] >= 230 and not unpack(shadow.bids[0].kw).any()
+
+
+@pytest.mark.parametrize("rule", ["fedavg", "penalty"])
+def test_a_rule_that_knows_of_no_cap_is_refused_on_a_full_feeder_and_published_on_a_roomy_one(rule):
+    coop = Coop(rule=rule).run(hours=2)
+    assert not coop.published and "no allowance that the rule offers fits" in coop.result.reason
+    assert coop.kinds == {AlarmKind.VERSION_TIGHTENED} and coop.cut_off_draw_kw() <= CAP_KW
+    assert coop.run(replace(FEEDER, cap_kw=5 * CAP_KW, firm_cap_kw=5 * CAP_KW)).published
+
+
+def test_without_the_check_plain_averaging_is_published_and_breaches():
+    coop = Coop(rule="fedavg", check=False).run()
+    assert coop.published and coop.cut_off_draw_kw() > 2 * CAP_KW
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [lambda kw: kw * 0, lambda kw: kw - 1e4, lambda kw: kw * 100, lambda kw: kw * np.nan, lambda kw: kw[:-1]],
+    ids=["zero", "negative", "huge", "NaN", "short"],
+)
+def test_an_implausible_sum_is_no_sum_and_raises_an_alarm(spoil):
+    honest, spoilt, none = (Coop().run().run(**each) for each in ({}, {"spoil": spoil}, {"has_sum": False}))
+    assert not spoilt.published and spoilt.kinds == {AlarmKind.SUM_IMPLAUSIBLE}
+    assert spoilt.limit == none.limit and (spoilt.allowance < honest.allowance).all()
+
+
+def test_a_farm_that_hides_all_its_load_from_the_sum_takes_no_allowance_over_the_cap():
+    demand_kw = steady_kw()
+    demand_kw[0] *= 390 / demand_kw[0].max()
+    coop = Coop(replace(FEEDER, design_rise=0.0, losses=0.0), demand_kw)
+    coop.run(spoil=lambda kw: kw - local.check_vector(coop.farms[0], coop.now, coop.bids[0]))
+    coop.demand_kw[1, coop.column] = 400  # and another is at its connection
+    assert 0.9 * CAP_KW < coop.cut_off_draw_kw() <= CAP_KW
+
+
+def test_the_state_keeps_only_the_rosters_farms_and_no_impossible_declaration():
+    coop = Coop().run()
+    was, honest = load_state(coop.state), coop.update
+    coop.update = lambda farm: replace(honest(farm), peaks=pack([1e30] * 6))
+    state = load_state(coop.run(changed([0], installed=False)).state)
+    assert state.peaks == {site_id: peaks for site_id, peaks in was.peaks.items() if site_id != "00"}
+    assert state.highest_kw.keys() == state.batteries.keys() == state.peaks.keys()
+
+
+def test_an_award_holds_until_the_next_outcome_and_ends_when_the_round_is_missed():
+    coop = Coop(replace(FEEDER, firm_cap_kw=None)).run(hours=2)
+    coop.now += BID_SPAN - 2
+    for row in EVERYONE:
+        coop.farms[row].history.record(
+            START - WEEK, *(kw[row, : coop.column + 1] for kw in (coop.demand_kw, coop.solar_kw))
+        )
+    assert coop.awarded_draw_kw() > 0.85 * CAP_KW
+    assert {coop.charging_kw(row, has_missed_round=True) for row in EVERYONE} == {(0, 0)}

@@ -8,14 +8,13 @@ from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import UsualPrices, prices
-from lowmere.core.limits.envelope import SafetyLimits
-from lowmere.core.limits.fallback import is_listed, with_fallback
-from lowmere.core.limits.scales import CLOSED, OPEN
+from lowmere.core.limits.envelope import SafetyLimits, fallback_life
+from lowmere.core.limits.scales import CLOSED
 from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.farm.local import ActiveLimits, StandaloneFarm, step_inputs
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
-from tests.limits.test_check import World
-from tests.one_farm import Farm
+from tests.limits.coop import FEEDER, Coop
 
 NOW = 20_000 * DAY
 SITE = Site("farm", 70.0, Battery(200.0, 100.0, 0.95, 0.01))
@@ -30,38 +29,46 @@ def outlook(*caps):
     return outlook_at(NOW, 1000.0, [Prices(NOW, pack(CHEAP_FIRST), flat(0.0), 0)], caps)
 
 
-def issued(*caps, firm_cap_kw=800.0, allowance=OPEN):
-    """For a feeder with 400 kW of load and margin, and 4,000 kWh of batteries."""
-    limits = SafetyLimits(NOW, flat(allowance), b"", flat(1.0), flat(0.0))
-    return with_fallback(limits, outlook(*caps), firm_cap_kw, np.full(DAY, 400.0), 4000.0)
+def issued(*caps):
+    """For a feeder with a firm cap of 800 kW, 400 kW of load and margin, and 4,000 kWh of batteries."""
+    return SafetyLimits(
+        NOW, 1000.0, 800.0, flat(1.0), flat(0.1), flat(0.1), fallback_life(NOW, outlook(*caps), 800.0)
+    )
 
 
 def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(True,), limits=None):
-    """What an empty battery takes in a cheap interval, at a farm that has long drawn 30 kW."""
-    farm, now = Farm.of(site), NOW + days * DAY
+    """What a battery may take with no grant, at a farm that has long drawn 30 kW."""
+    farm, now = StandaloneFarm.of(site), NOW + days * DAY
     demand_kw = np.concatenate(
         [np.full(WEEK + (days - 1) * DAY, 30.0), np.full(DAY, last_day_kw), [present_kw]]
     )
     ripple_kw = 1e-4 * (np.arange(len(demand_kw)) % 2)  # A meter that never moves is taken to be stuck.
     farm.history.record(NOW - WEEK, demand_kw + ripple_kw, 0 * demand_kw)
-    return pytest.approx(
-        farm.setpoint(now, 0.0, STARTING_POLICY, limits or issued(), outlook(), *state), abs=0.01
-    )
+    bounds = step_inputs(
+        farm, now, ActiveLimits(STARTING_POLICY, limits or issued(), outlook(), *state)
+    ).bounds
+    return pytest.approx(max(min(bounds.allowance_kw, bounds.share_kw) - present_kw, 0), abs=0.01)
 
 
 @pytest.mark.parametrize(
-    ("limits", "allowance"),
-    [
-        (issued(), 0.1),
-        (issued(firm_cap_kw=500.0), 0.025),
-        (issued(firm_cap_kw=400.0), CLOSED),
-        (issued(allowance=0.05), 0.05),
-        (issued(TemporaryCap(NOW, NOW + DAY, 600.0, NOW)), 0.05),
-    ],
-    ids=["firm", "low", "full", "never over firm", "cut"],
+    ("firm_cap_kw", "temporary_kw", "room_kw"),
+    [(4000.0, 4000.0, 4000), (3000.0, 4000.0, 3000), (3500.0, 3000.0, 3000), (2000.0, 4000.0, None)],
+    ids=["firm", "low", "cut", "full"],
 )
-def test_all_batteries_together_fit_under_the_lowest_cap_that_may_come(limits, allowance):
-    assert unpack(limits.fallback_allowance) == pytest.approx(allowance)
+def test_all_batteries_together_fit_under_the_lowest_cap_that_may_come(firm_cap_kw, temporary_kw, room_kw):
+    coop = Coop(replace(FEEDER, firm_cap_kw=firm_cap_kw, losses=0.0, design_rise=0.0))
+    coop.caps.append(TemporaryCap(NOW, NOW + DAY, temporary_kw, 0))
+    guard_kw, load_kw = 800, 1200
+    assert coop.run().cut_off_draw_kw() == pytest.approx(room_kw - guard_kw if room_kw else load_kw, abs=70)
+    assert coop.cut_off_draw_kw() <= min(firm_cap_kw, temporary_kw) - guard_kw + 10 * (not room_kw)
+
+
+def test_its_slope_is_what_it_would_lose_if_the_feeders_load_doubled():
+    usual, doubled = Coop(replace(FEEDER, cap_kw=8000.0, firm_cap_kw=8000.0)), Coop()
+    doubled.demand_kw *= 2
+    lost = usual.run().allowance - doubled.run(usual.feeder).allowance
+    assert (lost <= unpack(usual.limit.fallback_slope)).all()
+    assert lost == pytest.approx(unpack(usual.limit.fallback_slope), rel=0.05)
 
 
 @pytest.mark.parametrize(
@@ -94,19 +101,18 @@ def test_load_above_the_usual_comes_off_the_charging_and_load_below_it_adds_none
     assert charging_kw(present_kw=20.0) == 20
 
 
-def test_the_share_binds_only_in_fallback_but_the_allowance_from_the_first_missed_round():
+def test_the_share_binds_only_in_fallback_but_the_allowance_whenever_there_is_no_grant():
     small = replace(SITE, share_kw=35.0)
     assert charging_kw(site=small) == 5
     assert charging_kw(site=small, state=(False, True)) == 20
-    assert charging_kw(site=small, state=(False, False)) == 100
+    assert charging_kw(site=small, state=(False, False)) == 20
 
 
 def test_the_check_reserves_for_a_fallback_for_as_long_as_a_farm_may_hold_it():
-    closed = SafetyLimits(NOW, flat(CLOSED), flat(CLOSED), b"", b"")
-    state, held = CheckState().after(replace(issued(), issued=NOW + DAY - 4, allowance=flat(CLOSED))), []
+    state, held = CheckState().issuing(NOW + DAY - 4, np.full(DAY, 0.1)), []
     for hour in range(9 * 24):
-        state = state.after(replace(closed, issued=NOW + DAY + 4 * hour))
-        held.append(state.any_allowance().max() > 0)
+        state = state.issuing(NOW + DAY + 4 * hour, np.full(DAY, CLOSED))
+        held.append(state.held_allowance().max() > 0)
     assert all(held[: 7 * 24]) and not any(held[8 * 24 :])
 
 
@@ -126,12 +132,3 @@ def test_a_corrected_tariff_leaves_nothing_in_the_usual_prices():
     usual.hear(outlook_at(NOW, 1000.0, [replace(sound, import_price=pack([1.5] * 3 * DAY))], ()))
     usual.hear(last := outlook_at(NOW, 1000.0, [sound], ()))
     assert prices(usual.after(last), NOW + 3 * DAY, DAY)[0] == pytest.approx(CHEAP_FIRST)
-
-
-def test_long_absent_farms_are_listed_before_less_is_reserved_for_them_and_unlisted_on_their_return():
-    world, silent = World().run(1), range(0, 24, 2)
-    world.run(3, silent).run(1)
-    listed = [[i for i in range(24) if is_listed(world.ids[i], each.limit)] for each in world.decisions]
-    assert listed == [[]] * 2 + [list(silent)] * 2 + [[]]
-    night_kw = [unpack(each.verdict.terms["absent_charging_kw"])[8] for each in world.decisions[2:4]]
-    assert night_kw[1] < 0.7 * night_kw[0]

@@ -1,60 +1,63 @@
-"""The peaks go in the clear (P5), and the reserve rests on them (P3)."""
-
-import math
+"""A farm's declared peaks go in the clear. They must bound its load, and show no hour's readings (P5)."""
 
 import numpy as np
 import pytest
 
-from lowmere.core.grid.history import MeterHistory
-from lowmere.core.grid.site import DAY
-from lowmere.core.limits.load_jumps import demand_after_jumps
-from lowmere.core.limits.peaks import MOST_ROUNDED_DOWN, reported_peaks_kw
-from lowmere.core.protocol.settings import outlook_at
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.history import WEEK, MeterHistory
+from lowmere.core.grid.site import DAY, UNSTATED_KW, Battery, Site
+from lowmere.core.limits.peaks import Declaration, declaration
 
-START, CAP_KW = 20_000 * DAY, 1000.0
+START = 20_000 * DAY
 NEW_KW = [71, 113, 85, 141, 99, 78, 0, 0, 0]
 
 
-def reports(new_kw, import_kw=math.inf):
-    """After each hour of a new load: the reported peaks, and those that the check needs."""
-    history = MeterHistory(10.0)
-    history.record(START - 7 * DAY, np.full(7 * DAY, 10.0), np.zeros(7 * DAY))
+def declared(new_kw, import_kw=UNSTATED_KW):
+    """After each hour of a new load that starts at midnight, the declaration."""
+    site, history = Site("farm", 200.0, Battery(0, 0, 1, 0), import_kw), MeterHistory(10.0)
+    ripple_kw = 1e-3 * (np.arange(WEEK) % 2)  # A meter that never moves is taken to be stuck.
+    history.record(START - WEEK, 10.0 + ripple_kw, np.zeros(WEEK))
     for hour, kw in enumerate(new_kw):
-        history.record(START + 4 * hour, np.full(4, 10.0 + kw), np.zeros(4))
-        week = history.week_before(now := START + 4 * hour + 4)
-        true_kw = np.roll(demand_after_jumps(week.demand_kw, CAP_KW).mean(0), now % DAY).reshape(6, -1).max(1)
-        yield reported_peaks_kw(week, outlook_at(now, CAP_KW, (), ()), import_kw), true_kw
+        history.record(START + 4 * hour, 10.0 + kw + ripple_kw[:4], np.zeros(4))
+        yield declaration(site, history, START + 4 * hour + 4)
 
 
-@pytest.mark.parametrize("import_kw", [30, math.inf])
-def test_a_new_loads_falls_and_its_end_do_not_show(import_kw):
-    shown_kw = [reported_kw[-1] for reported_kw, _ in reports(NEW_KW, import_kw)]
-    assert shown_kw[1] == shown_kw[2] and len(set(shown_kw[3:])) == 1
+@pytest.mark.parametrize("import_kw", [300, UNSTATED_KW])
+def test_nothing_of_a_new_load_within_the_connection_shows_until_midnight(import_kw):
+    shown = list(declared(NEW_KW + [0] * 15, import_kw))
+    assert shown[:23] == list(declared([0] * 23, import_kw)) and shown[23].highest_kw > 151
 
 
-BEYOND = pytest.param(30, marks=pytest.mark.xfail(strict=True, reason="journal/updates-in-the-clear.md"))
+def test_a_new_load_beyond_the_connection_shows_at_once_but_its_falls_and_its_end_do_not():
+    shown = list(declared(NEW_KW, 30))
+    assert shown[0].highest_kw >= 81 and len(set(shown[1:])) == 1
 
 
-@pytest.mark.parametrize("import_kw", [BEYOND, math.inf])
+@pytest.mark.parametrize("import_kw", [30, UNSTATED_KW])
 def test_a_new_loads_hours_do_not_show(import_kw):
-    def shown_kw(new_kw):
-        return [reported_kw[-1] for reported_kw, _ in reports(new_kw, import_kw)]
-
-    assert shown_kw(NEW_KW) == shown_kw([120, 0, 0, 250, 0, 130, 200, 66, 0])
+    assert list(declared(NEW_KW, import_kw)) == list(declared([60, 90, 0, 0, 145, 0, 130, 66, 0], import_kw))
 
 
-@pytest.mark.parametrize("import_kw", [100, 160, math.inf])
-@pytest.mark.parametrize("scale", [0.3, 1, 7])
-def test_hiding_them_never_lowers_a_peak(import_kw, scale):
-    for reported_kw, true_kw in reports(scale * np.tile(NEW_KW, 8), import_kw):
-        assert (reported_kw * MOST_ROUNDED_DOWN >= true_kw).all()
+@pytest.mark.parametrize("import_kw", [100, 160, UNSTATED_KW])
+@pytest.mark.parametrize("scale", [0.3, 0.5, 7])
+def test_rounding_never_lowers_a_peak(import_kw, scale):
+    new_kw = scale * np.tile(NEW_KW, 8)
+    *_, last = declared(new_kw, import_kw)
+    usual_kw = 10 + new_kw.reshape(3, 24).sum(0).reshape(6, 4).max(1) / 7
+    assert last.highest_kw >= 10 + new_kw.max() and (unpack(last.peaks) >= usual_kw).all()
 
 
-def test_hiding_them_takes_no_farm_beyond_its_connection():
-    assert max(reported_kw.max() for reported_kw, _ in reports(NEW_KW, 200)) <= 200 * MOST_ROUNDED_DOWN
+def test_rounding_takes_no_farm_beyond_its_connection():
+    assert max(each.highest_kw for each in declared(np.tile(NEW_KW, 8), 152)) == 152
 
 
-def test_a_lasting_load_beyond_the_connection_is_reported_once():
-    """It is reserved for in every round, so any more than it is has rounds refused."""
-    for reported_kw, _ in reports([500] * 72, 30):
-        assert reported_kw.max() <= 510 * MOST_ROUNDED_DOWN
+def test_a_lasting_load_beyond_the_connection_is_not_declared_as_much_more_usual_than_it_is():
+    """Its usual peaks are reserved for in every slot, so any more than that has rounds refused."""
+    assert all(unpack(each.peaks).max() <= 510 for each in declared([500] * 48, 30))
+
+
+def test_a_farm_with_less_than_a_day_of_readings_declares_nothing():
+    site, history = Site("farm", 20.0, Battery(0, 0, 1, 0)), MeterHistory(10.0)
+    history.record(START + 8, np.linspace(10, 11, DAY), np.zeros(DAY))
+    assert declaration(site, history, START + DAY + 4) == Declaration()
+    assert 11 <= declaration(site, history, START + DAY + 8).highest_kw < 14

@@ -38,6 +38,11 @@ class Week(NamedTuple):
     is_sound: NDArray[np.bool_]  # day x column: which readings were not replaced
 
 
+def assumed_demand_kw(site: Site) -> float:
+    """The demand that a farm with no readings is taken to have: its share, or its battery's kW if larger."""
+    return float(max(site.share_kw, site.battery.kw))
+
+
 class MeterHistory:
     """The last nine days of one farm's demand and solar, in kW by interval."""
 
@@ -50,8 +55,8 @@ class MeterHistory:
 
     @classmethod
     def of(cls, site: Site) -> "MeterHistory":
-        """An empty history, which assumes the larger of the site's share and its battery's kW."""
-        return cls(unknown_kw=float(max(site.share_kw, site.battery.kw)))
+        """An empty history, which assumes `assumed_demand_kw`."""
+        return cls(assumed_demand_kw(site))
 
     def assume_as_for(self, site: Site) -> None:
         """Keeps the readings, and assumes for unmetered times what an empty history of this site would."""

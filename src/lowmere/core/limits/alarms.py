@@ -13,23 +13,16 @@ from lowmere.core.limits.summed import LAYOUT, Summed
 
 OVER_LISTING = "it reports more load than its listed connection"  # why such a farm is named
 MOST_TOLD = 3  # farms beyond their connections that get an alarm each
-# Times the noise's deviation: more than it adds to a value, and to the mean of an hour's, once in a million.
-NOISE_TAIL, HOURS_NOISE_TAIL = 30.0, 5.2
+NOISE_TAIL = 30.0  # times the noise's deviation: more than it ever adds to a value
+HOURS_NOISE_TAIL = 3.5  # The mean of an hour's values is further above its own mean once in 100,000.
 OVERSTATED = 2.0  # times all farms' highest demand together: more than rounding and a day's change explain
 
 
-def with_a_sum(
-    summed: Summed,
-    load_alone: Terms,
-    farms: FarmBounds,
-    checked: Bools,
-    outlook: RoundInputs,
-    noise_kw: float,
-) -> tuple[Alarm, ...]:
-    """What a usable sum shows. Only one forecast pages: that load is over the cap, which no policy cures."""
-    raised, cap_kw = [], caps_kw(outlook)
+def overloads(load_kw: Floats, load_alone: Terms, cap_kw: Floats, noise_kw: float) -> tuple[Alarm, ...]:
+    """What a sum shows of the load. Only one forecast pages: that it is over the cap, which nothing cures."""
+    raised = []
     hours = (np.arange(DAY)[:, None] + np.arange(INTERVALS_PER_HOUR)) % DAY
-    over_kw = (summed.load_kw - cap_kw)[hours].mean(1) - HOURS_NOISE_TAIL * noise_kw
+    over_kw = (load_kw - cap_kw)[hours].mean(1) - HOURS_NOISE_TAIL * noise_kw
     if over_kw.max() > 0:
         text = f"with idle batteries, load is forecast to be over the cap, by at least {_most(over_kw)}"
         raised.append(Alarm(AlarmKind.OVERLOAD_FORECAST, text))
@@ -37,14 +30,19 @@ def with_a_sum(
         first = slot_in_words(int(is_over.argmax()))
         text = f"the forecast of load, with its reserve, fails the check with no charging, first at {first}"
         raised.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
-    declared_kw = (farms.usual_kw.max(1) + farms.beyond_kw) * (checked & ~farms.is_unheard)
-    if declared_kw.max() > OVERSTATED * max(demand_kw := summed.days_kw.max(), 1.0):
-        text = (
-            f"{farms.site_ids[declared_kw.argmax()]} may overstate its peak: it declares "
-            f"{declared_kw.max():.0f} kW, and all checked farms together used at most {demand_kw:.0f} kW"
-        )
-        raised.append(Alarm(AlarmKind.PEAKS_OVERSTATED, text))
     return tuple(raised)
+
+
+def overstated_peaks(summed: Summed, farms: FarmBounds, checked: Bools) -> tuple[Alarm, ...]:
+    """A notice if a checked farm declares a usual peak that all of them together have never reached."""
+    declared_kw = farms.usual_kw.max(1) * (checked & ~farms.is_unheard)
+    if declared_kw.max() <= OVERSTATED * max(demand_kw := summed.days_kw.max(), 1.0):
+        return ()
+    text = (
+        f"{farms.site_ids[declared_kw.argmax()]} may overstate its peak: it declares "
+        f"{declared_kw.max():.0f} kW, and all checked farms together used at most {demand_kw:.0f} kW"
+    )
+    return (Alarm(AlarmKind.PEAKS_OVERSTATED, text),)
 
 
 def without_a_sum(load_alone: Terms, outlook: RoundInputs) -> tuple[Alarm, ...]:

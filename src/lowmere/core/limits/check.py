@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm
 from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.history import assumed_demand_kw
 from lowmere.core.grid.site import DAY, MAX_AMOUNT, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
@@ -90,7 +91,10 @@ def check_round(
         cleared, state = pack(step), replace(state, usual_price=with_price(state.usual_price, step, now))
         left_out = [site_tag(farms.site_ids[i]) for i in np.flatnonzero(~inside & (farms.battery_kwh > 0))]
 
-    load_kw = summed.load_kw - has_sum * NOISE_MEAN * noise_kw  # A reserve never asks for discharge.
+    # Only load that farms have measured can page anyone, or ask for discharge.
+    sites = feeder.installed_sites
+    assumed_kw = sum(assumed_demand_kw(sites[i]) for i in np.flatnonzero(inside & farms.is_unheard))
+    load_kw = summed.load_kw - assumed_kw - has_sum * NOISE_MEAN * noise_kw
     has_ceiling = feeder.guard == "declared" and not feeder.has_two_meters
     limit = SafetyLimits(
         issued=now,
@@ -110,7 +114,8 @@ def check_round(
 
     result = _result(terms[0], award_terms[0], cap_kw)
     if has_sum:
-        raised = alarms.with_a_sum(summed, checks[0].load_alone, farms, inside, outlook, noise_kw)
+        raised = alarms.overloads(load_kw, checks[0].load_alone, cap_kw, noise_kw)
+        raised += alarms.overstated_peaks(summed, farms, inside)
     else:
         raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(checks[0].load_alone, outlook)
         result = replace(result, reason=doubt.text if doubt else "no secure sum", summed_kw=b"")

@@ -133,7 +133,8 @@ class ConstraintCheck:
         # Up to `held`, only the checked farms follow the allowance. Above it, all members do.
         lower = left_kw / self._kwh(self._checked)
         higher = held + (left_kw - held * self._kwh(self._checked)) / self._kwh(self._limit.members)
-        return np.where(lower < held, lower, higher).clip(0, OPEN)
+        # Rounded down, or once stored and held it might just fail to fit the same room.
+        return (np.where(lower < held, lower, higher) * (1 - 1e-6)).clip(0, OPEN)
 
     def _charging(self, terms: Terms, losses: float, allowance: Floats, held: Floats) -> Terms:
         """The terms with every member charging by an allowance, and the missing ones by at least `held`."""

@@ -74,9 +74,10 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
     usual_kw = np.minimum(usual_kw, import_kw[:, None]).repeat(DAY // DAY_PARTS, 1)
 
     peak_kw = np.minimum(rise * highest_kw, import_kw)
-    # A farm's fallback allowance is on top of its usual demand at most, and not of its peak.
+    # The fallback allowance is on top of its usual demand at most. It may not know of a lower connection.
     charging_kw = np.minimum(battery_kwh[:, None] * state.held_allowance().clip(0), battery_kw[:, None])
-    bound_kw = (rise * usual_kw + charging_kw).clip(peak_kw[:, None], import_kw[:, None])
+    in_fallback_kw = np.minimum(rise * usual_kw, import_kw[:, None]) + charging_kw * ~is_unheard[:, None]
+    bound_kw = np.maximum(in_fallback_kw, peak_kw[:, None])
     is_declared = feeder.guard == "declared"
     return FarmBounds(
         ids,
@@ -100,13 +101,17 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
 def guard_for(feeder: Feeder) -> float:
     """The guard G, in kW. A farm's reports start at its connection less G, so none can hide more than G.
 
-    A lower G frees room kW for kW, but each farm that draws less than its floor takes as much again. So the
-    best G leaves one farm under its floor when the cap binds, at which farms draw about their shares.
+    A lower G frees room kW for kW, but a farm that draws less than its floor takes the difference. G makes
+    their sum least, if at the cap each farm draws anything up to twice its part of it, by connection.
     """
     import_kw, _ = _connections_kw(feeder)
-    shares_kw = np.array([site.share_kw for site in feeder.installed_sites])
-    unused_kw = np.sort(import_kw - np.minimum(shares_kw, import_kw / 2))
-    return float(np.ceil(unused_kw[-2:][0])) if len(unused_kw) else 0.0
+    if not import_kw.any():
+        return 0.0
+    most_kw = (import_kw * min(2 * feeder.cap_kw / import_kw.sum(), 1.0)).clip(1.0)
+    guards_kw = np.ceil(np.linspace(1, 0, 101) * import_kw.max())
+    floor_kw = (import_kw - guards_kw[:, None]).clip(0)
+    under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)
+    return float(guards_kw[(guards_kw + under_kw.sum(1)).round().argmin()])
 
 
 def floors_kw(feeder: Feeder) -> Floats:

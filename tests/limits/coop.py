@@ -1,0 +1,131 @@
+"""Real farms and a real merge with exact sums, and the draw that their limits allow."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.peaks import declaration
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.merge import CheckedMerge
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.settings import Prices, outlook_at
+from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
+
+START, CAP_KW, FARMS = 20_000 * DAY, 4000.0, 40
+SITES = tuple(Site(f"{i:02}", 100.0, Battery(400.0, 200.0, 0.95, 0.01), 400, 400) for i in range(FARMS))
+FEEDER, EVERYONE = Feeder("f", CAP_KW, SITES, firm_cap_kw=CAP_KW), range(FARMS)
+CHEAP_FIRST = np.where(np.arange(DAY) < 8, 0.01, 0.5)
+
+
+def changed(rows, feeder=FEEDER, **figures):
+    """The feeder with other figures for some of its sites."""
+    sites = (replace(site, **figures) if row in rows else site for row, site in enumerate(feeder.sites))
+    return replace(feeder, sites=tuple(sites))
+
+
+def steady_kw(load_kw=30.0, farms=FARMS):
+    """Farm x interval, from a week before START."""
+    return load_kw * np.random.default_rng(0).lognormal(0, 0.02, (farms, WEEK + 9 * DAY))
+
+
+class Coop:
+    """The present hour is always the cheap one, and batteries always hold `stored` of their kWh."""
+
+    def __init__(self, feeder=FEEDER, demand_kw=None, solar_kw=None, rule="default", check=True):
+        self.feeder, self.rule, self.check = feeder, rule, check
+        self.farms = [local.StandaloneFarm.of(site) for site in feeder.sites]
+        self.demand_kw = steady_kw(farms=len(self.farms)) if demand_kw is None else demand_kw
+        self.solar_kw = 0 * self.demand_kw if solar_kw is None else solar_kw
+        self.prices, self.caps, self.stored = CHEAP_FIRST, [], 0.0
+        self.now, self.state, self.policy = START - 4, b"", STARTING_POLICY
+        self.held, self.bids = {}, {}  # by row: what the farm last heard, and last bid
+
+    def run(
+        self, feeder=None, hours=1, away=(), left_out=(), has_sum=True, spoil=lambda kw: kw, noise_kw=0.0
+    ):
+        """Farms that are `away` say and hear nothing. Those `left_out` bid, but too late for the sum."""
+        self.feeder = feeder or self.feeder
+        merge = CheckedMerge(self.feeder, self.rule, noise_kw, self.check)
+        for _ in range(hours):
+            self.now += 4
+            outlook, rows = self.outlook, []
+            for row, (farm, site) in enumerate(zip(self.farms, self.feeder.sites, strict=True)):
+                past = row, slice(self.column + 1)
+                farm.history.record(START - WEEK, self.demand_kw[past], self.solar_kw[past])
+                if row not in away and site.installed:
+                    farm.site, rows = site, [*rows, row]
+            updates = {self.farms[row].site.site_id: self.update(self.farms[row]) for row in rows}
+            proposal = merge.propose(self.state, self.policy, outlook, updates)
+            self.bids |= {row: self._bids(row, proposal.candidates[0]) for row in rows}
+            self.checked = [row for row in rows if row not in left_out and has_sum]
+            each_kw = [local.check_vector(self.farms[row], self.now, self.bids[row]) for row in self.checked]
+            ids = [self.farms[row].site.site_id for row in self.checked]
+            decision = merge.decide(proposal, self.policy, outlook, ids, spoil(sum(each_kw)) if ids else None)
+            self.published, self.limit, self.result = decision.policy, decision.limit, decision.verdict
+            self.state, self.policy = decision.state, decision.policy or self.policy
+            self.held |= dict.fromkeys(rows, (self.policy, self.limit))
+        return self
+
+    def update(self, farm):
+        declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
+        return LocalUpdate(INITIAL_PARAMETERS, 0.0, 0.0, *declared)
+
+    def _bids(self, row, candidate):
+        farm, active = self.farms[row], self.active(row)
+        return local.bids_for(farm, candidate, self.now, self.stored * farm.site.battery.kwh, active)
+
+    @property
+    def outlook(self):
+        tariff = [Prices(self.now, pack(self.prices), pack(0 * self.prices), 0)]
+        return outlook_at(self.now, self.feeder.cap_kw, tariff, self.caps)
+
+    @property
+    def column(self):
+        return self.now - START + WEEK
+
+    @property
+    def slot(self):
+        return self.now % DAY
+
+    @property
+    def terms(self):
+        return Terms.from_stored(self.result.terms)
+
+    @property
+    def award_terms(self):
+        return Terms.from_stored(self.result.award_terms)
+
+    @property
+    def allowance(self):
+        return unpack(self.limit.fallback_allowance)
+
+    @property
+    def kinds(self):
+        return {alarm.kind for alarm in self.result.alarms}
+
+    def active(self, row, **changes):
+        policy, limit = self.held.get(row, (STARTING_POLICY, None))
+        return local.ActiveLimits(policy, limit, self.outlook, False, False, self.bids.get(row))._replace(
+            **changes
+        )
+
+    def load_kw(self, row):
+        return self.demand_kw[row, self.column] - self.solar_kw[row, self.column]
+
+    def charging_kw(self, row, **active):
+        """The most that a farm may charge now with no grant, and with one."""
+        farm = self.farms[row]
+        bounds = local.step_inputs(farm, self.now, self.active(row, **active)).bounds
+        return tuple(float(np.clip(kw - self.load_kw(row), 0, farm.site.battery.kw)) for kw in bounds[:2])
+
+    def cut_off_draw_kw(self):
+        """The feeder's draw now, if every farm has missed a round and charges all that it may."""
+        rows = range(len(self.farms))
+        return sum(self.load_kw(row) + self.charging_kw(row, has_missed_round=True)[0] for row in rows)
+
+    def awarded_draw_kw(self):
+        """The feeder's draw now, if every farm has a grant for all of its award."""
+        return sum(self.load_kw(row) + self.charging_kw(row)[1] for row in range(len(self.farms)))
