@@ -1,6 +1,8 @@
 """How a round ended, signed by a majority of the replicas. It is all that a farm needs to run its battery."""
 
+import contextlib
 import hashlib
+from typing import ClassVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
@@ -19,6 +21,8 @@ class Outcome(Struct, frozen=True, array_like=True):
 
     A version bears the number of the round that published it, so no number can come up twice.
     """
+
+    FORMAT: ClassVar[int] = 2
 
     feeder_id: str
     round: Number
@@ -42,7 +46,10 @@ class Outcome(Struct, frozen=True, array_like=True):
 
 
 def policy_sha256(policy: Policy) -> str:
-    """The policy's digest, in hex."""
+    """The policy's digest, in hex. One that was published in format 1 keeps the digest that it had."""
+    with contextlib.suppress(Malformed):
+        if policy.format_1 and decode(policy.format_1, Policy) == policy:
+            return hashlib.sha256(policy.format_1).hexdigest()
     return hashlib.sha256(encode(policy)).hexdigest()
 
 

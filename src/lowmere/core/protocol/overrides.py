@@ -1,5 +1,7 @@
 """The operator's overrides for a feeder. None of them can get a policy past the check."""
 
+from typing import ClassVar
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -17,6 +19,8 @@ class GoBack(Struct, frozen=True):
 
 class Overrides(Struct, frozen=True):
     """What the operator has told one feeder's owner to do."""
+
+    FORMAT: ClassVar[int] = 2
 
     paused: bool = False  # Rounds are still checked, and still send their limits.
     to_share: bool = False

@@ -1,7 +1,7 @@
 """What a feeder's owner stores. A round is a short log of these; any owner can go on from any prefix."""
 
 from dataclasses import dataclass, field
-from typing import assert_never
+from typing import ClassVar, assert_never
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,6 +17,8 @@ from lowmere.learning.update import LocalUpdate
 
 class Record(Struct, frozen=True, array_like=True, tag=True):
     """One entry of a round's log."""
+
+    FORMAT: ClassVar[int] = 2
 
     round: int
 
@@ -74,6 +76,8 @@ class Verified(Record, frozen=True):
 class Evidence(Struct, frozen=True):
     """Why a round ended as it did."""
 
+    FORMAT: ClassVar[int] = 2
+
     feeder_id: str
     round: int
     start_s: float
@@ -100,6 +104,8 @@ class Evidence(Struct, frozen=True):
 
 class Head(Struct, frozen=True):
     """A feeder's latest outcome and merge state: all that the next round needs of the earlier ones."""
+
+    FORMAT: ClassVar[int] = 2
 
     outcome: SignedOutcome  # stored unsigned, since replicas sign only what they have read from the store
     merge_state: bytes

@@ -1,7 +1,7 @@
 """What goes into and comes out of a farm's machine: its keys, its disk, its clocks and its readings."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from msgspec import Struct
 
@@ -37,6 +37,8 @@ class Identity:
 
 class Saved(Struct, frozen=True):
     """What a farm keeps on disk."""
+
+    FORMAT: ClassVar[int] = 2
 
     outcome: SignedOutcome | None = None
     outlook: RoundInputs | None = None

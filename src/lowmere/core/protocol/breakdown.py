@@ -1,0 +1,121 @@
+"""A round's check as an operator audits it: every term of the inequality, in every slot of the day."""
+
+from collections.abc import Iterable, Mapping
+from functools import singledispatch
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from lowmere.core.grid.arrays import Floats, slots_from, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.bids import price_at
+from lowmere.core.limits.inequality import TERM_WORDS, Part, TermWords
+from lowmere.core.limits.scales import CLOSED
+from lowmere.core.protocol.records import Evidence
+
+_FALLBACK = "The fallback allowance is what a farm may charge with no grant."
+_REFUSED = "These figures are the best that this round found. No version was made of them."
+_NO_SUM = "With no sum, every farm counts as absent, at the most that it has declared."
+_AWARDS = (
+    "An award holds only with a fresh grant. Where there is a price, farms are awarded what they bid at it."
+)
+
+
+class Term(Struct, frozen=True):
+    """One term of the inequality."""
+
+    name: str
+    part: Part
+    label: str
+    meaning: str
+    kw: list[float]  # by slot
+
+
+class Breakdown(Struct, frozen=True):
+    """One allowance and its check. Lists are by slot, and each figure in kW is rounded to 0.1 by itself.
+
+    The total is the summed term, plus the reserve, plus the margin.
+    """
+
+    title: str
+    note: str  # what this allowance is
+    allowance: list[float | None]  # None: no charging
+    allowance_unit: str
+    price: list[float | None]  # of congestion, as a part of the mean import price; None: no bids were sold
+    terms: list[Term]
+    reserve_kw: list[float]  # the sum of the reserve's terms
+    margin_kw: list[float]
+    margin_rule: str  # how the margin follows from its terms
+    total_kw: list[float]
+    spare_kw: list[float]  # the cap less the total
+
+
+class Wording(NamedTuple):
+    """What a release calls the parts of its check."""
+
+    terms: Mapping[str, TermWords]
+    allowance_unit: str
+    margin_rule: str
+
+
+class StoredCheck(NamedTuple):
+    """One allowance's check as evidence holds it. Arrays are packed, by slot."""
+
+    title: str
+    note: str
+    allowance: bytes
+    terms: Mapping[str, bytes]  # One that is zero throughout is left out.
+    added_kw: bytes  # the reserve and the margin together
+    prices: Iterable[float] = ()  # in each interval that was sold, from the round's first
+
+
+@singledispatch
+def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
+    """The check of the round's fallback allowance, and that of its awards. Each is None if it has none."""
+    verdict, limit = evidence.verdict, evidence.limit
+    wording = Wording(TERM_WORDS, "kW of charging for each kWh of battery", "the sum of the lines below")
+    note = _NO_SUM if not verdict.summed_kw else _FALLBACK if evidence.policy else _REFUSED
+    fallback = StoredCheck("fallback", note, verdict.allowance, verdict.terms, verdict.reserve_kw)
+    prices = price_at(unpack(limit.cleared)).tolist()
+    awards = StoredCheck(
+        "awards", _AWARDS, limit.headroom, verdict.award_terms, verdict.award_reserve_kw, prices
+    )
+    return broken_down(fallback, evidence, wording), broken_down(awards, evidence, wording)
+
+
+def broken_down(check: StoredCheck, evidence: Evidence, wording: Wording) -> Breakdown | None:
+    """The check with its sums worked out, or None if the round stored none."""
+    if not (check.allowance and check.added_kw):
+        return None
+    added_kw = unpack(check.added_kw)
+    terms_kw = {
+        name: unpack(check.terms[name]) if name in check.terms else 0 * added_kw for name in wording.terms
+    }
+
+    def sum_of(part: Part) -> Floats:
+        return sum((kw for name, kw in terms_kw.items() if wording.terms[name].part == part), 0 * added_kw)
+
+    total_kw = sum_of("summed") + added_kw
+    prices = dict(zip(slots_from(evidence.limit.issued).tolist(), check.prices, strict=False))
+    return Breakdown(
+        title=check.title,
+        note=check.note,
+        allowance=[round(each, 4) if each > CLOSED else None for each in unpack(check.allowance).tolist()],
+        allowance_unit=wording.allowance_unit,
+        price=[round(prices[slot], 3) if slot in prices else None for slot in range(DAY)],
+        terms=[Term(name, *wording.terms[name], _rounded(kw)) for name, kw in terms_kw.items()],
+        reserve_kw=_rounded(sum_of("reserve")),
+        margin_kw=_rounded(added_kw - sum_of("reserve")),
+        margin_rule=wording.margin_rule,
+        total_kw=_rounded(total_kw),
+        spare_kw=_rounded(checked_caps_kw(evidence) - total_kw),
+    )
+
+
+def checked_caps_kw(evidence: Evidence) -> Floats:
+    """By slot, the cap that the round was checked against."""
+    return evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)
+
+
+def _rounded(kw: Floats) -> list[float]:
+    return [round(each, 1) + 0.0 for each in kw.tolist()]  # Adding zero turns -0.0 into 0.0.

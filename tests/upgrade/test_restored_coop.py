@@ -1,0 +1,83 @@
+"""Release 0.4.1's backup and a farm's disk, under today's programs."""
+
+import contextlib
+import json
+import re
+
+import pytest
+
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.outcome import policy_sha256
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.operator import write_operator
+from lowmere.store import layout
+from lowmere.store.backup import pack, unpack
+from lowmere.store.credentials import new_operator
+from tests.deployment.coop import SITES, Coop, eventually
+from tests.deployment.farms import running_farms
+from tests.upgrade.old_coop import fixed_keys, kept
+
+pytestmark = pytest.mark.cluster
+SAID = json.loads(kept("said.json"))
+
+
+def differences(old, new, path=""):
+    """Where the new answer lacks or changes something of the old. It may have more fields."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return [each for key in old for each in differences(old[key], new.get(key), f"{path}.{key}")]
+    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        return [each for one, other in zip(old, new, strict=True) for each in differences(one, other, path)]
+    return [] if old == new else [f"{path}: {old!r} became {new!r}"]
+
+
+def figures(text):
+    """Each line of `why` that has a label and figures."""
+    return {(label, *cells.split()) for label, cells in re.findall(r"([A-Z].*?)((?: +-?\d+\.\d+\b)+)", text)}
+
+
+@pytest.fixture
+def coop(tmp_path, monkeypatch):
+    """The old co-op's replica with an empty disk, and its backup with a login whose token is known."""
+    backup = unpack(kept("backup"))
+    monkeypatch.setattr(CoopKeys, "create", fixed_keys)
+    with contextlib.ExitStack() as stack:
+        coop = Coop(tmp_path, stack)
+        coop.settings = backup.settings
+        operator, coop.token = new_operator("engineer", "operator")
+        backup.values[layout.OPERATORS] = encode((operator,))
+        coop.operator.unlink()
+        write_operator(coop.operator, [coop.servers[0].api_url], coop.token, str(coop.trusted))
+        (tmp_path / "backup").write_bytes(pack(backup))
+        coop.replicas[0].wipe()
+        coop.start_all()
+        eventually(
+            lambda: coop.run("restore", "backup", "--yes", "--replica", coop.configs[0]).returncode == 0
+        )
+        coop.await_quorum()
+        yield coop
+
+
+def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to(coop):
+    listed = {each["round"]: each for each in coop.ask("rounds", "feeder", "--last", 100)}
+    assert differences(SAID["rounds"], [listed.get(each["round"]) for each in SAID["rounds"]]) == []
+    for number, said in SAID["why"].items():
+        status, body = coop.request("GET", f"/api/v1/feeders/feeder/rounds/{number}", coop.token)
+        assert (status, differences(said, json.loads(body))) == (200, [])
+    published = [each for each in SAID["rounds"] if each["outcome"] == "published"]
+    newest, oldest = published[0], published[-1]
+    for number in newest["round"], SAID["rounds"][-1]["round"]:
+        assert figures(SAID["why_text"][str(number)]) <= figures(coop.run("why", "feeder", number).stdout)
+
+    coop.ask("pause")  # which holds the stored order to go back
+    (coop.write_farm(SITES[0]).with_name("data") / "saved").write_bytes(kept("saved"))
+    with running_farms(coop) as farms:
+        trust = farms[0].machine.trust
+        assert trust.version == newest["version"]
+        eventually(lambda: all(farm.machine.heard_round > SAID["rounds"][0]["round"] + 100 for farm in farms))
+        assert {policy_sha256(farm.machine.trust.policy) for farm in farms} == {newest["policy_sha256"]}
+
+        coop.ask("resume")
+        eventually(lambda: trust.version > newest["version"])
+    back = next(each for each in reversed(coop.ask("rounds", "feeder")) if each["outcome"] == "published")
+    assert back["reason"].startswith(f"back to version {oldest['version']}")
+    assert back["parameters"] == oldest["parameters"]
