@@ -8,6 +8,9 @@ import msgspec
 from lowmere.alarms import Alarm, AlarmKind
 
 ROOT = Path(__file__).parents[1]
+_, _RETIRED = (ROOT / "src/lowmere/alarms.py").read_text().split("# Only in rounds of earlier releases\n")
+RETIRED = set(re.findall(r"(\w+) =", _RETIRED.split("\n\n")[0]))
+CURRENT = [kind for kind in AlarmKind if kind.name not in RETIRED]
 
 
 def runbook_entries() -> list[list[str]]:
@@ -18,7 +21,7 @@ def runbook_entries() -> list[list[str]]:
 
 
 def test_the_runbook_has_one_entry_for_each_kind_and_no_other():
-    expected = [[kind.value, "alarm" if kind.pages else "notice"] for kind in AlarmKind]
+    expected = [[kind.value, "alarm" if kind.pages else "notice"] for kind in CURRENT]
     assert sorted(entry[:2] for entry in runbook_entries()) == sorted(expected)
 
 
@@ -31,7 +34,12 @@ def test_each_kind_is_raised_somewhere():
     code = "".join(path.read_text() for path in (ROOT / "src").rglob("*.py"))
     compared = r"(?:\bis|\bis not|==|!=) AlarmKind\.\w+"
     raised = set(re.findall(r"AlarmKind\.([A-Z_]+)\b", re.sub(compared, "", code)))
-    assert raised == {kind.name for kind in AlarmKind} - {"UNKNOWN"}
+    assert raised == {kind.name for kind in CURRENT} - {"UNKNOWN"}
+
+
+def test_kinds_that_only_old_rounds_hold_keep_their_names_and_their_urgency():
+    for name, pages in ("load_jumped", False), ("sum_above_meter", True), ("unexplained_load", True):
+        assert (AlarmKind(name).value, AlarmKind(name).pages) == (name, pages)
 
 
 def test_a_kind_from_a_later_version_is_read_as_an_alarm():

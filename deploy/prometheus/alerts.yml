@@ -73,7 +73,7 @@ groups:
         expr: max by (feeder) (lowmere_feeder_measured_breaches) > 0
         labels: {severity: page}
         annotations:
-          summary: "The meter on {{ $labels.feeder }} measured a quarter-hour's mean over the cap. See `lowmere status`."
+          summary: "A quarter-hour's measured mean on {{ $labels.feeder }} was over the cap. See `lowmere status`."
       - alert: LowmereDrawUnknown
         expr: max by (feeder) (lowmere_feeder_metered) == 1 unless max by (feeder) (lowmere_feeder_draw_is_live) == 1
         for: 15m

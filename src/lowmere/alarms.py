@@ -31,17 +31,14 @@ class AlarmKind(StrEnum):
     # Measured at the feeder
     CAP_BREACHED = "cap_breached", ALARM
     OVER_CAP = "over_cap", ALARM
+    EXPORT_OVER_CAP = "export_over_cap", ALARM
     METER_MISSING = "meter_missing", ALARM
     SECOND_METER_MISSING = "second_meter_missing", NOTICE
     METER_FAULT = "meter_fault", ALARM
     METERS_DIFFER = "meters_differ", ALARM
+    METER_READS_LOW = "meter_reads_low", ALARM
     NO_LIVE_SUM = "no_live_sum", NOTICE
     DRAW_NOT_RECORDED = "draw_not_recorded", ALARM
-
-    # The meter against the farms' summed draw
-    METER_READS_LOW = "meter_reads_low", ALARM
-    SUM_ABOVE_METER = "sum_above_meter", ALARM
-    UNEXPLAINED_LOAD = "unexplained_load", ALARM
 
     # The roster
     BEYOND_CONNECTION = "beyond_connection", ALARM
@@ -95,6 +92,8 @@ class AlarmKind(StrEnum):
 
     # Only in rounds of earlier releases
     LOAD_JUMPED = "load_jumped", NOTICE
+    SUM_ABOVE_METER = "sum_above_meter", ALARM
+    UNEXPLAINED_LOAD = "unexplained_load", ALARM
 
 
 class Alarm(Struct, frozen=True, omit_defaults=True):

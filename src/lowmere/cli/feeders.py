@@ -2,12 +2,13 @@
 
 import math
 from datetime import UTC, datetime
-from typing import Annotated
+from typing import Annotated, get_args
 
 import typer
 
 from lowmere.cli.inputs import Insist
 from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.core.grid.site import Guard
 from lowmere.errors import UserError
 
 feeders = typer.Typer(
@@ -52,13 +53,13 @@ def set_loop(
     ] = None,
     meters: Annotated[
         int | None,
-        typer.Option(help="How many meters it is meant to have. The bold allowance always needs two."),
+        typer.Option(help="How many meters it is meant to have. Steering by meters always needs two."),
     ] = None,
     response_s: Annotated[
         float | None, typer.Option(help="From a signal's being sent until the batteries have answered it.")
     ] = None,
 ) -> None:
-    """Turn a feeder's live loop on or off, or set its meters or its batteries' delay."""
+    """Set whether a feeder's signal goes by its meters or by the farms' sum, or its batteries' delay."""
     if response_s is not None and not math.isfinite(response_s):
         raise UserError(f"--response-s is {response_s}, but must be a finite number")
     body = {"metered": metered, "meters": meters, "response_s": response_s}
@@ -70,7 +71,7 @@ def set_check(
     api: ApiClient,
     feeder: str,
     safety: Annotated[
-        float | None, typer.Option(help="Multiplies the check's margin: 0.5 to 3. Higher saves less.")
+        float | None, typer.Option(help="Multiplies the design rise: 0.5 to 3. Higher saves less.")
     ] = None,
     design_rise: Annotated[
         float | None, typer.Option(help="The sudden rise in demand to withstand, as a fraction: 0 to 1.")
@@ -85,29 +86,50 @@ def set_check(
     uninstalled_peak_kw: Annotated[
         float | None, typer.Option(help="The highest summed load of the sites that are not installed.")
     ] = None,
+    losses: Annotated[
+        float | None,
+        typer.Option(help="With no meters: losses and other unseen load, as a part of the farms' draw."),
+    ] = None,
+    # A feeder starts with `connection`. `Feeder.guard` has what `declared` gains, and when to choose it.
+    guard: Annotated[
+        str | None,
+        typer.Option(
+            metavar="connection|declared",
+            help="With no meters: reserve for the most that one farm can hide, or trust declared peaks.",
+        ),
+    ] = None,
     insist: Insist = False,
 ) -> None:
     """Set what a feeder's cap check must withstand, and what it may assume. It holds from the next round."""
     body = {"safety": safety, "design_rise": design_rise, "design_shift_h": design_shift_h}
-    body |= {"firm_cap_kw": firm_cap_kw, "uninstalled_peak_kw": uninstalled_peak_kw}
+    body |= {"firm_cap_kw": firm_cap_kw, "uninstalled_peak_kw": uninstalled_peak_kw, "losses": losses}
     for name, value in body.items():
         if value is not None and not math.isfinite(value):  # JSON would make it null: "no change".
             raise UserError(f"--{name.replace('_', '-')} is {value}, but must be a finite number")
-    api.change("POST", f"{feeder_path(feeder)}/check-settings", body, insist)
+    if guard not in (None, *get_args(Guard)):
+        raise UserError(f"--guard is {guard!r}, but must be {' or '.join(get_args(Guard))}")
+    api.change("POST", f"{feeder_path(feeder)}/check-settings", {**body, "guard": guard}, insist)
 
 
 @feeders.command()
 def show_check(api: ApiClient, feeder: str) -> None:
     """Show the settings of a feeder's cap check."""
-    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings")
+    from lowmere.replica.api.check_settings import CheckSettings
+
+    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings", into=CheckSettings)
     lines = [
-        "safety: {safety:g} times the margin",
-        "design event: demand rises by {design_rise:.0%}, and routines move by {design_shift_h:g} h",
-        "firm cap: {firm_cap_kw:g} kW" + ("" if found["is_firm_cap_stated"] else ", by assumption"),
-        "not installed: {uninstalled_sites} site(s), which draw at most {uninstalled_peak_kw:g} kW"
-        + (", by their shares" if found["uninstalled_sites"] and not found["is_peak_stated"] else ""),
+        f"safety: {found.safety:g} times the design rise",
+        f"design event: demand rises by {found.design_rise:.0%}, "
+        f"and routines move by {found.design_shift_h:g} h",
+        f"firm cap: {found.firm_cap_kw:g} kW" + ("" if found.is_firm_cap_stated else ", by assumption"),
+        f"not installed: {found.uninstalled_sites} site(s), "
+        f"which draw at most {found.uninstalled_peak_kw:g} kW"
+        + (", by their connections" if found.uninstalled_sites and not found.is_peak_stated else ""),
+        f"losses: {found.losses:.1%} of the farms' draw",
+        f"guard: {found.guard}",
+        f"reserves: {found.unseen.in_words() if found.unseen else 'none, since it has two meters'}",
     ]
-    api.show(found, "\n".join(lines).format_map(found))
+    api.show(found, "\n".join(lines))
 
 
 @caps.command("add")
@@ -164,7 +186,7 @@ def add_meter(
     ] = False,
     days: Annotated[float, typer.Option(help="How long a token for joining is good for.")] = 14,
 ) -> None:
-    """Print a token for `lowmere meter join`. A feeder's first meter turns its live loop on."""
+    """Print a token for `lowmere meter join`. Once a feeder has two meters, they steer it."""
     from lowmere.cli.revoked_keys import known_replicas
     from lowmere.core.protocol.joining import MeterToken
     from lowmere.provision.operator import read_operator_config, trusted_der
@@ -176,7 +198,7 @@ def add_meter(
     if added["turned_on"]:
         typer.echo(f"Feeder {feeder} is now metered.", err=True)
     if added["is_too_few"]:
-        typer.echo("Add a second meter: with one, farms keep to their firm limits.", err=True)
+        typer.echo("Add a second meter: one alone can only lower the grants, and frees no reserve.", err=True)
     if posts_to_api:
         made["token"] = added["secret"]
         made["urls"] = [f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas]

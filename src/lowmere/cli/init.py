@@ -39,7 +39,7 @@ def init(
         Path,
         typer.Option(
             help="feeder_id, cap_kw; and if wanted metered (0 or 1), meters, response_s, "
-            "safety, design_rise, design_shift_h, firm_cap_kw, uninstalled_peak_kw"
+            "safety, design_rise, design_shift_h, firm_cap_kw, uninstalled_peak_kw, losses, guard"
         ),
     ] = Path("feeders.csv"),
     sites: Annotated[
@@ -70,6 +70,7 @@ def init(
     from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
+    from lowmere.replica.monitoring.room import unseen_room
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)
@@ -106,7 +107,7 @@ def init(
     )
     warnings += "".join(
         f"\nFeeder {each.feeder_id} has sites that are not installed, and no uninstalled_peak_kw. Their "
-        f"shares' sum of {each.uninstalled_kw:g} kW stands for it: see `lowmere feeders set-check`."
+        f"connections' sum of {each.uninstalled_kw:g} kW stands for it: see `lowmere feeders set-check`."
         for each in rosters
         if each.uninstalled_peak_kw is None and each.uninstalled_kw
     )
@@ -120,8 +121,18 @@ def init(
         for each in rosters
         if each.metered
     )
+    unseen = {each.feeder_id: room for each in rosters if (room := unseen_room(each))}
+    warnings += "".join(
+        f"\nFeeder {feeder_id} is steered by its farms' summed draw. Its reserves take {room.in_words()}."
+        for feeder_id, room in unseen.items()
+    )
     show(
-        {"operator": str(folder / "operator.toml"), "keys": str(folder / "keys"), "replicas": configs},
+        {
+            "operator": str(folder / "operator.toml"),
+            "keys": str(folder / "keys"),
+            "replicas": configs,
+            "unseen": unseen,
+        },
         json,
         NEXT.format(folder=folder, farms=len(site_ids), feeders=len(rosters), replicas=places) + warnings,
     )

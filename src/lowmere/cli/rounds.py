@@ -4,6 +4,7 @@ import time
 from datetime import UTC, datetime
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from lowmere.cli.remote import ApiClient, feeder_path
@@ -48,7 +49,7 @@ def why(
             raise UserError(f"no round of {feeder} has been decided yet")
         round = latest[0]["round"]
     found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}?waiting=true")
-    api.show(found, "\n".join(_explanation(found, slot)))
+    api.show(found, "\n".join([*_explanation(found, slot), *_advice(api, feeder)]))
     raise typer.Exit(int(found["outcome"] != "published"))
 
 
@@ -71,6 +72,15 @@ def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
     if not found["firm"]:
         return [*lines, "The check's terms were not stored for this round, which older software decided."]
     return [*lines, "", *terms_lines(found, slot), "", *tightest_lines(found)]
+
+
+def _advice(api: ApiClient, feeder: str) -> list[str]:
+    """What two meters would free. It goes by the present roster, not by the round's."""
+    from lowmere.replica.monitoring.room import UnseenRoom
+
+    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings")["unseen"]
+    room = found and msgspec.convert(found, UnseenRoom)
+    return ["", f"With no meters, reserves now take {room.in_words()}."] if room else []
 
 
 def pause(api: ApiClient, feeder: OneOrAll = None) -> None:

@@ -14,7 +14,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
 
 if TYPE_CHECKING:
-    from lowmere.replica.coordinator.status_records.live_draw import LiveDraw
+    from lowmere.replica.monitoring.draw import DrawNow, LiveDraw
     from lowmere.replica.monitoring.health import FeederDetail, FeederHealth, Health
 
 OptionalReplicaToml = Annotated[
@@ -120,6 +120,8 @@ def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[st
     if feeder.awaits_farms:
         yield f"  waiting for farms: the first version needs {MIN_SUM} in the check"
     yield from (f"  {line}" for line in _draw_lines(feeder.live, is_charging_held))
+    if feeder.unseen:
+        yield f"  with no meters, reserves take {feeder.unseen.in_words()}"
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)
         counts = [f"{farms} on {each}" for each, farms in software.items()]
@@ -130,6 +132,7 @@ def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[st
         age = duration_in_words(last.age_s) + (" ago" if last.age_s > -MAX_SKEW_S else " in the FUTURE")
         ending = "published" if last.published else "refused" if last.is_signed else "left UNSIGNED"
         ending = "decided, with its fate UNKNOWN since the restore," if last.is_unknown else ending
+        ending += " under the EARLIER cap" * feeder.is_cap_unchecked
         yield f"  round {last.round} was {ending} {age}, with {last.checked} farms checked: {last.reason}"
         yield from (f"  named {site_id}: {reason}" for site_id, reason in last.named.items())
         if more := last.named_farms - len(last.named):
@@ -148,35 +151,49 @@ def _cap_line(feeder: "FeederHealth") -> str:
 
 
 def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str]:
-    if not live:
-        yield "draw: not measured, since the feeder has no meter"
-        return
-    if not (now := live.now):
+    if not live or not (now := live.now):
         yield "draw: NOT KNOWN, since there is no recent word from the feeder's owner"
         return
-    if now.draw_kw is None:
-        yield f"draw: NOT KNOWN, since no meter has a fresh reading; the cap is {now.cap_kw:.0f} kW"
-    else:
-        room = f"{now.unused_kw:.0f} kW unused" if now.draw_kw <= now.cap_kw else "OVER the cap"
-        doubt = " by a meter IN DOUBT" if now.is_doubted else ""
-        mean = "" if now.mean_kw is None else f"; this quarter-hour's mean is {now.mean_kw:.0f} kW"
-        age = f"measured {now.age_s:.0f} s ago"
-        yield f"draw: {now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}, {age}{doubt}{mean}"
-    yield f"signal: not sent; {now.why_no_signal}" if now.level is None else _level_line(now.level)
-    if now.firm_only:
-        yield "allowance: firm only, since too few meters report"
+    yield f"draw: {_draw_in_words(now)}"
+    yield f"signal: {_signal_in_words(now)}"
+    if reserves := [f"{each.label.lower()} {each.kw:.0f} kW" for each in now.reserves if each.kw >= 0.5]:
+        yield f"reserved now: {'; '.join(reserves)}"
     if is_charging_held:
         yield "room to charge: none, since charging is held until `lowmere replicas confirm`"
-    elif now.bold_room_kw is not None:
-        yield f"room to charge: {now.firm_room_kw:.0f} kW firm, {now.bold_room_kw:.0f} kW bold"
+    elif now.firm_only or now.bold_room_kw is None:
+        yield "room to charge: the fallback allowance only"
+    else:
+        yield f"room to charge: {now.bold_room_kw:.0f} kW is awarded for this quarter-hour"
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
-    meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
-    yield f"meters: {', '.join(meters) or 'none has been heard'}"
+    if now.meters or now.source == "meters":
+        meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
+        yield f"meters: {', '.join(meters) or 'none has been heard'}"
 
 
-def _level_line(level: float) -> str:
-    """Only a level of 1 is shown as that, since any other leaves farms less after a lapse."""
-    return f"signal: level {min(level, 0.999):.3f}" if 0.99 < level < 1 else f"signal: level {level:.2f}"
+def _draw_in_words(now: "DrawNow") -> str:
+    is_summed = now.source == "farms"
+    if now.age_s is None:
+        cause = "the farms have given no fresh sum" if is_summed else "no meter has a fresh reading"
+        return f"NOT KNOWN, since {cause}; the cap is {now.cap_kw:.0f} kW"
+    if now.draw_kw is None:
+        return f"measured, but viewers see only whole quarter-hours' means; the cap is {now.cap_kw:.0f} kW"
+    room = f"{now.unused_kw:.0f} kW unused" if now.draw_kw <= now.cap_kw else "OVER the cap"
+    text = f"{now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}"
+    if now.draw_kw < 0:
+        text = f"EXPORTING {-now.draw_kw:.0f} kW, where the cap is {now.cap_kw:.0f} kW"
+    text += ", as the last quarter-hour's mean" if now.is_mean else f", measured {now.age_s:.0f} s ago"
+    text += " as the farms' sum" * is_summed + " by a meter IN DOUBT" * now.is_doubted
+    text += f", with {now.absent_farms} absent" * bool(now.absent_farms)
+    return text if now.mean_kw is None else f"{text}; this quarter-hour's mean is {now.mean_kw:.0f} kW"
+
+
+def _signal_in_words(now: "DrawNow") -> str:
+    if now.why_no_signal:
+        return f"not sent; {now.why_no_signal}"
+    if now.cut is None:
+        return "sent"
+    discharge = f", discharge {now.discharge_kw:.0f} kW" if now.discharge_kw else ""
+    return f"cut {now.cut:.0%}, increment {now.increment_kw:.0f} kW{discharge}"
 
 
 def _detail_lines(detail: "FeederDetail", is_charging_held: bool) -> Iterator[str]:

@@ -23,7 +23,7 @@ def slot_at(time_of_day: str) -> int:
 def terms_lines(found: dict[str, Any], picked: int | None) -> Iterator[str]:
     """Every term in one slot, by default the tightest, with a column for each allowance."""
     slot = found["tightest_slot"] if picked is None else picked
-    columns = {name: found[name] for name in ("firm", "bold") if found[name]}
+    columns = [each for each in (found["firm"], found["bold"]) if each]
 
     def row(label: str, cells: Iterable[str], meaning: str = "") -> str:
         return f"{label:<28}{''.join(f'{cell:>10}' for cell in cells)}  {meaning}".rstrip()
@@ -32,48 +32,48 @@ def terms_lines(found: dict[str, Any], picked: int | None) -> Iterator[str]:
         return row(label, (f"{kw[slot]:.1f}" for kw in lists), meaning)
 
     def result(label: str, field: str, meaning: str = "") -> str:
-        return kw_row(label, (each[field] for each in columns.values()), meaning)
+        return kw_row(label, (each[field] for each in columns), meaning)
 
-    def terms(sign: str, part: str) -> Iterator[str]:
-        for term in zip(*(each["terms"] for each in columns.values()), strict=True):
+    def terms(indent: str, part: str) -> Iterator[str]:
+        for term in zip(*(each["terms"] for each in columns), strict=True):
             if term[0]["part"] == part:
-                yield kw_row(f"{sign} {term[0]['label']}", (each["kw"] for each in term), term[0]["meaning"])
+                yield kw_row(indent + term[0]["label"], (each["kw"] for each in term), term[0]["meaning"])
 
     which = "the tightest; --at picks another" if picked is None else ""
-    yield row(f"At {_clock(slot)} UTC, in kW", columns, which)
-    yield from terms(" ", "summed")
-    yield from terms("+", "reserve")
-    yield result("+ Margin", "margin_kw", "worked out below")
+    yield row(f"At {_clock(slot)} UTC, in kW", (each["title"] for each in columns), which)
+    yield from terms("  ", "summed")
+    yield from terms("+ ", "reserve")
+    yield result("+ Margin", "margin_kw", columns[0]["margin_rule"])
+    yield from terms("    ", "margin")
     yield result("= Total", "total_kw")
     yield kw_row("  Cap", [found["caps_kw"]] * len(columns))
     yield result("  Spare", "spare_kw", "the cap less the total")
-    price = found["bold"] and found["bold"]["price"][slot]
-    allowances = [each["allowance"][slot] for each in columns.values() if each["price"][slot] is None]
-    cells = ["closed" if each is None else f"{each:.4f}" for each in allowances] + ["by bids"] * (
-        price is not None
-    )
-    yield row("  Allowance", cells, "kW above a farm's baseline, per kWh of its claim")
-    if price is not None:
+    allowances = [_allowance(each, slot) for each in columns]
+    yield row("  Allowance", allowances, columns[0]["allowance_unit"])
+    if (price := columns[-1]["price"][slot]) is not None:
         yield row("  Price", ["", f"{price:.3f}"], "of congestion, as a part of the mean import price")
     yield ""
-    yield f"The margin is the safety factor, {found['safety']:g}, times (sqrt(event^2 + one-off^2) + spread):"
-    yield from terms(" ", "margin")
-    yield ""
-    notes = [each["note"] for each in columns.values()]
-    if None in allowances:
+    notes = [each["note"] for each in columns]
+    if "closed" in allowances:
         notes.append("No battery charges in a closed slot, so it needs no margin.")
     yield from textwrap.wrap(" ".join(notes), _WIDTH)
 
 
 def tightest_lines(found: dict[str, Any]) -> Iterator[str]:
-    """The parts of the inequality in the slots where the firm allowance has the least to spare."""
-    firm = found["firm"]
+    """The parts of the inequality in the slots where the first allowance has the least to spare."""
+    check = found["firm"]
     checked_kw = found["summed_kw"] or [0.0] * len(found["caps_kw"])
-    columns = checked_kw, firm["reserve_kw"], firm["margin_kw"], found["caps_kw"], firm["spare_kw"]
-    yield "Where the firm allowance has the least to spare, in kW:"
+    columns = checked_kw, check["reserve_kw"], check["margin_kw"], found["caps_kw"], check["spare_kw"]
+    yield f"Where the {check['title']} allowance has the least to spare, in kW:"
     yield "    UTC   checked   reserve    margin       cap     spare"
-    for slot in sorted(sorted(range(len(checked_kw)), key=firm["spare_kw"].__getitem__)[:TIGHTEST_SLOTS]):
+    for slot in sorted(sorted(range(len(checked_kw)), key=check["spare_kw"].__getitem__)[:TIGHTEST_SLOTS]):
         yield f"  {_clock(slot)}" + "".join(f"{kw[slot]:10.1f}" for kw in columns)
+
+
+def _allowance(column: dict[str, Any], slot: int) -> str:
+    if column["price"][slot] is not None:
+        return "by bids"
+    return "closed" if column["allowance"][slot] is None else f"{column['allowance'][slot]:.4f}"
 
 
 def _clock(slot: int) -> str:

@@ -4,10 +4,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import check_setting_doubts
-from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Safety
+from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Guard, Losses, Safety
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.feeders import register_of
 from lowmere.replica.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
+from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
 from lowmere.store.layout import FeederKeys
@@ -18,14 +19,17 @@ routes = Routes()
 class CheckSettings(Struct, frozen=True):
     """The settings in force, stated or not."""
 
-    safety: float  # multiplies the check's margin
+    safety: float  # multiplies the design rise
     design_rise: float  # of all farms' demand, as a fraction
     design_shift_h: float  # of all farms' routines
     firm_cap_kw: float  # Cut-off farms' fallback is sized to fit under a temporary cap this low.
     is_firm_cap_stated: bool  # If not, it is half the cap.
     uninstalled_sites: int
     uninstalled_peak_kw: float  # of their summed load
-    is_peak_stated: bool  # If not, it is the sum of their shares.
+    is_peak_stated: bool  # If not, it is the sum of their connections.
+    losses: float  # as a part of the farms' summed draw
+    guard: Guard
+    unseen: UnseenRoom | None  # the room that these settings take; None with two meters
 
 
 class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True):
@@ -36,11 +40,13 @@ class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True
     design_shift_h: DesignShift | None = None
     firm_cap_kw: Amount | None = None
     uninstalled_peak_kw: Amount | None = None
+    losses: Losses | None = None
+    guard: Guard | None = None
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/check-settings", role="viewer")
 async def get_check_settings(call: RequestContext, feeder_id: str) -> CheckSettings:
-    """The safety setting, design event, firm cap and uninstalled load that a feeder's cap check goes by."""
+    """What a feeder's cap check must withstand and may assume, and the room that its reserves take."""
     feeder = (await register_of(call, feeder_id)).feeder
     return CheckSettings(
         feeder.safety,
@@ -51,6 +57,9 @@ async def get_check_settings(call: RequestContext, feeder_id: str) -> CheckSetti
         len(feeder.sites) - len(feeder.installed_sites),
         feeder.uninstalled_kw,
         feeder.uninstalled_peak_kw is not None,
+        feeder.losses,
+        feeder.guard,
+        unseen_room(feeder),
     )
 
 
@@ -63,7 +72,9 @@ async def set_check_settings(
     A farm that is cut off keeps the fallback that it was last given.
     """
     given = body.given()
-    words = ", ".join(f"{key} {value:g}" for key, value in given.items())
+    words = ", ".join(
+        f"{key} {value if isinstance(value, str) else format(value, 'g')}" for key, value in given.items()
+    )
     what = AuditEvent(f"set the cap check of feeder {feeder_id}: {words}", AuditKind.FEEDER, feeder_id)
     register = await register_of(call, feeder_id)
     feeder = replace(register.feeder, **given)
@@ -75,5 +86,7 @@ async def set_check_settings(
     message = f"From the next round, the cap check of feeder {feeder_id} has {words}."
     if feeder.lowest_cap_kw < register.feeder.lowest_cap_kw:
         message += " Farms that are cut off keep a fallback that was sized under the old firm cap."
+    if body.guard == "declared":
+        message += " A farm that declares a low peak and then hides more can now breach the cap."
     await call.commit(what, Put(FeederKeys(feeder_id).roster, encode(feeder)))
     return Done(message)

@@ -319,7 +319,7 @@ def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
     was = register.sites.get(site.site_id)
     if not site.installed and (not was or was.installed) and feeder.uninstalled_peak_kw is not None:
         # The operator's figure was for the other sites.
-        feeder = replace(feeder, uninstalled_peak_kw=register.feeder.uninstalled_kw + site.share_kw)
+        feeder = replace(feeder, uninstalled_peak_kw=register.feeder.uninstalled_kw + site.connection_kw[0])
     return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
 
 
@@ -327,7 +327,7 @@ def _raised_peak_in_words(before: Feeder, after: Feeder) -> str:
     if after.uninstalled_peak_kw == before.uninstalled_peak_kw:
         return ""
     return (
-        f" With its share, the uninstalled sites' peak is taken as {after.uninstalled_peak_kw:g} kW: "
+        f" With its connection, the uninstalled sites' peak is taken as {after.uninstalled_peak_kw:g} kW: "
         f"correct that with `lowmere feeders set-check {after.feeder_id} --uninstalled-peak-kw`."
     )
 

@@ -21,6 +21,7 @@ from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 
 COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
 REFRESH_S = 1.0
+ROLE = web.RequestKey("role", str)  # of whoever has been let in
 
 
 def bearer_token(request: web.Request) -> str:
@@ -86,6 +87,7 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
         raise web.HTTPUnauthorized(text="this token is not known, or has been removed")
     if role == "operator" and sender.role != role:
         raise web.HTTPForbidden(text=f"{sender.name} is a viewer, and may only look")
+    request[ROLE] = sender.role
     return sender.name
 
 

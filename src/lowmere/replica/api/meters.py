@@ -36,7 +36,7 @@ class MeterAdded(Struct, frozen=True):
 
     secret: str  # a control system's bearer token, or what `lowmere meter join` must show
     turned_on: bool  # whether this made the feeder metered
-    is_too_few: bool  # whether the feeder still needs another meter for its bold allowance
+    is_too_few: bool  # whether the feeder needs another meter, to be steered by meters
 
 
 class ListedMeter(Struct, frozen=True):
@@ -62,7 +62,7 @@ class LoopChange(PartialChange, frozen=True):
 
     metered: bool | None = None
     response_s: Annotated[float, Meta(ge=0, le=MAX_RESPONSE_S)] | None = None
-    # How many meters the feeder goes by. With 1, that meter alone releases the bold allowance.
+    # How many meters the feeder is meant to have.
     meters: Annotated[int, Meta(ge=1, le=MAX_METERS)] | None = None
 
 
@@ -138,15 +138,10 @@ async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> D
     what = f"revoked meter {meter_id} of feeder {feeder_id}"
     await call.commit(AuditEvent(what), meters.put(revoked))
     left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
-    if register.feeder.metered and left == 1:
+    if register.feeder.metered and left < 2:
         return Done(
-            f"Meter {meter_id} is shut out. Feeder {feeder_id} has one left, so its farms keep to their firm "
-            "limits until you add another."
-        )
-    if register.feeder.metered and not left:
-        return Done(
-            f"Meter {meter_id} is shut out. Feeder {feeder_id} has no other, so its farms keep to their firm "
-            f"limits. Add one, or run `lowmere feeders set-loop {feeder_id} --not-metered`."
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has {'one' if left else 'none'} left, so it "
+            "is steered by the farms' live sum, with its reserves, until it has two."
         )
     return Done(f"Meter {meter_id} is shut out.")
 
@@ -155,7 +150,7 @@ async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> D
 async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Done:
     """Set whether a feeder is steered by meters, by how many, and its batteries' delay.
 
-    The signal follows at once. A bold allowance comes with the first round that is checked with a meter.
+    The signal follows at once, and the reserves in the check with the next round.
     """
     feeder = replace((await register_of(call, feeder_id)).feeder, **body.given())
     state = f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"

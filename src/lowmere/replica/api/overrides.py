@@ -82,10 +82,7 @@ async def resume(call: RequestContext, body: FeederSelection) -> Done:
 
 @routes.post("/api/v1/feeders/{feeder_id}/go-back", role="operator")
 async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) -> Done:
-    """Make an earlier policy the next version.
-
-    It goes through the check, and its allowance is cut in any slot where it no longer passes.
-    """
+    """Make an earlier version's parameters the next version's. Its allowance is checked afresh."""
     await named_feeders(call.client, feeder_id)
     keys, version = FeederKeys(feeder_id), body.version
     listed, settings = call.config.replica_list_cache().replicas, await read_settings(call)

@@ -12,10 +12,10 @@ from msgspec.structs import asdict
 from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.breakdown import Breakdown, breakdowns, checked_caps_kw
 from lowmere.core.protocol.codec import Number
 from lowmere.core.protocol.records import Evidence
 from lowmere.learning.update import PARAMETERS
-from lowmere.replica.api.breakdown import Breakdown, breakdowns
 from lowmere.replica.api.feeders import named_feeders
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.runtime.clock import INTERVAL_S
@@ -57,8 +57,9 @@ class RoundSummary(Struct, frozen=True):
     named_farms: int  # how many were surely at fault
     median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
     parameters: dict[str, float] | None  # of a published version
-    measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
-    hour_caps_kw: list[float]  # the cap in the four intervals from its start
+    measured_kw: list[float | None]  # the feeder's mean draw in the four intervals before it
+    measured_caps_kw: list[float | None]  # the cap that was in force in those
+    hour_caps_kw: list[float]  # the cap that it was checked against in the four intervals from its start
 
 
 class RoundDetail(RoundSummary, frozen=True):
@@ -71,9 +72,9 @@ class RoundDetail(RoundSummary, frozen=True):
     rejected: dict[str, int]  # messages, by reason
     named: dict[str, str]  # the farms that were surely at fault, and why
     safety: float  # the feeder's safety factor in this round
-    tightest_slot: int  # where there was least to spare, firm or bold
-    firm: Breakdown | None  # None for a round from before the check's terms were stored
-    bold: Breakdown | None  # None unless the round checked a bold allowance
+    tightest_slot: int  # where there was least to spare, in either check
+    firm: Breakdown | None  # the fallback allowance's check; None for a round from before terms were stored
+    bold: Breakdown | None  # the awards' check; None if the round made none
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
@@ -163,7 +164,11 @@ def _ending(evidence: Evidence, after: Evidence | None, mark: bytes | None, last
 
 
 def _caps_kw(evidence: Evidence) -> Floats:
-    return (evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1)
+    return checked_caps_kw(evidence).round(1)
+
+
+def _where_known(packed_kw: bytes) -> list[float | None]:
+    return [None if math.isnan(kw) else round(kw, 1) for kw in unpack(packed_kw).tolist()]
 
 
 def _round(evidence: Evidence, ending: Ending) -> RoundSummary:
@@ -185,8 +190,7 @@ def _round(evidence: Evidence, ending: Ending) -> RoundSummary:
         named_farms=len(evidence.named),
         median_reward=evidence.median_reward,
         parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
-        measured_kw=[
-            None if math.isnan(kw) else round(kw, 1) for kw in unpack(evidence.measured_kw).tolist()
-        ],
+        measured_kw=_where_known(evidence.measured_kw),
+        measured_caps_kw=_where_known(evidence.measured_caps_kw),
         hour_caps_kw=_caps_kw(evidence)[slots].tolist(),
     )

@@ -1,12 +1,17 @@
 """How the cluster is: for people, for Prometheus, and for whatever restarts replicas or routes to them."""
 
-from aiohttp import web
+import math
 
+from aiohttp import web
+from msgspec.structs import replace
+
+from lowmere.replica.api.login import ROLE
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
-from lowmere.replica.monitoring.health import FeederDetail, Health
+from lowmere.replica.monitoring.health import FeederDetail, Health, for_viewers
 from lowmere.replica.monitoring.metrics import CONTENT_TYPE, exposition
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
+from lowmere.runtime.clock import INTERVAL_S
 
 routes = Routes()
 MONITOR = web.AppKey("monitor", Monitor)
@@ -17,13 +22,13 @@ async def get_status(call: RequestContext) -> Health:
     """Whether rounds are running, what needs attention, and a line for each replica and feeder.
 
     It shows every change that was confirmed before it was asked for. Without a quorum it answers 503,
-    with the replicas' states under `outage`.
+    with the replicas' states under `outage`. A viewer gets the draw as quarter-hours' means.
     """
     health = await call.request.app[MONITOR].current_health()
     if not health.quorum:
         raise NoQuorum(health)
     await refuse_if_outvoted(call.request.app[MONITOR].source)
-    return health
+    return replace(health, feeders=tuple(map(for_viewers, health.feeders))) if _is_viewer(call) else health
 
 
 @routes.get("/api/v1/feeders/{feeder_id}", role="viewer")
@@ -31,7 +36,11 @@ async def get_feeder(call: RequestContext, feeder_id: str) -> FeederDetail:
     """A feeder's round in progress, and which farms are late, silent or in fallback."""
     for feeder in (await get_status(call)).feeders:
         if feeder.feeder_id == feeder_id:
-            return await call.request.app[MONITOR].detail(feeder)
+            detail = await call.request.app[MONITOR].detail(feeder)
+            until_s = call.clock.now_s() - INTERVAL_S if _is_viewer(call) else math.inf
+            return replace(
+                detail, measured=tuple(each for each in detail.measured if each.start_s <= until_s)
+            )
     raise NotFound(f"there is no feeder {feeder_id}")
 
 
@@ -63,6 +72,10 @@ async def is_ready(call: RequestContext) -> web.Response:
     if not me or me.state != "voting" or not health.quorum:
         return _probe("not voting in a quorum")
     return _probe(None if me.workers else "no worker is fit to own a feeder")
+
+
+def _is_viewer(call: RequestContext) -> bool:
+    return call.request[ROLE] != "operator"
 
 
 def _probe(fault: str | None) -> web.Response:

@@ -14,8 +14,9 @@ from lowmere.core.live.means import breach_alarm
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
-from lowmere.replica.coordinator.status_records.live_draw import LiveDraw, MeasuredMean
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, RoundProgress
+from lowmere.replica.monitoring.draw import LiveDraw, MeasuredMean, export_alarm, means_only
+from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
 
@@ -99,7 +100,7 @@ class FeederHealth(Struct, frozen=True):
     reports: ReportCounts  # what its farms last said of their health and software
     other_software: int  # farms that run a version that no replica runs
     clock_problem: str = ""  # why a clock keeps its rounds from running, and what to do
-    live: LiveDraw | None = None  # None if it has no meter, so that its draw is not measured
+    live: LiveDraw | None = None  # None until an owner has recorded its draw
     lacks_signers: bool = False  # No majority has signed its last outcome, so farms can't have it.
     cap_kw: float = 0.0  # in force now
     nominal_cap_kw: float = 0.0  # with no temporary cap
@@ -107,12 +108,18 @@ class FeederHealth(Struct, frozen=True):
     uninstalled: int = 0  # sites that draw, but have no controller yet
     never_heard: int = 0  # of its farms, those that have never acknowledged an outcome
     given_up_by: dict[str, str] = {}  # the workers that have lately been unable to serve it, and why
+    metered: bool = False  # It is meant to have a meter at its head.
+    is_cap_unchecked: bool = False  # The cap in force is lower than its last round was checked against.
+    unseen: UnseenRoom | None = None  # what its roster alone reserves; None if it has two meters
 
     @property
     def is_over_cap(self) -> bool:
         """Whether a fresh reading is over the cap in force."""
         now = self.live.now if self.live else None
-        return now is not None and now.draw_kw is not None and now.draw_kw > now.cap_kw
+        if now is None or now.is_mean or now.draw_kw is None:
+            return False
+        # The farms' sum may overstate the draw. The owner times only what is surely over.
+        return now.draw_kw > now.cap_kw and (now.source == "meters" or now.over_cap_s > 0)
 
     @property
     def is_running(self) -> bool:
@@ -133,7 +140,7 @@ class FeederDetail(Struct, frozen=True):
     in_fallback: tuple[str, ...]
     faults: dict[str, tuple[str, ...]]  # by farm, for those that report any
     other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
-    measured: tuple[MeasuredMean, ...] = ()  # the meter's last two hours, with this interval so far
+    measured: tuple[MeasuredMean, ...] = ()  # the last two hours' draw, with this interval so far
 
 
 class Health(Struct, frozen=True):
@@ -195,11 +202,16 @@ def excuse_those_without_farms(
     is_clock_right = any(each.is_running and each.farms and not each.awaits_farms for each in feeders)
 
     def excused(feeder: FeederHealth) -> FeederHealth:
-        has_nothing_to_run = (feeder.awaits_farms or not feeder.farms) and not feeder.live
+        has_nothing_to_run = (feeder.awaits_farms or not feeder.farms) and not feeder.metered
         is_excused = is_clock_right and feeder.feeder_id in held and has_nothing_to_run
         return replace(feeder, clock_problem="", overdue=False) if is_excused else feeder
 
     return tuple(map(excused, feeders))
+
+
+def for_viewers(feeder: FeederHealth) -> FeederHealth:
+    """The feeder with means in place of its live draw."""
+    return replace(feeder, live=feeder.live and means_only(feeder.live))
 
 
 def with_alarms(health: Health, found: Iterable[Alarm]) -> Health:
@@ -220,7 +232,7 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
         text = f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
         yield Alarm(AlarmKind.ROUNDS_SKIPPED, text)
     for feeder in feeders:
-        yield from _about(feeder, [*_overloads(feeder), *_breaches(feeder)])
+        yield from _about(feeder, [*_overloads(feeder), *_breaches(feeder), *_export_breaches(feeder)])
     for feeder in feeders:
         yield from _about(feeder, _stoppages(feeder))
     for replica in replicas:
@@ -263,6 +275,10 @@ def _breaches(feeder: FeederHealth) -> list[Alarm]:
     return [breach_alarm(each.start_s, each.mean_kw, each.cap_kw, each.disputed_kw) for each in breaches]
 
 
+def _export_breaches(feeder: FeederHealth) -> list[Alarm]:
+    return [export_alarm(each) for each in feeder.live.export_breaches] if feeder.live else []
+
+
 def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
     if feeder.clock_problem:
         yield Alarm(AlarmKind.CLOCK_WRONG, feeder.clock_problem)
@@ -298,8 +314,9 @@ def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
         text = f"{feeder.in_fallback} of {feeder.farms} farms are in fallback"
         if feeder.never_heard:
             text += (
-                f", and {feeder.never_heard} have never been heard. Their load is guessed at, which can stop "
-                "charging. Mark any that has no controller: `lowmere farms change SITE --not-installed`"
+                f", and {feeder.never_heard} have never been heard. Those are reserved for at their "
+                "connections, which can stop charging. Mark any that has no controller: "
+                "`lowmere farms change SITE --not-installed`"
             )
         yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
     see = f"See `lowmere status --feeder {feeder.feeder_id}`"

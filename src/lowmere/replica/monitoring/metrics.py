@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 
 from lowmere.alarms import Alarm
 from lowmere.core.protocol.messages import FAULTS
-from lowmere.replica.coordinator.status_records.live_draw import DrawNow
+from lowmere.replica.monitoring.draw import DrawNow
 from lowmere.replica.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
 
 T = TypeVar("T")
@@ -55,10 +55,18 @@ FEEDER: Gauges[FeederHealth] = {
     "farms_in_fallback": ("Farms with no outcome for two rounds.", lambda feeder: feeder.in_fallback),
     "farms_faulty": ("Farms that last reported any fault.", lambda feeder: feeder.reports.faulty),
     "farms_on_other_software": ("Farms whose version no replica runs.", lambda feeder: feeder.other_software),
-    "metered": ("1 if it has a meter. If not, its draw is not measured.", lambda feeder: bool(feeder.live)),
+    "metered": ("1 if it is meant to have a meter at its head.", lambda feeder: feeder.metered),
     "draw_is_live": (
-        "1 if a meter's fresh reading is known.",
-        lambda feeder: bool(feeder.live and feeder.live.now and feeder.live.now.draw_kw is not None),
+        "1 if a fresh reading of a meter, or of the farms' sum, is known.",
+        lambda feeder: bool(feeder.live and feeder.live.now and feeder.live.now.age_s is not None),
+    ),
+    "unseen_room_watts": (
+        "What its roster alone reserves, and two meters would free.",
+        lambda feeder: _watts(feeder.unseen.total_kw) if feeder.unseen else 0,
+    ),
+    "measured_export_breaches": (
+        "Intervals of the last hour whose measured mean export was over the cap.",
+        lambda feeder: len(feeder.live.export_breaches) if feeder.live else 0,
     ),
     "measured_breaches": (
         "Intervals of the last hour whose measured mean was over the cap.",
@@ -70,20 +78,28 @@ FEEDER: Gauges[FeederHealth] = {
     ),
 }
 DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that no old value passes for live.
-    "draw_watts": ("The meter's latest reading.", lambda now: _watts(now.draw_kw)),
-    "draw_age_seconds": ("Since that was taken.", lambda now: now.age_s),
-    "draw_is_doubted": ("1 if the farms' summed draw shows it to be too low.", lambda now: now.is_doubted),
-    "firm_only": ("1 if too few meters report for the bold allowance.", lambda now: now.firm_only),
-    "interval_mean_watts": ("The meter's mean in this interval so far.", lambda now: _watts(now.mean_kw)),
-    "cap_watts": ("The cap in this interval.", lambda now: _watts(now.cap_kw)),
-    "unused_headroom_watts": ("The cap less the latest reading, or 0.", lambda now: _watts(now.unused_kw)),
-    "signal_level": ("From 1, the bold allowance, through 0, no charging, to -1.", lambda now: now.level),
-    "response_seconds": ("That the signal allows for batteries to answer it.", lambda now: now.response_s),
-    "firm_room_watts": (
-        "What all batteries may charge with no signal.",
-        lambda now: _watts(now.firm_room_kw),
+    "draw_watts": (
+        "The latest reading; for a viewer, the last interval's mean. Export is negative.",
+        lambda now: _watts(now.draw_kw),
     ),
-    "bold_room_watts": ("What all batteries may charge at level 1.", lambda now: _watts(now.bold_room_kw)),
+    "draw_age_seconds": ("Since the latest reading was taken.", lambda now: now.age_s),
+    "draw_is_summed": ("1 if the draw is the farms' sum, not a meter's.", lambda now: now.source == "farms"),
+    "draw_is_doubted": ("1 if the meters have been found to read low.", lambda now: now.is_doubted),
+    "interval_mean_watts": (
+        "The mean in this interval so far; for a viewer, in the last.",
+        lambda now: _watts(now.draw_kw if now.is_mean else now.mean_kw),
+    ),
+    "cap_watts": ("The cap in this interval.", lambda now: _watts(now.cap_kw)),
+    "unused_headroom_watts": ("The cap less the draw, or 0.", lambda now: _watts(now.unused_kw)),
+    "farms_absent": ("Farms that the live sum lacks.", lambda now: now.absent_farms),
+    "signal_is_sent": ("1 while farms are sent a signal.", lambda now: not now.why_no_signal),
+    "signal_cut": ("The part of their charging that the last signal took back.", lambda now: now.cut),
+    "signal_level": ("1 less the cut; or below 0, the discharge, down to -1.", lambda now: now.level),
+    "signal_increment_watts": ("The headroom that it shared out.", lambda now: _watts(now.increment_kw)),
+    "signal_discharge_watts": ("The discharge that it asked for.", lambda now: _watts(now.discharge_kw)),
+    "response_seconds": ("That the signal allows for batteries to answer it.", lambda now: now.response_s),
+    "firm_only": ("1 if no award is released, only the fallback allowance.", lambda now: now.firm_only),
+    "bold_room_watts": ("The awards for this interval.", lambda now: _watts(now.bold_room_kw)),
 }
 LAST_ROUND: Gauges[LastRound] = {
     "number": ("The last round decided.", lambda last: last.round),
@@ -125,6 +141,9 @@ class _Collector(Collector):
             ([feeder.feeder_id], feeder.live.now) for feeder in feeders if feeder.live and feeder.live.now
         ]
         yield from _families("lowmere_feeder", DRAW_NOW, ["feeder"], nows)
+        reserves = [([*labels, each.name], _watts(each.kw)) for labels, now in nows for each in now.reserves]
+        meaning = "Room that is kept for load that can't be seen."
+        yield _family("lowmere_feeder_reserve_watts", meaning, ["feeder", "reserve"], reserves)
         lasts = [([feeder.feeder_id], feeder.last) for feeder in feeders if feeder.last]
         yield from _families("lowmere_last_round", LAST_ROUND, ["feeder"], lasts)
         versions = [([each.name, each.software], 1) for each in replicas if each.software]

@@ -11,9 +11,10 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.breakdown import checked_caps_kw
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
@@ -23,13 +24,9 @@ from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import FailureDetector, timings_for
 from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, read_reports
-from lowmere.replica.coordinator.status_records.live_draw import (
-    DrawRecord,
-    LiveDraw,
-    interval_means,
-    live_draw,
-)
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
+from lowmere.replica.monitoring.draw import interval_means, live_draw
 from lowmere.replica.monitoring.health import (
     NO_QUORUM,
     RESTORING,
@@ -45,6 +42,7 @@ from lowmere.replica.monitoring.health import (
     is_other_software,
     with_alarms,
 )
+from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
 from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
@@ -80,7 +78,7 @@ class _LastDecision(NamedTuple):
     decided_s: float
     version: int
     refusals: int
-    was_metered: bool
+    checked_caps_kw: Floats  # by slot
 
 
 class _Caps(NamedTuple):
@@ -89,6 +87,8 @@ class _Caps(NamedTuple):
     roster_revision: int = 0
     nominal_kw: float = 0.0
     uninstalled: int = 0  # sites
+    metered: bool = False
+    unseen: UnseenRoom | None = None
     temporary: tuple[TemporaryCap, ...] = ()
 
 
@@ -153,7 +153,7 @@ class Monitor:
         return (await self._supervisors.survey([member.me], member.cluster_id)).get(member.name)
 
     async def detail(self, feeder: FeederHealth) -> FeederDetail:
-        """The farms behind a feeder's counts, and its meters' recent means."""
+        """The farms behind a feeder's counts, and its recent mean draws."""
         client, keys = self.source, layout.FeederKeys(feeder.feeder_id)
         (stored,), records = await client.read(Get(layout.SETTINGS), Get(keys.roll))
         settings = decode(stored.value, Settings)
@@ -250,7 +250,7 @@ class Monitor:
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
         for feeder_id, sites in sorted(sizes.items()):
-            _, nominal_kw, uninstalled, caps = self._caps[feeder_id]
+            _, nominal_kw, uninstalled, metered, unseen, caps = self._caps[feeder_id]
             farms = sites - uninstalled
             worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
             decision = await self._last_decision(client, feeder_id, tip.decided_round)
@@ -268,6 +268,8 @@ class Monitor:
             is_behind = would_skip_rounds(max(tip.round, gap.first_round - 1), settings, now_s)
             if is_behind and progress.is_held_with_too_few_farms:
                 held.add(feeder_id)
+            cap_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
+            checked_kw = decision.checked_caps_kw[interval % DAY] if decision else 0.0
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -285,20 +287,20 @@ class Monitor:
                     reports=reports,
                     other_software=sum(others),
                     clock_problem=problem,
-                    cap_kw=cap_in_force_kw(int(now_s // INTERVAL_S), nominal_kw, caps),
+                    cap_kw=cap_kw,
                     nominal_cap_kw=nominal_kw,
                     awaits_farms=not version and not (last and last.checked),
                     uninstalled=uninstalled,
                     never_heard=progress.acknowledged.get(0, 0),
                     given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
+                    metered=metered,
+                    is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
+                    unseen=unseen,
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
         live_owners = {each: (worker, fences[each]) for each, worker in owners.items() if worker in live}
-        feeders = [
-            replace(each, live=self._live(each.feeder_id, live_owners.get(each.feeder_id)))
-            for each in feeders
-        ]
+        feeders = [self._with_live(each, live_owners.get(each.feeder_id)) for each in feeders]
         return excuse_those_without_farms(feeders, held)
 
     async def _read_caps(self, client: Client, sizes: dict[str, int], notice: int) -> None:
@@ -312,17 +314,23 @@ class Monitor:
             found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
             for roster in () if found.succeeded else found.items[0]:
                 feeder = decode(roster.value, Feeder)
-                known = _Caps(roster.revision, feeder.cap_kw, len(feeder.sites) - len(feeder.installed_sites))
+                uninstalled = len(feeder.sites) - len(feeder.installed_sites)
+                known = _Caps(
+                    roster.revision, feeder.cap_kw, uninstalled, feeder.metered, unseen_room(feeder)
+                )
             self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
         self._caps_notice = notice
 
-    def _live(self, feeder_id: str, owner: tuple[WorkerId, int] | None) -> LiveDraw | None:
-        """A feeder's real draw; None with no meter. A removed meter's record counts until the next round."""
-        record, decision = self._draws.get(feeder_id), self._decisions.get(feeder_id)
-        if not record or (decision and not decision.was_metered and decision.last.round > record.round):
-            return None
+    def _with_live(self, feeder: FeederHealth, owner: tuple[WorkerId, int] | None) -> FeederHealth:
+        """The feeder with its measured draw, if any has been recorded. `owner` has a live one's fence."""
+        if not (record := self._draws.get(feeder.feeder_id)):
+            return feeder
         age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
-        return live_draw(record, owner[1] if owner else None, age_s, self._clock.now_s())
+        fence, orders = owner[1] if owner else None, feeder.orders
+        live = live_draw(record, fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
+        if live.now and (feeder.is_cap_unchecked or orders.to_share or orders.shares_until_round):
+            live = replace(live, now=replace(live.now, bold_room_kw=None))
+        return replace(feeder, live=live)
 
     async def _last_decision(self, client: Client, feeder_id: str, round: int) -> _LastDecision | None:
         known = self._decisions.get(feeder_id)
@@ -361,7 +369,7 @@ class Monitor:
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
         self._decisions[feeder_id] = _LastDecision(
-            last, evidence.decided_s, version, refusals, bool(evidence.measured_kw)
+            last, evidence.decided_s, version, refusals, checked_caps_kw(evidence)
         )
         return self._decisions[feeder_id]
 

@@ -97,7 +97,7 @@ export function gauge(draw_kw, cap_kw, width) {
 }
 
 /** `slots` are {start_s, mean_kw, cap_kw}, oldest first, and may have gaps. At least three hours are shown. */
-export function measuredChart(slots, now_s, width) {
+export function measuredChart(slots, now_s, export_cap_kw, width) {
   const [left, top, bottom] = [50, 18, 130];
   const low_kw = Math.min(0, ...slots.map((slot) => slot.mean_kw));
   const high_kw = 1.06 * Math.max(...slots.map((slot) => Math.max(slot.mean_kw, slot.cap_kw)));
@@ -123,12 +123,13 @@ export function measuredChart(slots, now_s, width) {
   return chart(
     width,
     bottom + 20,
-    "The meter's mean against the cap, for each quarter-hour",
+    "The mean draw against the cap, for each quarter-hour",
     kwAxis(levels, y, left, width),
     hours.map((time_s) => text(x(time_s), bottom + 16, "middle", clock(time_s))),
     slots.map((slot) => [
       bar("draw", slot, 0, slot.mean_kw),
       slot.mean_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.mean_kw),
+      -slot.mean_kw > export_cap_kw && bar("over", slot, -export_cap_kw, slot.mean_kw),
       line("cap", x(slot.start_s), y(slot.cap_kw), x(slot.start_s + SLOT_S), y(slot.cap_kw)),
     ]),
   );

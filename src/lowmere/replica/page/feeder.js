@@ -3,7 +3,7 @@
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
 import { SLOT_S, ago, clock, count, dayAndClock, duration, kw, sentence, unixOf, whole } from "./format.js";
-import { standing } from "./standing.js";
+import { drawInWords, standing } from "./standing.js";
 
 const DAY = 96; // slots
 const STEPS = {
@@ -59,19 +59,28 @@ function alarmsAndNotices({ alarms, notices }) {
   ];
 }
 
+/** What the last round found. Its figures are left to the Rounds table: awards always fill the cap. */
+function checkInWords({ last, is_cap_unchecked }) {
+  const ending = `Round ${last.round} was ${endingOf(last)}`;
+  if (is_cap_unchecked) return `${ending}, but under a higher cap than the one in force.`;
+  if (!last.published) return `${ending}. ${sentence(last.reason)}`;
+  return `${ending}: on last week's load, all that it allows fits under the cap.`;
+}
+
 function showSafety({ feeder, latest, caps }) {
   const { last, version } = feeder;
   let { level, words } = standing(feeder);
   if (["good", "unknown"].includes(level) && latest && daySlots(latest, caps).some((slot) => slot.is_unchecked)) {
     [level, words] = ["warn", "New cap not checked yet"];
   }
+  const draw = drawInWords(feeder);
   show(
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
+    draw !== `${words}.` && h("p", draw),
     last && alarmsAndNotices(last),
-    last &&
-      h("p", `Round ${last.round} was ${endingOf(last)}. ${sentence(last.reason)}`),
+    last && h("p", checkInWords(feeder)),
     last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
     last &&
       h(
@@ -115,6 +124,7 @@ function showProgress(feeder, { round_s }) {
 
 /** The day that a round was checked for, under its own caps and any of `caps` that were set since. */
 function daySlots(why, caps) {
+  if (!why.firm) return [];
   const first = Math.floor(unixOf(why.start) / SLOT_S);
   const highest_kw = Math.max(...why.caps_kw);
   return Array.from({ length: DAY }, (_, index) => {
@@ -162,8 +172,8 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
       ["unsigned", "waiting"].includes(why.outcome) &&
         "No farm runs this candidate, since no majority has signed it. ",
       why.outcome === "refused" && "No farm runs this refused candidate. ",
-      "This is no meter reading: it is what the checked farms would take if all charged as far as allowed. ",
-      feeder.live && "It is the firm allowance's check; the live signal may release more. ",
+      "This is no meter reading: it is what the checked farms would take if all charged as far as allowed ",
+      "with no grant. The live signal may release more. ",
       "The reserve is for load that is not in the sum, and the margin for error. ",
       "Click a quarter-hour for its terms. Times are UTC.",
     ),

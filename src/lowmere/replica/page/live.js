@@ -1,8 +1,8 @@
-// The panels about a feeder's meter: its real draw against the cap, and the live signal.
+// The panels about a feeder's measured draw against the cap, and its live signal.
 
 import { gauge, measuredChart } from "./charts.js";
 import { byId, h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, kw, percent, sentence, twoPlaces, unixOf } from "./format.js";
+import { SLOT_S, ago, clock, kw, percent, sentence, unixOf } from "./format.js";
 
 const SLOTS_SHOWN = 96;
 const HELD_FOR_S = 8; // after which a figure that the page has not had again is no longer shown as live
@@ -25,114 +25,137 @@ export function aged(feeder, held_s) {
 }
 
 export function showLive(view, { now_s, is_charging_held }) {
-  const { live } = view.feeder;
-  byId("feeder").classList.toggle("unmetered", !live);
-  if (!live) {
-    const words = "This feeder has no meter, so a breach would go unseen. Farms keep to the firm allowance.";
-    return show("live", h("h2", "Real draw"), h("p", h("b", "Not measured. "), words));
-  }
-  showDraw(live, measuredSlots(view), now_s);
-  showSignal(live, is_charging_held);
+  const live = view.feeder.live ?? { now: null, breaches: [], export_breaches: [], alarms: [] };
+  showDraw(live, measuredSlots(view), now_s, view.feeder.nominal_cap_kw);
+  showSignal(live, view.feeder.unseen, is_charging_held);
 }
 
 const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", value), h("span.note", words));
 
-function showDraw({ now, breaches }, slots, now_s) {
-  const isRead = now && now.draw_kw !== null;
-  const mean = now?.mean_kw == null ? "–" : kw(now.mean_kw);
+function breachInWords({ start_s, mean_kw, cap_kw, disputed_kw }) {
+  const words = `the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}`;
+  if (mean_kw - disputed_kw > cap_kw) return h("p.bad", `Breach: ${words}.`);
+  return h("p.bad", `Possible breach: ${words}. It may have been as low as ${kw(mean_kw - disputed_kw)}.`);
+}
+
+const exportInWords = ({ start_s, mean_kw, cap_kw }) =>
+  h("p.bad", `From ${clock(start_s)} it exported a mean of ${kw(-mean_kw)}, over the cap of ${kw(cap_kw)}.`);
+
+function readings(now) {
+  const flow = (draw_kw) => (draw_kw < 0 ? `${kw(-draw_kw)} out` : kw(draw_kw));
   const overIf = (draw_kw) => draw_kw > now.cap_kw && "warn";
-  const breach = ({ start_s, mean_kw, cap_kw, disputed_kw }) => {
-    const words = `the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}`;
-    if (mean_kw - disputed_kw > cap_kw) return h("p.bad", `Breach: ${words}.`);
-    return h("p.bad", `Possible breach: ${words}. Another meter's was ${kw(mean_kw - disputed_kw)}.`);
-  };
+  const when = now.is_mean ? "last quarter-hour's mean" : now.draw_kw < 0 ? "exported now" : "now";
+  return h(
+    "div",
+    h(
+      "ul.tally",
+      figure(now.is_doubted ? `${when}, by a meter in doubt` : when, flow(now.draw_kw), overIf(now.draw_kw)),
+      !now.is_mean && figure("this quarter-hour's mean", now.mean_kw === null ? "–" : flow(now.mean_kw), overIf(now.mean_kw)),
+      figure("cap", kw(now.cap_kw)),
+      figure("headroom unused", kw(now.unused_kw)),
+    ),
+    gauge(now.draw_kw, now.cap_kw, roomIn("live")),
+  );
+}
+
+function noReading(now) {
+  if (now?.age_s != null) return h("p", "It is being measured. A viewer is shown each quarter-hour's mean once it has ended.");
+  const cause = now?.source === "farms" ? "The farms have given no fresh sum." : "No meter has a fresh reading.";
+  return h(
+    "div",
+    h("p.verdict.state.warn", "No live reading"),
+    h("p", now ? cause : "There is no recent word from the feeder's owner."),
+  );
+}
+
+function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_kw) {
+  const isSummed = now?.source === "farms";
   show(
     "live",
-    h("h2", "Real draw", isRead && h("small", `measured ${ago(now.age_s)}`)),
-    isRead
-      ? h(
-          "div",
-          h(
-            "ul.tally",
-            figure(now.is_doubted ? "now, by a meter in doubt" : "now", kw(now.draw_kw), overIf(now.draw_kw)),
-            figure("this quarter-hour's mean", mean, overIf(now.mean_kw)),
-            figure("cap", kw(now.cap_kw)),
-            figure("headroom unused", kw(now.unused_kw)),
-          ),
-          gauge(now.draw_kw, now.cap_kw, roomIn("live")),
-        )
-      : h(
-          "div",
-          h("p.verdict.state.warn", "No live reading"),
-          h("p", now ? "No meter has a fresh reading." : "There is no recent word from the feeder's owner."),
-        ),
-    h("div", breaches.map(breach)),
+    h(
+      "h2",
+      "Real draw",
+      now?.age_s != null && h("small", `${isSummed ? "the farms' sum, " : ""}measured ${ago(now.age_s)}`),
+    ),
+    now?.draw_kw != null ? readings(now) : noReading(now),
+    h("div", breaches.map(breachInWords), export_breaches.map(exportInWords)),
     slots.length > 0 && [
       h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),
-      measuredChart(slots, now_s, roomIn("live")),
+      measuredChart(slots, now_s, export_cap_kw, roomIn("live")),
     ],
-    h("p.note", "The cap applies to each quarter-hour's mean. A gap had too few readings. Times are UTC."),
+    h(
+      "p.note",
+      isSummed && "This is the sum of the farms' own meters, with noise. It lacks absent farms and other load. ",
+      "The cap applies to each quarter-hour's mean. Export is below zero. A gap had too few readings. Times are UTC.",
+    ),
   );
 }
 
 /** The last day's measured quarter-hours, oldest first: from the rounds, and then from the owner. */
 function measuredSlots({ rounds, measured }) {
-  const [caps, slots] = [new Map(), new Map()];
-  for (const round of rounds.toReversed()) {
-    const first_s = Math.floor(unixOf(round.start) / SLOT_S) * SLOT_S;
-    round.measured_kw.forEach((mean_kw, index, all) => {
-      const start_s = first_s - (all.length - index) * SLOT_S;
-      const cap_kw = caps.get(start_s);
-      if (mean_kw !== null && cap_kw !== undefined) slots.set(start_s, { start_s, mean_kw, cap_kw });
+  const slots = new Map();
+  for (const { start, measured_kw, measured_caps_kw } of rounds.toReversed()) {
+    const first_s = Math.floor(unixOf(start) / SLOT_S) * SLOT_S;
+    measured_caps_kw.forEach((cap_kw, index, all) => {
+      const [start_s, mean_kw] = [first_s - (all.length - index) * SLOT_S, measured_kw[index]];
+      if (mean_kw !== null && cap_kw !== null) slots.set(start_s, { start_s, mean_kw, cap_kw });
     });
-    round.hour_caps_kw.forEach((cap_kw, index) => caps.set(first_s + index * SLOT_S, cap_kw));
   }
   for (const slot of measured) slots.set(slot.start_s, slot);
   const sorted = [...slots.values()].sort((one, other) => one.start_s - other.start_s);
   return sorted.filter((slot) => slot.start_s > sorted.at(-1).start_s - SLOTS_SHOWN * SLOT_S);
 }
 
-// Only a level of 1 is shown as that, since any other leaves farms less after a lapse.
-const levelText = (level) => (level > 0.99 && level < 1 ? Math.min(level, 0.999).toFixed(3) : twoPlaces(level));
-
-function levelInWords({ level, firm_only }) {
-  const allowance = firm_only ? "the firm allowance" : "the bold allowance";
-  if (level >= 1) return `Farms may charge up to ${allowance}.`;
-  if (level >= 0) return `Farms may charge ${percent(level)} of what ${allowance} gives.`;
-  return `No charging. Batteries are asked to take on ${percent(-level)} of their farms' load.`;
+/** The last signal, as a heading and a sentence. */
+function signalInWords(now) {
+  if (!now) return ["Not known"];
+  if (now.why_no_signal) return ["Not sent", `${sentence(now.why_no_signal)} Farms keep to their fallback allowance.`];
+  if (now.cut === null) return ["Sent", "Its figures follow the draw, so viewers are not shown them."];
+  if (now.discharge_kw > 0) return [`Discharge ${kw(now.discharge_kw)}`, "No charging. Batteries are asked to relieve the feeder."];
+  if (now.cut > 0) return [`Cut ${percent(now.cut)}`, "Batteries give up that part of their charging."];
+  return [`Increment ${kw(now.increment_kw)}`, "The measured headroom that batteries may add to their charging."];
 }
 
-function showSignal({ now, alarms }, isHeld) {
-  const level = (fault) => (fault ? "warn" : "good");
+const row = (words, value_kw) => h("p.row", h("span", words), h("b", kw(value_kw)));
+
+function roomToCharge(now, isHeld) {
+  if (isHeld) return h("p.warn", "None, since charging is held.");
+  if (now.firm_only || now.bold_room_kw === null) return h("p", "The fallback allowance only.");
+  return row("Awarded", now.bold_room_kw);
+}
+
+function showSignal({ now, alarms }, unseen, isHeld) {
   const meter = ([name, fault]) =>
-    h("p.row", h("span", name), h(`span.state.${level(fault)}`, FAULTS[fault] ?? "sound"));
-  const room = (words, room_kw) => h("p.row", h("span", words), h("b", kw(room_kw)));
-  const isSent = now && now.level !== null;
-  const unsent = now ? "Not sent" : "Not known";
+    h("p.row", h("span", name), h(`span.state.${fault ? "warn" : "good"}`, FAULTS[fault] ?? "sound"));
+  const [heading, words] = signalInWords(now);
   const meters = Object.entries(now?.meters ?? {});
+  const reserves = (now?.reserves ?? []).filter((each) => each.kw >= 0.5);
   show(
     "signal",
     h("h2", "Live signal"),
-    isSent ? h("p.verdict", `Level ${levelText(now.level)}`) : h("p.verdict.unknown", unsent),
-    isHeld && h("p.warn", "Charging is held, so there is no room to charge at any level."),
-    now && !(isHeld && isSent && now.level >= 0) && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
-    now?.firm_only && h("p.warn", "Too few meters report, so the bold allowance is not released."),
+    h(now && !now.why_no_signal ? "p.verdict" : "p.verdict.unknown", heading),
+    words && h("p", words),
     now && h("p.note", `Batteries are allowed ${now.response_s} s to answer it.`),
     h(
       "ul.entries",
-      !isHeld &&
-        now?.bold_room_kw != null &&
+      now && h("li", h("h3", "Room to charge ", h("span.note", "this quarter-hour")), roomToCharge(now, isHeld)),
+      reserves.length > 0 &&
         h(
           "li",
-          h("h3", "Room to charge ", h("span.note", "all farms, this quarter-hour")),
-          room("Firm: with no signal", now.firm_room_kw),
-          room("Bold: at level 1", now.bold_room_kw),
+          h("h3", "Reserved ", h("span.note", "for what can't be seen")),
+          reserves.map((each) => row(each.label, each.kw)),
         ),
       h(
         "li",
         h("h3", "Meters"),
         meters.map(meter),
-        !meters.length && h("p.note", now ? "None has been heard." : "Not known."),
+        !meters.length && !unseen && h("p.note", now ? "None has been heard." : "Not known."),
+        unseen &&
+          h(
+            "p.note",
+            `Two would free reserves of up to ${kw(unseen.total_kw)}, or ${percent(unseen.part_of_cap)} of the cap`,
+            unseen.meters_would_pay ? ", and would pay." : ".",
+          ),
         alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
       ),
     ),

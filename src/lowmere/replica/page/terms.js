@@ -26,48 +26,38 @@ export function showTerms({ why }, at) {
   const row = (kind, label, meaning, cell) =>
     h(kind, h("th", { scope: "row" }, label, " ", meaning && h("span.note", meaning)), columns.map(cell));
   const kwOf = (list) => (column) => h("td", places(list(column)[slot], 1));
-  const terms = (sign, part) =>
+  const terms = (kind, sign, part) =>
     why.firm.terms.map(
       (term, index) =>
         term.part === part &&
-        row("tr", sign + term.label, term.meaning, kwOf((column) => column.terms[index].kw)),
+        row(kind, sign + term.label, term.meaning, kwOf((column) => column.terms[index].kw)),
     );
-  const margin = kwOf((column) => column.margin_kw);
   // With no sum the total rests on guesses, so being over the cap is no alarm.
   const spare = ({ spare_kw }) =>
     h(spare_kw[slot] < 0 && why.summed_kw.length ? "td.bad" : "td", places(spare_kw[slot], 1));
   const allowance = ({ allowance, price }) =>
     h("td", price[slot] !== null ? "by bids" : allowance[slot] === null ? "closed" : places(allowance[slot], 4));
   const price = ({ price }) => h("td", price[slot] === null ? "" : places(price[slot], 3));
-  const table = (title, ...rows) =>
-    h("table", h("thead", h("tr", h("th", title), h("th", "Firm"), why.bold && h("th", "Bold"))), h("tbody", rows));
+  const titles = columns.map(({ title }) => h("th", title[0].toUpperCase() + title.slice(1)));
 
   show("terms-heading", h("h2", "Why this allowance?", h("small", `round ${why.round}, at ${TIMES[slot]} UTC`)));
   show(
     "terms-body",
     h(
-      "div.tables",
-      table(
-        "The check, in kW",
-        terms("", "summed"),
-        terms("+ ", "reserve"),
-        row("tr", "+ Margin", "", margin),
+      "table",
+      h("thead", h("tr", h("th", "The check, in kW"), titles)),
+      h(
+        "tbody",
+        terms("tr", "", "summed"),
+        terms("tr", "+ ", "reserve"),
+        row("tr", "+ Margin", why.firm.margin_rule, kwOf((column) => column.margin_kw)),
+        terms("tr.part", "", "margin"),
         row("tr.result", "= Total", "", kwOf((column) => column.total_kw)),
         row("tr", "Cap", "", kwOf(() => why.caps_kw)),
         row("tr", "Spare", "the cap less the total", spare),
-        row("tr.result", "Allowance", "kW above a farm's baseline, per kWh of its claim", allowance),
+        row("tr.result", "Allowance", why.firm.allowance_unit, allowance),
         columns.some((column) => column.price[slot] !== null) &&
           row("tr.result", "Price", "of congestion, as a part of the mean import price", price),
-      ),
-      table(
-        "The margin, in kW",
-        terms("", "margin"),
-        row(
-          "tr.result",
-          "Margin",
-          `the safety factor, ${why.safety}, times (√(event² + one-off²) + spread)`,
-          margin,
-        ),
       ),
     ),
     h(

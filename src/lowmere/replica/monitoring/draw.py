@@ -1,0 +1,180 @@
+"""A feeder's measured draw and its signal, as people and Prometheus are shown them."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.limits.reserve import RESERVE_WORDS
+from lowmere.core.live.meter_monitor import MeterFault
+from lowmere.core.live.status import LIVE_RESERVE_WORDS, LiveStatus, Source
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
+from lowmere.runtime.clock import INTERVAL_S
+
+STALE_S = 5.0  # after which a record says nothing of the present
+OVERDUE_S = 60.0  # after which its age is itself an alarm
+LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
+
+
+class MeasuredMean(Struct, frozen=True):
+    """The mean draw in one interval, and the cap in it."""
+
+    start_s: float
+    mean_kw: float
+    cap_kw: float
+    disputed_kw: float = 0.0  # of `mean_kw`: what a lower meter did not show, or the farms' sum may overstate
+    is_breach: bool = False
+
+
+class Reserved(Struct, frozen=True):
+    """Room under the cap that is kept for one kind of load that can't be seen."""
+
+    name: str
+    label: str
+    kw: float
+
+
+class DrawNow(Struct, frozen=True):
+    """A feeder at this moment. The draw's figures are None while there is no fresh reading."""
+
+    source: Source
+    draw_kw: float | None  # Export is negative.
+    age_s: float | None  # of the latest reading
+    is_doubted: bool  # The meters have been found to read low.
+    mean_kw: float | None  # in this interval so far
+    cap_kw: float
+    unused_kw: float | None  # the cap less the draw, or 0
+    over_cap_s: float  # for how long the draw has been over the cap, without a break
+    meters: dict[str, MeterFault | None]
+    absent_farms: int  # from the farms' sum
+    reserves: tuple[Reserved, ...]
+    why_no_signal: str  # empty while one is sent
+    cut: float | None  # the part of their charging that the last signal took back
+    level: float | None  # the part that it left; or below 0, the part of batteries' kW that it asked for
+    increment_kw: float | None  # the headroom that it shared out
+    discharge_kw: float | None  # that it asked for
+    response_s: float  # that the signal allows for batteries to answer it
+    firm_only: bool  # No award is released, so farms have only their fallback allowance.
+    bold_room_kw: float | None  # the awards for this interval; None if the cap or an order has voided them
+    is_mean: bool = False  # `draw_kw` is the last whole interval's mean, as viewers are shown it.
+
+
+class LiveDraw(Struct, frozen=True):
+    """What is known of a feeder's draw. Breaches and alarms outlast the owner that found them."""
+
+    now: DrawNow | None  # None with no word from the present owner in the last few seconds
+    breaches: tuple[MeasuredMean, ...]  # in the last hour
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
+    overload: Alarm | None = None  # while the draw was last known to have been over the cap for long
+    export_breaches: tuple[MeasuredMean, ...] = ()  # in the last hour, against the feeder's own cap
+    last_mean_kw: float | None = None  # of the interval that ended last
+
+
+def live_draw(
+    record: DrawRecord, fence: int | None, age_s: float, now_s: float, nominal_cap_kw: float
+) -> LiveDraw:
+    """What a record says when it is `age_s` old, and `fence` is that of a live owner if there is one."""
+    is_current = record.fence == fence and age_s <= STALE_S
+    began_s = now_s // INTERVAL_S * INTERVAL_S
+    since_s = began_s - INTERVALS_PER_HOUR * INTERVAL_S
+    hour = [each for each in interval_means(record, now_s, ended=True) if each.start_s >= since_s]
+    alarms = record.alarms
+    if record.fence == fence and age_s > OVERDUE_S:
+        text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
+        alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
+    return LiveDraw(
+        now=_draw_now(record, max(age_s, 0.0)) if is_current else None,
+        breaches=tuple(each for each in hour if each.is_breach),
+        alarms=only_alarms(alarms),
+        notices=only_notices(alarms) + record.status.notices,
+        overload=_overload(record.status),
+        export_breaches=tuple(
+            replace(each, cap_kw=nominal_cap_kw) for each in hour if -each.mean_kw > nominal_cap_kw
+        ),
+        last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
+    )
+
+
+def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
+    """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
+    now, is_metered = int(now_s // INTERVAL_S), record.status.source == "meters"
+    return [
+        MeasuredMean(
+            interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.disputed_kw, each.is_breach(is_metered)
+        )
+        for interval, each in sorted(record.intervals.items())
+        if (interval < now and each.is_covered) or (interval == now and not ended)
+    ]
+
+
+def means_only(live: LiveDraw) -> LiveDraw:
+    """What a viewer may see: nothing that follows the draw within an interval.
+
+    Steps in the draw show when large farms' machines start. So does a running mean, and so does the signal.
+    """
+    if not (now := live.now):
+        return live
+    mean_kw = None if now.draw_kw is None else live.last_mean_kw
+    shown = replace(
+        now,
+        is_mean=True,
+        draw_kw=mean_kw,
+        unused_kw=_unused_kw(mean_kw, now.cap_kw),
+        mean_kw=None,
+        over_cap_s=LONG_OVER_S[now.source] if live.overload else 0.0,
+        cut=None,
+        level=None,
+        increment_kw=None,
+        discharge_kw=None,
+        reserves=tuple(each for each in now.reserves if each.name not in LIVE_RESERVE_WORDS),
+    )
+    return replace(live, now=shown)
+
+
+def export_alarm(breach: MeasuredMean) -> Alarm:
+    """The alarm for an interval in which the feeder exported more than its cap."""
+    hours, minutes = divmod(int(breach.start_s) // 60 % (24 * 60), 60)
+    text = f"from {hours:02}:{minutes:02} it exported a mean of {-breach.mean_kw:.0f} kW"
+    return Alarm(AlarmKind.EXPORT_OVER_CAP, f"{text}, more than its cap of {breach.cap_kw:.0f} kW")
+
+
+def _overload(status: LiveStatus) -> Alarm | None:
+    long_s = LONG_OVER_S[status.source]
+    if status.over_cap_s < long_s or (status.draw_kw is not None and status.draw_kw <= status.cap_kw):
+        return None
+    text = f"the draw has been over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
+    text += ", by the higher of meters that differ" * ("lower" in status.meters.values())
+    text += ", by the farms' sum" * (status.source == "farms")
+    return Alarm(AlarmKind.OVER_CAP, text)
+
+
+def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
+    """The owner's status as it is `age_s` later."""
+    status, words = record.status, RESERVE_WORDS | LIVE_RESERVE_WORDS
+    is_read, is_sent = status.draw_kw is not None, status.cut is not None
+    return DrawNow(
+        source=status.source,
+        draw_kw=status.draw_kw,
+        age_s=record.now_s - status.measured_s + age_s if is_read and status.measured_s else None,
+        is_doubted=status.is_doubted,
+        mean_kw=status.mean_kw if is_read else None,
+        cap_kw=status.cap_kw,
+        unused_kw=_unused_kw(status.draw_kw, status.cap_kw),
+        over_cap_s=status.over_cap_s,
+        meters=status.meters,
+        absent_farms=status.absent_farms,
+        reserves=tuple(Reserved(name, words[name], kw) for name, kw in status.reserves_kw.items()),
+        why_no_signal=status.why_no_signal,
+        cut=status.cut,
+        level=None if status.cut is None else -status.discharge or 1 - status.cut,
+        increment_kw=status.increment_kw if is_sent else None,
+        discharge_kw=status.discharge_kw if is_sent else None,
+        response_s=status.response_s,
+        firm_only=not status.releases_awards,
+        bold_room_kw=status.sold_kw,
+    )
+
+
+def _unused_kw(draw_kw: float | None, cap_kw: float) -> float | None:
+    return None if draw_kw is None else max(cap_kw - draw_kw, 0.0)
