@@ -6,7 +6,7 @@ each price, so the bids are worked back from that.
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY, Battery
 from lowmere.core.limits.scales import BID_SPAN, OPEN
 from lowmere.lab.checker.meter import SiteTraces
@@ -31,11 +31,12 @@ def at_step(rows: Floats, step: Floats) -> Floats:
 class BidBounds:
     """Upper bounds on one farm's bids in a round, in kW, as price x interval. They start at the ceilings."""
 
-    def __init__(self, battery: Battery, meter: SiteTraces, now: int, headroom: bytes) -> None:
+    def __init__(self, battery: Battery, meter: SiteTraces, now: int, headroom: Floats) -> None:
+        """`headroom` is by slot, from the outcome that the farm held when it bid."""
         self._now, self._battery_kw = now, battery.kw
-        self._usual_kw = meter.loads_kw(now)[0][:BID_SPAN]
-        self._days_kw = meter.spiked_loads_kw(now)[:, :BID_SPAN]
-        rates = np.outer(CEILINGS, unpack(headroom)[slots_of_bids(now)]).clip(max=OPEN)
+        self._days_kw = meter.loads_kw(now)[:, :BID_SPAN]
+        self._usual_kw = self._days_kw.mean(0)
+        rates = np.outer(CEILINGS, headroom[slots_of_bids(now)]).clip(0, OPEN)
         self.most_kw = (np.vstack([np.full(BID_SPAN, OPEN), rates]) * battery.kwh).clip(max=battery.kw)
 
     def draws_kw(self, bids_kw: Floats) -> Floats:

@@ -1,14 +1,11 @@
 """The check of one farm's masked shares (P3, P5, P7): each is opened and compared with its traces."""
 
 import hashlib
-import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.messages import Check, MaskedShare
 from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import Invariant
@@ -16,6 +13,11 @@ from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Subtotal
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.unmasking import (
+    BIDS,
+    BLOCK,
+    DAYS,
+    GROUPS,
+    LOAD,
     PLACES,
     PRIME,
     TOP_LEVEL,
@@ -23,13 +25,10 @@ from lowmere.lab.checker.unmasking import (
     OpenedShare,
     TableLayout,
     Unmasker,
-    connection_of,
+    range_of,
     shows_through,
 )
-from lowmere.lab.run.scenario import farm_secret
 
-GROUPS = 3
-MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
 SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
 
 
@@ -37,30 +36,24 @@ class Draws:
     """Judges the masked shares that one farm sent, and keeps those that are in a round's sum."""
 
     def __init__(
-        self, archive: RunData, site_id: str, testimony: Observations, expect: Callable[..., None]
+        self,
+        archive: RunData,
+        site_id: str,
+        unmasker: Unmasker,
+        testimony: Observations,
+        expect: Callable[..., None],
     ) -> None:
         """`expect` is `FarmHistory._expect`."""
         self._archive, self._site_id, self._testimony, self._expect = archive, site_id, testimony, expect
         self._feeder_id = archive.fleet.feeder_of(site_id).feeder_id
-        most_kw = math.ceil(MOST_CAPS * archive.fleet.feeder_of(site_id).cap_kw)
-        self._connection = tuple(min(kw, most_kw) for kw in connection_of(archive.fleet.site(site_id)))
-        self._unmasker = Unmasker(site_id, farm_secret(archive.seed, site_id))
+        self._connection = range_of(archive.fleet.site(site_id), archive.fleet.feeder_of(site_id))
+        self._unmasker = unmasker
         self._hidden_by: dict[bytes, bytes] = {}  # a digest of the draw, by seed
         self._round = 0  # the latest in which it drew
         self._decisive: dict[bytes, Subtotal] = {}  # its draws that may be in that round's sum, by `seeds`
 
-    def judge(
-        self,
-        check: Check,
-        draw: MaskedShare,
-        meter: SiteTraces,
-        battery_kw: Mapping[int, float],
-        bids: BidBounds | None,
-    ) -> None:
-        """Opens a share, judges its masks and values, and tightens `bids` to what it holds.
-
-        `battery_kw` is what was dispatched, by interval.
-        """
+    def judge(self, check: Check, draw: MaskedShare, meter: SiteTraces, bids: BidBounds) -> None:
+        """Opens a share, judges its masks and values, and tightens `bids` to what it holds."""
         if draw.round > self._round:
             self.testify()
             self._round = draw.round
@@ -68,7 +61,7 @@ class Draws:
         opened = self._unmasker.open(check, draw, layout)
         is_honest = not self._archive.is_made_to("spoil", self._site_id, draw.round)
         if is_honest:
-            self._judge_masks(check, draw, layout, opened)
+            self._judge_masks(check, draw, opened)
         is_wider = np.greater(draw.connection, self._connection).any()
         if not opened or opened.digits.max() >= PLACES[1] or is_wider:
             self._testimony.rounds[draw.round].out_of_range.add((draw.attempt, self._site_id))
@@ -80,21 +73,21 @@ class Draws:
         lows, steps = layout.ranges(draw.connection)
         values_kw = (lows + steps * layout.levels(opened.digits)) * UNIT_KW
         true_kw = values_kw.copy()  # It stands where the traces are no guide.
+        now, step_kw = self._archive.start_of(check.round), steps.astype(np.float64) * UNIT_KW
         if is_honest:
-            self._fill_from_traces(true_kw, check, layout, meter, battery_kw)
-            if bids:
-                self._fill_from_bids(
-                    true_kw, layout, bids, steps.astype(np.float64) * UNIT_KW, draw.connection.import_kw
-                )
+            true_kw[LOAD] = meter.mean_load_kw(now)
+            true_kw[DAYS] = meter.demands_kw(now).reshape(-1, BLOCK).max(1)
+            self._fill_from_bids(true_kw, layout, bids, step_kw, draw.connection.import_kw)
             true_kw = true_kw.clip(lows * UNIT_KW, (lows + TOP_LEVEL * steps) * UNIT_KW)
-            self._judge_values(draw, layout, values_kw, true_kw, steps.astype(np.float64) * UNIT_KW)
+            self._judge_values(draw, layout, values_kw, true_kw, step_kw)
         evidence = self._archive.evidence[self._feeder_id].get(draw.round)
         is_decisive = evidence and evidence.attempts == draw.attempt and draw.round == self._round
         if is_decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
             shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
-            step_kw = steps.astype(np.float64) * UNIT_KW
             seeds = {self._site_id: opened.seeds}
-            self._decisive[draw.seeds] = Subtotal(seeds, values_kw, true_kw, shares, step_kw, step_kw**2)
+            self._decisive[draw.seeds] = Subtotal(
+                seeds, values_kw, true_kw, shares, step_kw, step_kw**2, meter.risen_kw(now)
+            )
 
     def testify(self) -> None:
         """Adds the farm's part of its last round's sum to the observations. Call it after its last event."""
@@ -104,41 +97,18 @@ class Draws:
         elif drawn:
             self._testimony.rounds[self._round].redrawn[self._site_id] = drawn
 
-    def _fill_from_traces(
-        self,
-        true_kw: Floats,
-        check: Check,
-        layout: TableLayout,
-        meter: SiteTraces,
-        battery_kw: Mapping[int, float],
-    ) -> None:
-        now = self._archive.start_of(check.round)
-        true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
-        true_kw[layout.event] = np.ravel([meter.event_case_kw(now, each) for each in check.candidates[:-1]])
-        true_kw[layout.days] = meter.each_day_kw(now, check.candidates[:-1])[..., :BID_SPAN].ravel()
-        later_kw = meter.each_day_kw(now, check.candidates[:1])[0, :-1, BID_SPAN:]
-        true_kw[layout.later] = later_kw[:, : int(layout.most_shift) + INTERVALS_PER_HOUR].ravel()
-        lower = (check.candidates[max(len(check.candidates) - back, 0)] for back in (3, 2))
-        true_kw[layout.shifted] = np.ravel(
-            [meter.event_days_kw(now, each, int(layout.most_shift)) for each in lower]
-        )
-        true_kw[layout.highest] = meter.highest_kw(now, int(layout.most_shift))
-        true_kw[layout.swing] = true_kw[layout.highest] - meter.mean_demand_kw(now)
-        if check.candidates[0].allowances.headroom:
-            true_kw[layout.last_hour] = meter.last_hour_kw(now, battery_kw) * (check.attempt == 1)
-
     def _fill_from_bids(
         self, true_kw: Floats, layout: TableLayout, bids: BidBounds, steps_kw: Floats, import_kw: float
     ) -> None:
         """Replaces each opened value by the nearest draw that a bid within `bids` can make."""
         below_kw, step_kw = (
-            kw[layout.bids].reshape(bids.most_kw.shape)
+            kw[BIDS].reshape(bids.most_kw.shape)
             for kw in (true_kw - self._unmasker.dither(layout) * steps_kw, steps_kw)
         )
         nearest_kw = (below_kw + step_kw / 2).clip(
             bids.draws_kw(0 * bids.most_kw), bids.draws_kw(bids.most_kw)
         )
-        true_kw[layout.bids], above_kw = nearest_kw.ravel(), below_kw + step_kw + SLACK_KW
+        true_kw[BIDS], above_kw = nearest_kw.ravel(), below_kw + step_kw + SLACK_KW
         # A value at the top of its range says only "at least".
         bids.tighten(np.where(above_kw < import_kw, above_kw, np.inf))
 
@@ -150,28 +120,22 @@ class Draws:
         errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
         example = "drew for a connection of {}, not {}"
         is_own = tuple(draw.connection) == self._connection
-        for claim, section in (Invariant.DRAW, layout.replayed), (Invariant.BOLD_DRAW, layout.metered):
+        for claim, section in (Invariant.DRAW, slice(BIDS.start)), (Invariant.BIDS, BIDS):
             if not is_own:
                 self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
-            elif errors_kw[section].size:
+            else:
                 error_kw = errors_kw[section].max()
                 self._expect(claim, error_kw <= SLACK_KW, draw.round, "out by {:.3f} kW", error_kw)
 
-    def _judge_masks(
-        self, check: Check, draw: MaskedShare, layout: TableLayout, opened: OpenedShare | None
-    ) -> None:
+    def _judge_masks(self, check: Check, draw: MaskedShare, opened: OpenedShare | None) -> None:
         """After a reboot a farm may use a seed again, but only to send the very same words."""
         words, digest = np.frombuffer(draw.masked, "<u4"), hashlib.sha256(draw.masked).digest()
         seeds = opened.seeds if opened else ()
         fresh = {seed for seed in seeds if self._hidden_by.setdefault(seed, digest) == digest}
         keepers = [card.site_id for group in check.keepers for card in group]
         hidden = len(fresh) == GROUPS and len(set(keepers)) == len(keepers) and check.noise_kw > 0
-        shows = not opened or shows_through(words) or shows_through(opened.blinds, most=0.5)
+        sections = (words[len(PLACES) * each.start : len(PLACES) * each.stop] for each in (LOAD, DAYS, BIDS))
+        shows = not opened or any(map(shows_through, sections)) or shows_through(opened.blinds, most=0.5)
         self._expect(
             Invariant.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt
         )
-        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.length]
-        if metered.size:
-            # Of the last hour's few words, some may be small by chance, but not most.
-            shows = shows_through(metered) or shows_through(metered[-len(PLACES) * INTERVALS_PER_HOUR :], 0.6)
-            self._expect(Invariant.BOLD_HIDDEN, not shows, draw.round, "some values lack a mask")

@@ -1,14 +1,15 @@
 """The replay of one farm's history, in the farm's own order."""
 
 import hashlib
+from collections import deque
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.core.limits.fallback import is_listed
-from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.live_sum.messages import Deal, Report, Stock, StockQuery, StockSketch, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     Check,
@@ -27,15 +28,21 @@ from lowmere.core.protocol.messages import (
     to_farm,
 )
 from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.secagg.live.values import Quantity
 from lowmere.lab.checker.bids import BidBounds
-from lowmere.lab.checker.dispatch import FALLBACK_DAYS, DispatchCheck, SteppedRun
+from lowmere.lab.checker.dispatch import DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
+from lowmere.lab.checker.live_reports import TOP_LEVEL, LiveReports
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Upload
 from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import Lost, RunData
+from lowmere.lab.checker.steps import SLACK_KW
+from lowmere.lab.checker.sums import charging_kw
+from lowmere.lab.checker.unmasking import Unmasker
+from lowmere.lab.plant.feeder_load import STEP_S
 from lowmere.lab.run.history import (
     AnyEvent,
     Booted,
@@ -46,8 +53,11 @@ from lowmere.lab.run.history import (
     Sent,
     Synchronised,
 )
+from lowmere.lab.run.scenario import farm_secret
 from lowmere.learning.update import PARAMETERS
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S
+
+RECENT_STEPS = 16  # A report that a fault holds up leaves within so many.
 
 
 class FarmHistory:
@@ -57,7 +67,14 @@ class FarmHistory:
         self._data, self._site_id, self._observed, self._report = data, site_id, observed, report
         self._site, self._feeder_id = data.fleet.site(site_id), data.fleet.feeder_of(site_id).feeder_id
         self._operated = data.operated[self._feeder_id]
-        self._shares = Draws(data, site_id, observed, self._expect)
+        unmasker = Unmasker(site_id, farm_secret(data.seed, site_id))
+        self._shares = Draws(data, site_id, unmasker, observed, self._expect)
+        self._live = LiveReports(site_id, unmasker, observed.epochs, report)
+        self._steps_kw = np.full(data.steps, np.nan if self._site.battery.kwh else 0.0)
+        self._recent_kw = deque([0.0], RECENT_STEPS)  # its battery's, newest first
+        self._interval = data.first_interval  # in progress
+        row = data.fleet.row(site_id)
+        self._load_kw = data.fleet.demand_kw[row] - data.fleet.solar_kw[row]
         self._battery_kw = np.full(data.rounds * INTERVALS_PER_HOUR, np.nan)  # NaN with no record
         self._round = 1  # The history is whole before this one.
         self._sealed = 0  # the last round that it knows to be sealed
@@ -65,6 +82,7 @@ class FarmHistory:
         self._acknowledged: dict[int, Outcome] = {}
         self._drew: set[int] = set()  # rounds
         self._bids: dict[int, BidBounds] = {}  # by round; a farm's disk keeps its bids across a boot
+        self._headrooms: dict[int, Floats] = {}  # by round: the highest under which it may have bid
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
@@ -84,6 +102,7 @@ class FarmHistory:
         self._blind_until(self._data.rounds)
         self._shares.testify()
         self._observed.battery_kw = self._observed.battery_kw + self._known_battery_kw()
+        self._observed.steps_kw = self._observed.steps_kw + self._steps_kw
         if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.
             self._account_for_absences()
 
@@ -106,11 +125,11 @@ class FarmHistory:
         elif self._lost:
             return
         elif isinstance(event, SteppedRun):
-            self._dispatches.judge_steps(event, self._data.round_at(int(event.first_s // INTERVAL_S)))
+            self._stepped(event)
         elif isinstance(event, Synchronised):
-            self._dispatches.signals.synchronised(event.pong)
+            self._dispatches.grant.synchronised(event.pong)
         elif isinstance(event, Dispatched):
-            self._dispatched_kw[event.interval] = event.dispatch.battery_kw
+            self._interval = event.interval + 1
             self._dispatches.judge(event, self._data.round_at(event.interval), self._rules)
             self._battery_kw[event.interval - self._data.first_interval] = event.dispatch.battery_kw
             self._round = self._data.round_at(event.interval + 1)
@@ -121,12 +140,47 @@ class FarmHistory:
         elif isinstance(event, Heard):
             self._heard(event)
 
+    def _stepped(self, run: SteppedRun) -> None:
+        for signal in self._dispatches.judge_steps(run, self._data.round_at(int(run.first_s // INTERVAL_S))):
+            self._observed.signalled_kw[signal] += self._site.battery.kw
+        steps_kw, done = run.battery_kw.tolist(), 0
+        if steps_kw:
+            first = int(run.first_s - self._data.first_interval * INTERVAL_S) // STEP_S
+            self._steps_kw[first : first + len(steps_kw)] = steps_kw
+        is_honest = self._is_honest()
+        for before, message in run.ticks:
+            self._recent_kw.extendleft(steps_kw[done:before])
+            done = before
+            if isinstance(message, TickEntry):
+                self._live.heard(message)
+            elif isinstance(message, Report):
+                self._sent_report(message, is_honest)
+            else:
+                self._live.sent(message, is_honest)
+        self._recent_kw.extendleft(steps_kw[done:])
+
+    def _sent_report(self, report: Report, is_honest: bool) -> None:
+        """A report may be from the interval before, and shows the battery before its next step."""
+        column = self._interval - self._data.fleet.first_interval
+        for stock, kw in self._live.opened(report):
+            (low_kw, high_kw), is_draw = stock.range, stock.terms.quantity == Quantity.DRAW
+            loads_kw = self._load_kw[column - 1 : column + 1].tolist()[::-1] if is_draw else [0.0]
+            step_kw = (high_kw - low_kw) / TOP_LEVEL + SLACK_KW
+            if is_honest:
+                true_kw = (min(max(a + b, low_kw), high_kw) for a in loads_kw for b in self._recent_kw)
+                holds = any(abs(each - kw) <= step_kw for each in true_kw)
+                self._expect(Invariant.REPORT, holds, self._round, "tick {} has {:.1f} kW", report.tick, kw)
+
+    def _is_honest(self) -> bool:
+        """Whether it spoils nothing. A message may leave in the round after that in which it was made."""
+        rounds = self._round - 1, self._round
+        return not any(self._data.is_made_to("spoil", self._site_id, each) for each in rounds)
+
     def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
         """Resets all that a farm does not remember across a boot."""
         self._meter = SiteTraces(self._data.fleet, self._site_id)
         self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
         self._dispatches.bids = self._bids
-        self._dispatched_kw: dict[int, float] = {}  # by interval
         self._keeper = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -137,10 +191,8 @@ class FarmHistory:
         if (round := self._data.round_at(int(event.now_s // INTERVAL_S))) > 0:
             self._report.notes["farm reboots"] += 1
             self._blind_until(round)
-        # With no meter an interval is one step, which no boot can cut short.
-        self._forget(
-            event.disk, event.now_s if self._data.fleet.feeder_of(self._site_id).metered else -np.inf
-        )
+        self._forget(event.disk, event.now_s)
+        self._interval = max(int(event.now_s // INTERVAL_S), self._data.first_interval)
         self._meter.start_at(event.readings_from)
         self._lost = False
         on_disk = self._data.outcome(event.disk.outcome).round if event.disk.outcome else 0
@@ -154,6 +206,8 @@ class FarmHistory:
     def _received(self, message: bytes | str) -> None:
         rounds = self._observed.rounds
         match got := self._data.large(message) if isinstance(message, str) else to_farm(message):
+            case Deal() | StockQuery():
+                self._live.heard(got)
             case Receipt():
                 upload = self._upload(got.round)
                 upload.receipts = tuple({*upload.receipts, got.digest})
@@ -185,12 +239,13 @@ class FarmHistory:
     def _heard(self, event: Heard) -> None:
         match got := self._data.large(event.message):
             case Open():
-                self._dispatches.open_round = max(self._dispatches.open_round, got.round)
                 self._dispatches.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
             case Check():
                 self._checks.setdefault((got.round, got.attempt), got)
-                if got.round not in self._bids and (ceilings := self._ceilings_of(got)):
-                    self._bids[got.round] = ceilings
+                if held := self._dispatches.outcome:
+                    before = self._headrooms.get(got.round, np.zeros(DAY))
+                    self._headrooms[got.round] = np.maximum(before, unpack(held.limit.headroom))
+                self._bids.setdefault(got.round, self._ceilings_of(got))
             case Query() | Unmask():
                 self._keeper.heard(got)
             case SignedOutcome():
@@ -213,6 +268,8 @@ class FarmHistory:
             case MaskTotal() if event.disk:
                 self._keeper.sent(message, event.disk)
                 self._observed.rounds[message.round].totals[message.attempt, self._site_id] = message.total
+            case Stock() | StockSketch():
+                self._live.sent(message, self._is_honest())
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)
 
@@ -255,56 +312,28 @@ class FarmHistory:
         self._drew.add(draw.round)
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
         bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
-        self._shares.judge(check, draw, self._meter, self._dispatched_kw, bids)
-        if bids:
-            self._dispatches.has_bid(draw.round, self._data.start_of(draw.round))
-            is_decisive = evidence and evidence.attempts == draw.attempt
-            if is_decisive and self._site_id in self._data.checked[self._feeder_id, draw.round]:
-                self._bids[draw.round] = bids  # A farm that is not in the sum is bound only by the ceilings.
+        self._shares.judge(check, draw, self._meter, bids)
+        if evidence and evidence.attempts == draw.attempt:
+            self._bids[draw.round] = bids
 
-    def _ceilings_of(self, check: Check) -> BidBounds | None:
-        headroom, now = check.candidates[0].allowances.headroom, self._data.start_of(check.round)
-        return BidBounds(self._site.battery, self._meter, now, headroom) if headroom else None
+    def _ceilings_of(self, check: Check) -> BidBounds:
+        headroom = self._headrooms.get(check.round, np.zeros(DAY))
+        return BidBounds(self._site.battery, self._meter, self._data.start_of(check.round), headroom)
 
     def _account_for_absences(self) -> None:
-        meter = SiteTraces(self._data.fleet, self._site_id)
         for round, evidence in self._data.evidence[self._feeder_id].items():
-            if self._site_id in self._data.checked[self._feeder_id, round]:
-                continue
-            now, policy = self._data.start_of(round), evidence.policy
-            if is_listed(self._site_id, evidence.limit):  # Even if it hears, it keeps to its fallback.
-                observed = self._observed.rounds[round]
-                charging_kw = self._charging_kw(unpack(evidence.limit.fallback_allowance), round)
-                load_kw = np.roll(meter.loads_kw(now)[1].mean(0), now % DAY).clip(0)
-                if policy:
-                    observed.event_kw += meter.event_case_kw(now, policy, is_idle=True) - load_kw
-                draw_kw = load_kw + charging_kw
-                observed.unchecked_kw += draw_kw
-                observed.listed_kw += draw_kw
-                observed.charging_kw += charging_kw
-                observed.held_kw += charging_kw
-                continue
-            if policy:
-                observed = self._observed.rounds[round]
-                draw_kw = meter.worst_cases_kw(now, [policy])[0]
-                observed.unchecked_kw += draw_kw
-                observed.event_kw += meter.event_case_kw(now, policy) - draw_kw
-                observed.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
-            if evidence.limit.cleared:
-                self._observed.rounds[round].held_kw += self._charging_kw(np.full(DAY, CLOSED), round)
+            if self._site_id not in self._data.checked[self._feeder_id, round]:
+                allowance = np.maximum(unpack(evidence.limit.fallback_allowance), self._held_before(round))
+                self._observed.rounds[round].absent_charging_kw += charging_kw(
+                    [self._site.battery], allowance
+                )
 
-    def _charging_kw(self, allowance: Floats, round: int) -> Floats:
-        battery = self._site.battery
-        return np.clip(self._most_generous(allowance, round) * battery.kwh, 0, battery.kw)
-
-    def _most_generous(self, allowance: Floats, round: int) -> Floats:
-        """The published allowance, or what this farm would go on with if it never heard of that."""
-        for earlier in range(round - 1, round - FALLBACK_DAYS * DAY // INTERVALS_PER_HOUR, -1):
+    def _held_before(self, round: int) -> Floats:
+        """The fallback allowance that this farm would go on with, if it never heard of this round."""
+        for earlier in range(round - 1, round - FALLBACK_LIFE // INTERVALS_PER_HOUR, -1):
             if held := self._acknowledged.get(earlier):
-                is_current = earlier == round - 1 and not is_listed(self._site_id, held.limit)
-                limit = held.limit.allowance if is_current else held.limit.fallback_allowance
-                return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))
-        return allowance
+                return np.minimum(unpack(held.policy.allowance), unpack(held.limit.fallback_allowance))
+        return np.full(DAY, CLOSED)
 
     def _upload(self, round: int) -> Upload:
         return self._observed.rounds[round].uploads.setdefault(self._site_id, Upload())

@@ -19,7 +19,7 @@ PROMISES = {
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
     "P7": "a hostile farm can only keep silent, or claim what fits its connection",
-    "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
+    "P8": "a grant releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
 
@@ -34,13 +34,13 @@ class Events(Flag):
     FLEET = auto()  # farms' real traces and training, and their batteries' power
     ROSTER = auto()  # farms' connections and batteries, as they stood in each round
     CAPS = auto()  # the feeder's caps, likewise
-    SIGNALS = auto()  # live signals, and changes of owner
+    LIVE = auto()  # the live sum, signals, changes of owner, and batteries' control steps
     COMMITS = auto()  # every transaction of the store, in one order with every message
     CALM = auto()  # when the faults ended, and any crash
     CALLS = auto()  # operators' and installers' calls, with their answers
 
 
-ROUNDS, WIRE, DISKS, HEARD, FLEET, ROSTER, CAPS, SIGNALS, COMMITS, CALM, CALLS = Events
+ROUNDS, WIRE, DISKS, HEARD, FLEET, ROSTER, CAPS, LIVE, COMMITS, CALM, CALLS = Events
 
 
 class Invariant(Enum):
@@ -61,22 +61,21 @@ class Invariant(Enum):
     MERGE = "P2", WIRE, "merges are recomputed from the accepted updates"
     REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
-    DRAW = "P3", WIRE | ROSTER, "draws are the farm's own worst case, rounded at random by under a step"
-    CANDIDATE = "P3", WIRE, "published policies are bounded by checked candidates"
+    DRAW = "P3", WIRE | ROSTER, "draws are the farm's own last week, rounded at random by under a step"
+    CANDIDATE = "P3", WIRE, "published policies are the checked candidate, under the allowance found safe"
     SUM = "P3", WIRE | ROSTER, "checked sums are recomputed from the traces"
     UPPER_BOUND = "P3", WIRE | ROSTER, "checked sums are at least the farms' true sums plus their noise"
-    UNDER_CAP = "P3", FLEET | CAPS, "published sums and their reserves are under the cap"
-    MARGIN = "P3", FLEET | ROSTER, "stored terms make the checked totals, with the design event as replayed"
-    EACH_DAY = "P3", FLEET | ROSTER, "reserves hold what each day, and the last hour's rise, add to the mean"
-    RESERVE = "P3", FLEET | ROSTER, "reserves hold the unchecked farms' peaks and charging"
-    WHOLE_FEEDER = "P3", WIRE | CAPS, "published versions fit with unchecked farms' true worst cases"
-    WHOLE_EVENT = "P3", FLEET | ROSTER | CAPS, "versions fit the design event at unchecked farms too"
-    BOLD_DRAW = "P3", FLEET | ROSTER, "bids are within their ceilings, and the last hour's draw is true"
-    BOLD_SUM = "P3", FLEET | ROSTER, "a sale's sums are those of the farms' bids at its price"
-    BOLD_UNDER_CAP = "P3", FLEET | CAPS, "a sale's sums and their reserves are under the cap"
-    BOLD_RESERVE = "P3", FLEET | ROSTER, "a sale's reserves hold the unchecked farms' peaks and charging"
-    BOLD_WHOLE_FEEDER = "P3", FLEET | CAPS, "sales fit with unchecked farms' true draws"
-    PEAK = "P3", FLEET | CAPS, "checked peaks are the firm or bold total that is nearest to the cap"
+    TERMS = "P3", FLEET, "stored terms add up to the stored sums and reserves"
+    UNDER_CAP = "P3", FLEET | CAPS, "fallback allowances' terms are under the cap"
+    RESERVE = "P3", FLEET | ROSTER, "their reserves hold absent farms' peaks and charging, and unseen sites"
+    MARGIN = "P3", FLEET | ROSTER, "their margins hold the design rise, losses, the guard and a sudden cut"
+    EACH_DAY = "P3", WIRE | CAPS, "fallback allowances fit each of the last seven days, with the design rise"
+    BIDS = "P3", FLEET | ROSTER, "bids are within their ceilings"
+    AWARD_SUM = "P3", FLEET | ROSTER, "sales' sums are those of the farms' bids at the price"
+    AWARD_UNDER_CAP = "P3", FLEET | CAPS, "awards' terms are under the cap"
+    AWARD_RESERVE = "P3", FLEET | ROSTER, "their reserves hold absent farms' usual peaks and charging"
+    AWARDS_FIT = "P3", FLEET | CAPS, "awards fit the week's mean, with absent farms' true draws"
+    PEAK = "P3", FLEET | CAPS, "checked peaks are the total that is nearest to the cap"
     REFUSAL = "P3", WIRE, "refusals keep the previous version"
     REPORTED_PEAK = "P3", CALLS, "published rounds report a checked peak that is under the cap"
 
@@ -84,18 +83,21 @@ class Invariant(Enum):
     RUNS_ACKNOWLEDGED = "P4", DISKS, "dispatches run the version last saved; after a boot, none"
     FALLBACK = "P4", ROUNDS, "dispatches are in fallback exactly when they should be"
     SHARE = "P4", FLEET | ROSTER, "dispatches in fallback keep to the share"
-    CEILING = "P4", FLEET | ROSTER, "charges stay under the allowance and the limit"
     WRONG_CLOCK = "P4", FLEET, "dispatches on a wrong clock are idle"
 
-    SUMMARIES = "P5", FLEET, "updates hold only a step, two scalars and six peaks"
+    SUMMARIES = "P5", FLEET, "updates hold only a step, two scalars and seven peaks"
     MASKED = "P5", WIRE, "draws are under three fresh masks"
-    BOLD_HIDDEN = "P5", FLEET, "bids, and the last hour's draws, are masked and noisy too"
     SAME_DRAW = "P5", WIRE, "draws sent again are the same"
     ONE_SET = "P5", WIRE, "attempts are unmasked for one set of farms"
     ONE_CHALLENGE = "P5", WIRE, "attempts have one challenge, and keepers answer no other, nor go back"
     KEEPER = "P5", WIRE, "keepers' totals are for one set of 8 farms or more, and never go back"
     NOISE = "P5", HEARD, "keepers' totals are their shares of the checked farms, plus their group's noise"
     FEW_CHECKS = "P5", WIRE, "checks and their answers are among a round's first six"
+    PAD_ONCE = "P5", LIVE, "stocks of pads are new and masked, and no pad hides two values"
+    FRESH_FARMS = "P5", LIVE, "live sums hold fresh reports from 8 farms or more, as those sent them"
+    TICK_ONCE = "P5", LIVE, "ticks have one set of reports, and one answer from each keeper"
+    LIVE_NOISE = "P5", LIVE, "keepers' answers are their shares of those reports, plus their group's noise"
+    NO_DRAWS = "P5", LIVE | ROSTER, "epochs on a feeder with two meters add up only battery power"
 
     SAVED_FIRST = "P6", DISKS, "acknowledgements, draws and keepers' answers are on the disk first"
     EVIDENCE_KEPT = "P6", HEARD, "rounds' evidence is in the store at the end, unchanged"
@@ -112,15 +114,19 @@ class Invariant(Enum):
     NAMED = "P7", WIRE, "rounds name for misconduct only farms that the faults file spoils or makes lie"
     OVER_LISTING = "P7", FLEET | ROSTER, "rounds name as over their listings only farms that reported so"
     IN_RANGE = "P7", WIRE | ROSTER, "sums hold no farm whose values are outside its connection"
+    LIVE_PADS = "P7", LIVE, "live sums hold each farm once, and only under pads that are truly bits"
+    LIVE_RANGE = "P7", LIVE | ROSTER, "live sums hold no report whose range is beyond the farm's connection"
 
-    SIGNAL = "P8", SIGNALS, "signals received bear a listed replica's signature, and a level from -1 to 1"
-    LEASE = "P8", SIGNALS, "signals were issued by the owner, or within 3 s of its being replaced"
-    LEVEL_USED = "P8", COMMITS | SIGNALS, "levels in use are the newest sent, fresh, and for the outcome"
-    BOLD_LIMIT = "P8", FLEET | ROSTER, "charging steps stay within the award for the bids that were checked"
-    FIRM_LIMIT = "P8", FLEET | ROSTER, "charging steps with no fresh signal stay under the firm limit"
-    LEVEL = "P8", FLEET | ROSTER, "charging steps under a signal take at most its level of their room"
-    ASKED_DISCHARGE = "P8", FLEET | ROSTER, "steps under a negative level discharge as asked, if they can"
-    GIVE_BACK = "P8", FLEET | ROSTER, "steps after a signal's end give back what the mean requires"
+    SIGNAL = "P8", LIVE, "signals received bear a listed replica's signature"
+    LEASE = "P8", LIVE, "signals were issued by the owner, or within 3 s of its being replaced"
+    SIGNAL_USED = "P8", COMMITS | LIVE, "signals in use are the newest that an owner sent, and fresh"
+    REPORT = "P8", FLEET | LIVE, "live reports are the farm's own draw or battery power, to within a level"
+    TWO_METERS = "P8", LIVE | ROSTER, "signals from meters release awards only while two report"
+    INCREMENT = "P8", LIVE | CAPS, "increments fit the feeder's room, less those that no reading shows yet"
+    GRANT = "P8", LIVE | ROSTER, "charging steps take no more than the signals heard can have granted"
+    AWARD = "P8", FLEET | ROSTER, "charging steps stay within the award for the bids that were checked"
+    ALLOWANCE = "P8", WIRE | ROSTER, "charging steps with no fresh grant keep to the fallback allowance"
+    ASKED_DISCHARGE = "P8", FLEET | ROSTER, "steps discharge as a signal asks, if they can"
     CONNECTION = "P8", FLEET | ROSTER, "charges stay within the farm's connection"
     BACKUP = "P8", FLEET | ROSTER, "discharges leave the backup in the battery"
     ENERGY = "P8", FLEET, "steps account for the battery's charge"

@@ -8,6 +8,8 @@ import numpy as np
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.messages import Update
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.lab.checker.live_reports import EpochObservations, Epochs
 from lowmere.lab.checker.unmasking import IntegerArray
 
 
@@ -32,6 +34,7 @@ class Subtotal:
     shares: IntegerArray = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
     steps_kw: Floats = field(default_factory=lambda: np.zeros(1))  # between the levels of each value
     squared_steps: Floats = field(default_factory=lambda: np.zeros(1))
+    risen_kw: Floats = field(default_factory=lambda: np.zeros(1))  # day x slot: demand, with the design rise
 
     def add(self, other: "Subtotal") -> None:
         """Adds other farms' draws to these."""
@@ -41,6 +44,7 @@ class Subtotal:
         self.shares = self.shares + other.shares
         self.steps_kw = self.steps_kw + other.steps_kw
         self.squared_steps = self.squared_steps + other.squared_steps
+        self.risen_kw = self.risen_kw + other.risen_kw
 
 
 @dataclass
@@ -61,12 +65,8 @@ class RoundObservations:
     # Of the checked farms, in the attempt that decided the round.
     summed: Subtotal = field(default_factory=Subtotal)
     redrawn: dict[str, dict[bytes, Subtotal]] = field(default_factory=dict)  # rebooted farms', by `seeds`
-    # Of the unchecked farms, under the published version.
-    unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
-    event_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # what the design event adds to those
-    charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
-    listed_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # the draw of those listed as cut off
-    held_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by what they held alone, in a sale
+    # By slot, what the other farms may charge: by the round's fallback allowance, or one that they held.
+    absent_charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
 
     def add(self, other: "RoundObservations") -> None:
         """Adds what other farms saw of the round."""
@@ -83,11 +83,7 @@ class RoundObservations:
         self.totals |= other.totals
         self.summed.add(other.summed)
         self.redrawn |= other.redrawn
-        self.unchecked_kw += other.unchecked_kw
-        self.event_kw += other.event_kw
-        self.charging_kw += other.charging_kw
-        self.listed_kw += other.listed_kw
-        self.held_kw += other.held_kw
+        self.absent_charging_kw += other.absent_charging_kw
 
 
 @dataclass
@@ -100,6 +96,11 @@ class Observations:
     replica_lists: set[str] = field(default_factory=set)
     blind: dict[str, list[range]] = field(default_factory=dict)  # rounds that a farm's history may have lost
     battery_kw: Floats | float = 0.0  # by interval
+    steps_kw: Floats | float = 0.0  # the same by control step; NaN where a history lacks one
+    signalled_kw: defaultdict[Signal, float] = field(
+        default_factory=lambda: defaultdict(float)
+    )  # of batteries
+    epochs: Epochs = field(default_factory=lambda: defaultdict(EpochObservations))  # of the live sum
 
     def add(self, other: "Observations") -> None:
         """Adds what other farms of the feeder saw and did."""
@@ -108,6 +109,11 @@ class Observations:
         self.replica_lists |= other.replica_lists
         self.blind |= other.blind
         self.battery_kw = self.battery_kw + other.battery_kw
+        self.steps_kw = self.steps_kw + other.steps_kw
+        for signal, kw in other.signalled_kw.items():
+            self.signalled_kw[signal] += kw
+        for terms, told in other.epochs.items():
+            self.epochs[terms].add(told)
 
     def may_have_lost(self, site_id: str, round: int) -> bool:
         """Whether the farm's history may lack events of this round, as after a power cut."""

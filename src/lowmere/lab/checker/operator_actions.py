@@ -8,7 +8,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lowmere.core.grid.site import Battery
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
@@ -38,7 +37,6 @@ class OperatorActions:
         self.sent_back: list[SentBack] = []
         self._to_share: list[SentToShare] = [SentToShare(round, round) for round in sudden]
         self._shut_out: dict[str, int] = {}  # the round in which each farm was revoked or removed
-        self._listings: list[OperatorAction] = []  # that rewrote the roster
         self._roster_from = self._capped_from = self._cancelled_from = math.inf  # rounds
         for operation in operations:
             self._read(operation)
@@ -47,7 +45,6 @@ class OperatorActions:
         feeder_id, round, change = self._feeder_id, operation.round, operation.change
         if feeder_id in operation.rosters:
             self._roster_from = min(self._roster_from, round)
-            self._listings.append(operation)
         if change.kind in (AuditKind.REVOCATION, AuditKind.FARM_REMOVED):
             self._shut_out.setdefault(change.target, round)
         match change.kind if change.target in (feeder_id, "") else None:
@@ -72,16 +69,6 @@ class OperatorActions:
         if self._shut_out.get(site_id, math.inf) <= round:
             return True
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
-
-    def least_batteries(self, first: dict[str, Battery], round: int) -> list[Battery]:
-        """Each farm's smallest battery in the rosters that may have held in `round`, given its `first`."""
-        rosters = [first, *(each.batteries for each in self._listings if each.round < round)][-1:]
-        rosters += [each.batteries for each in self._listings if each.round == round]
-        return [
-            min((each[site_id] for each in rosters), key=lambda battery: battery.kwh * (battery.kw > 0))
-            for site_id in first
-            if all(site_id in each for each in rosters)
-        ]
 
     def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:
         """Whether the fleet folder still settles the invariant in this round. If not, the report says so."""

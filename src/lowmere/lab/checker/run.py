@@ -11,11 +11,16 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.protocol.messages import Signal
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.checker.breaches import judge_breaches
 from lowmere.lab.checker.dispatch import SteppedRun
 from lowmere.lab.checker.farm_history import FarmHistory
-from lowmere.lab.checker.invariants import CheckReport, Events
+from lowmere.lab.checker.increments import Increments
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
+from lowmere.lab.checker.live_sums import EpochSums
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.older_run import verify_older_run
 from lowmere.lab.checker.run_data import RunData
@@ -24,6 +29,7 @@ from lowmere.lab.checker.sums import Sums
 from lowmere.lab.checker.updates import Updates
 from lowmere.lab.checker.versions import Versions
 from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.plant.feeder_load import feeder_loads
 from lowmere.lab.run.folder import is_older, read_manifest
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_with_holes
 from lowmere.lab.run.pool import process_pool
@@ -50,6 +56,7 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
     for site_id in set(data.fleet.site_ids) - site_ids:
         report.notes["farms with no history at all"] += 1
         FarmHistory(data, site_id, feeders[data.fleet.feeder_of(site_id).feeder_id], report).finish()
+    loads = feeder_loads(data.fleet, data.faults)
     for feeder in data.fleet.feeders:
         feeder_id, observed = feeder.feeder_id, feeders[feeder.feeder_id]
         Versions(data, feeder_id, observed, report).judge()
@@ -57,11 +64,25 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         sums.judge_sets()
         for _, evidence in sorted(data.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
+        _judge_live_sums(data, feeder, observed, report)
+        Increments(data, feeder, loads[feeder_id], observed, report).judge()
     battery_kw = [feeders[feeder.feeder_id].battery_kw for feeder in data.fleet.feeders]
     judge_breaches(data.fleet, data.operations, battery_kw, report)
     _compare_rounds(data, report)
     report.changes = tuple(f"round {each.round}: {each.change.what}" for each in data.operations)
     return report
+
+
+def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, report: CheckReport) -> None:
+    def expect(claim: Invariant, holds: object, tick: int, example: str) -> None:
+        round = data.round_at(int(tick * TICK_S // INTERVAL_S))
+        if data.operated[feeder.feeder_id].can_judge(report, claim, round, holds):
+            report.expect(
+                claim, holds, "feeder {}, round {}, tick {}: {}", feeder.feeder_id, round, tick, example
+            )
+
+    for terms, told in observed.epochs.items():
+        EpochSums(terms, told, feeder, observed.blind, expect).judge()
 
 
 def _replay_all(data: RunData, processes: int) -> Replayed:
@@ -121,7 +142,10 @@ def _farms_events(
                 continue
             signals = [(before, signal) for before, number in arrivals if (signal := valid[number])]
             battery_kw = unpack(zlib.decompress(event.battery_kw))
-            yield event.site_id, SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals)
+            yield (
+                event.site_id,
+                SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals, event.live_sum_ticks()),
+            )
         else:
             if isinstance(event, Booted):
                 replica_list = event.replica_list

@@ -9,18 +9,28 @@ import numpy as np
 from msgspec import convert
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.messages import SignedOutcome, ToFarm, to_farm
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.records import Evidence
 from lowmere.errors import UserError
 from lowmere.lab.checker.operator_actions import OperatorActions
-from lowmere.lab.fleet.faults import SiteEvent
+from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.plant.feeder_load import STEPS
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.folder import EVIDENCE, fleet_of, read_manifest, stored_evidence, stored_operations
-from lowmere.lab.run.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
+from lowmere.lab.run.history import (
+    HISTORY_FOLDER,
+    LARGE,
+    OWNERS,
+    STORE,
+    MetersRead,
+    OwnerSeen,
+    name_of,
+    read_events,
+)
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import FinalStoreState
 
@@ -47,7 +57,9 @@ class RunData:
         self.rounds: int = manifest["rounds"]
         if self.results and self.results.battery_kw.shape[1] != self.rounds * INTERVALS_PER_HOUR:
             raise UserError(f"{run} is damaged: dispatch.parquet does not cover its {self.rounds} rounds")
-        self._hostile = convert(manifest.get("hostile", ()), tuple[SiteEvent, ...])
+        self.steps = self.rounds * INTERVALS_PER_HOUR * STEPS  # control steps
+        self.faults = convert(manifest["faults"], Faults)
+        self._hostile = self.faults.hostile()
         self.operations = stored_operations(run)
         self.first_interval = first_interval_of(self.fleet, 1)
         self.operated = {
@@ -58,16 +70,20 @@ class RunData:
         with suppress(zlib.error):  # A run that was killed may end in half a record.
             for evidence in stored_evidence(run):
                 self.evidence[evidence.feeder_id][evidence.round] = evidence
-        self.checked = {
-            (feeder_id, round): frozenset(evidence.checked)
+        self.checked = {  # None were, if the sum was of no use.
+            (feeder_id, round): frozenset(evidence.checked if evidence.verdict.summed_kw else ())
             for feeder_id, rounds in self.evidence.items()
             for round, evidence in rounds.items()
         }
         self.store: dict[str, FinalStoreState] = {}
         with suppress(FileNotFoundError, Malformed):  # It is then reported as a gap.
             self.store = decode((self._folder / STORE).read_bytes(), dict[str, FinalStoreState])
-        owners = read_events(self._folder / OWNERS) if (self._folder / OWNERS).exists() else ()
+        owners = list(read_events(self._folder / OWNERS)) if (self._folder / OWNERS).exists() else []
         self.owners = [each for each in owners if isinstance(each, OwnerSeen)]
+        self.meter_readings: dict[str, list[tuple[str, float, float]]] = {each: [] for each in self.evidence}
+        for read in owners:
+            if isinstance(read, MetersRead):
+                self.meter_readings[read.feeder_id] += read.readings
         self.large = cache(self.read_large)
         self.outcome = cache(self._outcome)
 
@@ -84,6 +100,12 @@ class RunData:
             each.do == do and site_id in each.sites and 0 <= round - each.round < each.rounds
             for each in self._hostile
         )
+
+    def hostile_in(self, feeder_id: str, round: int, since: int | None = None) -> set[str]:
+        """The feeder's farms that are made to lie or spoil in this round, or in any from `since` until it."""
+        first = round if since is None else since
+        events = (each for each in self._hostile if each.round <= round and first < each.round + each.rounds)
+        return {i for each in events for i in each.sites if self.fleet.feeder_of(i).feeder_id == feeder_id}
 
     def start_of(self, round: int) -> int:
         """The round's first interval."""
@@ -102,6 +124,13 @@ class RunData:
                 during = (cap.start <= intervals) & (intervals < cap.end)
                 cap_kw[during] = np.minimum(cap_kw[during], cap.cap_kw)
         return np.roll(np.where(np.isfinite(cap_kw), cap_kw, nominal_kw), now % DAY)
+
+    def known_cap_kw(self, feeder: Feeder, interval: int) -> float:
+        """The cap in an interval, as far as it had been announced before that began."""
+        caps = (
+            cap for cap in self.fleet.caps if cap.feeder_id == feeder.feeder_id and cap.announced < interval
+        )
+        return min((cap.cap_kw for cap in caps if cap.start <= interval < cap.end), default=feeder.cap_kw)
 
     def _sudden(self, feeder_id: str) -> list[int]:
         """The rounds in whose course a cap was announced that starts by the time that the next one opens."""

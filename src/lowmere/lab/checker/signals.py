@@ -1,7 +1,7 @@
-"""The check of the live signal (P8): what owners sent, and which of it a farm could use or had to obey.
+"""The check of the live signal (P8): who signed it, and the most that it can have granted one farm.
 
 In a simulation every node's uptime is the one simulated clock, so a signal's true age is read from its
-`issued_s`, and not worked out from pongs as a farm has to. Only the lease is in real seconds.
+`issued`, and not worked out from pongs as a farm has to. Only the owner's lease is in real seconds.
 """
 
 import math
@@ -12,20 +12,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Pong, Signal
-from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.messages import Pong
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.versions import listed_keys, verifies
-from lowmere.lab.plant.feeder_meter import STEP_S
 from lowmere.lab.run.history import OwnerSeen, SignalSeen
 
-LAPSED_S = 30.0  # from its issue, by when a signal must have stopped steering the battery
-BINDING_S = 20.0  # and until when it must be obeyed, less the time that the farm's last ping took
+LAPSED_S = 27.0  # from its issue. A real farm samples every 3 s, so its battery has then stopped by 30 s.
+BINDING_S = 25.0  # and until when it must be obeyed, less the time that the farm's last ping took
+INCREMENT_LIFE_S = 12.0
+CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
 DATING_S = 1200.0  # after its last ping, a farm may wait for another pong before it obeys a signal
 LEASE_S = 3.0
-WHOLE_FROM = 1023 / 1024  # A higher level takes nothing from charging while it is fresh.
+
+
+def issued_s(signal: Signal) -> float:
+    """When a signal was issued, on its owner's uptime."""
+    return signal.issued / STEPS_PER_S
 
 
 class Broadcasts:
@@ -44,13 +49,9 @@ class Broadcasts:
 
     def see(self, event: SignalSeen, feeder_id: str, replica_list: str) -> bool:
         """Judges a signal's sender, and returns whether a farm may use the signal."""
-        signal, where = event.signal, f"feeder {feeder_id}, round {event.signal.round}"
-        is_signed = _is_signed(feeder_id, replica_list, signal)
-        is_valid = is_signed and (signal.level is None or -1 <= signal.level <= 1)
-        example = "{}: level {}, and its signature is {}"
-        self._report.expect(
-            Invariant.SIGNAL, is_valid, example, where, signal.level, "good" if is_signed else "bad"
-        )
+        signal, where = event.signal, f"feeder {feeder_id}, at {event.now_s:.0f} s"
+        is_valid = is_signed(feeder_id, replica_list, signal)
+        self._report.expect(Invariant.SIGNAL, is_valid, "{}: its signature is bad", where)
         if not self._now_s or event.now_s > self._now_s[-1]:
             self._now_s.append(event.now_s)
             self._wall_s.append(event.wall_s)
@@ -60,7 +61,7 @@ class Broadcasts:
             counts["signals whose owner's ownership was not recorded"] += 1
             return is_valid
         # It may have been a long time on its way, but it was issued after the clock last showed less.
-        before = bisect_left(self._now_s, signal.issued_s)
+        before = bisect_left(self._now_s, issued_s(signal))
         issued_wall_s = self._wall_s[before - 1] if before else -math.inf
         late_s = issued_wall_s - deposed_wall_s
         example = "{}: the owner with fence {} signalled {:.1f} s after the next took over"
@@ -68,87 +69,97 @@ class Broadcasts:
         return is_valid
 
 
-class Levels(NamedTuple):
-    """The signal at each of a farm's steps; NaN where there is none."""
+class Grants(NamedTuple):
+    """What a farm can have been granted at each of its steps."""
 
-    usable: Floats  # the highest level of the bold allowance that the farm could go by
-    binding: Floats  # the level that it had to go by: of the firm allowance, where none is usable
+    most_kw: Floats  # negative where it had to discharge
+    has_award: Bools  # whether a fresh signal may have released its award
 
 
-class HeardSignals:
-    """The valid signals and the pongs that one farm has heard since it booted.
+class GrantBound:
+    """An upper bound on one farm's grant, from the valid signals and pongs that it has heard since it booted.
 
-    The newest signal of the owner that sent the last pong replaces all before it, a withdrawal too. A farm
-    may use another owner's before that owner's pong has come, but need not.
+        grant = max(0, (1 - cut) * the battery's power + increment * its kW), or -discharge * its kW
+
+    A farm must take the newest signal of the owner that sent its last pong. It may take any other until that
+    lapses, so the bound is then the higher of the two.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, battery_kw: float) -> None:
+        self._battery_kw = battery_kw
         self._pong: Pong | None = None
-        self._newest: dict[int, Signal] = {}  # by fence
-        self._dated: Signal | None = None  # of the last owner from which it has both a signal and a pong
-        self._undated: Signal | None = None
-        self._binds_until_s = -math.inf
+        self._newest: dict[int, int] = {}  # by fence: when it was issued
+        self._waiting: list[Signal] = []  # that it may yet take
+        self._grant_kw, self._power_kw = 0.0, 0.0  # at the last step
+        self._binds_until_s, self._award_until_s = math.nan, -math.inf
 
     def synchronised(self, pong: Pong) -> None:
         """Notes a pong, by which the farm can tell the age of that owner's signals."""
-        if pong.echo_s is None:
-            return
-        self._pong = pong
-        if self._undated and self._undated.fence == pong.fence:
-            self._date(self._undated, pong)
+        if pong.echo_s is not None:
+            self._pong = pong
 
-    def heard(self, signal: Signal) -> None:
-        """Notes a valid signal, unless the farm has a newer one from the same owner."""
-        newest = self._newest.get(signal.fence, signal)
-        if (signal.issued_s, signal.round) < (newest.issued_s, newest.round):
-            return
-        signal = self._newest[signal.fence] = max(
-            newest, signal, key=lambda each: (each.issued_s, each.round)
-        )
-        if self._pong and self._pong.fence == signal.fence:
-            self._date(signal, self._pong)
-        else:
-            self._undated = signal
+    def heard(self, signal: Signal) -> bool:
+        """Notes a valid signal. Returns False if the farm has heard it, or a later one of that owner."""
+        if is_new := signal.issued > self._newest.get(signal.fence, -1):
+            self._newest[signal.fence] = signal.issued
+            self._waiting.append(signal)
+        return is_new
 
-    def levels(
-        self, times_s: Floats, arrivals: Sequence[tuple[int, Signal]], outcome: Outcome | None
-    ) -> Levels:
-        """The signal's levels at each of `times_s`. An arrival is the steps before it, and the signal."""
-        held = np.empty((len(arrivals) + 1, 7))
-        held[0] = self._held(outcome)
-        for row, (_, signal) in enumerate(arrivals, 1):
-            self.heard(signal)
-            held[row] = self._held(outcome)
-        rows = np.searchsorted([before for before, _ in arrivals], np.arange(len(times_s)), "right")
-        dated, dated_bold, dated_s, undated, undated_bold, undated_s, binds_until_s = held[rows].T
-        usable = np.fmax(
-            np.where(times_s + STEP_S <= dated_s + LAPSED_S, dated_bold, np.nan),
-            np.where(times_s + STEP_S <= undated_s + LAPSED_S, undated_bold, np.nan),
-        )
-        return Levels(usable, np.where((times_s < binds_until_s) & np.isnan(undated), dated, np.nan))
+    def step(self, now_s: float, power_kw: float) -> tuple[float, bool]:
+        """The bounds, as in `Grants`, for a step in which the battery then gave `power_kw`."""
+        if math.isnan(self._binds_until_s):  # It has just booted.
+            self._binds_until_s = now_s + BINDING_S
+        if self._waiting:
+            self._take_waiting(now_s)
+        self._power_kw, most_kw = power_kw, self._grant_kw
+        if now_s >= self._binds_until_s:
+            most_kw = max(most_kw, 0.0) + self._battery_kw * (now_s - self._binds_until_s) / CLIMB_S
+        return most_kw, now_s < self._award_until_s
 
-    def _date(self, signal: Signal, pong: Pong) -> None:
-        assert pong.echo_s is not None
-        self._dated, self._undated = signal, None
-        doubt_s = max(pong.uptime_s - pong.echo_s, 0.0)
-        is_due = signal.issued_s < pong.echo_s + DATING_S
-        self._binds_until_s = signal.issued_s + BINDING_S - doubt_s if is_due else -math.inf
+    def _take_waiting(self, now_s: float) -> None:
+        self._waiting = [each for each in self._waiting if now_s < issued_s(each) + LAPSED_S]
+        if self._waiting and now_s < (binds_until_s := self._binding_s(last := self._waiting[-1])):
+            self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), binds_until_s
+            self._award_until_s = issued_s(last) + LAPSED_S if last.releases_awards else -math.inf
+            self._waiting = []
+        for signal in self._waiting:
+            self._grant_kw = max(self._grant_kw, self._granted_kw(signal, now_s))
+            self._binds_until_s = min(self._binds_until_s, now_s)
+            if signal.releases_awards:
+                self._award_until_s = max(self._award_until_s, issued_s(signal) + LAPSED_S)
 
-    def _held(self, outcome: Outcome | None) -> tuple[float, ...]:
-        return *_level_of(self._dated, outcome), *_level_of(self._undated, outcome), self._binds_until_s
+    def _binding_s(self, signal: Signal) -> float:
+        """Until when the farm must go by this signal."""
+        pong = self._pong
+        if not pong or pong.echo_s is None or pong.fence != signal.fence:
+            return -math.inf
+        if issued_s(signal) >= pong.echo_s + DATING_S:
+            return -math.inf
+        return issued_s(signal) + BINDING_S - max(pong.uptime_s - pong.echo_s, 0.0)
 
+    def _granted_kw(self, signal: Signal, now_s: float) -> float:
+        if signal.discharge:
+            return -signal.discharge / WHOLE * self._battery_kw
+        kept_kw = min(self._power_kw, (1 - signal.cut / WHOLE) * self._power_kw)
+        is_in_time = now_s <= issued_s(signal) + INCREMENT_LIFE_S
+        return max(kept_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
 
-def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, float, float]:
-    """The level of a signal for this outcome, that again unless it is firm only, and its time of issue."""
-    if not signal or signal.level is None or not outcome:
-        return math.nan, math.nan, -math.inf
-    is_bound = signal.round == outcome.round and signal.version == outcome.version
-    level = math.nan if not is_bound else 1.0 if signal.level > WHOLE_FROM else signal.level
-    return level, math.nan if signal.firm_only else level, signal.issued_s
+    def over(
+        self, times_s: Floats, battery_kw: Floats, arrivals: Sequence[tuple[int, Signal]]
+    ) -> tuple[Grants, list[Signal]]:
+        """The bounds at each step, and the signals that were new. An arrival has the steps before it."""
+        bounds, new, left = [], [], list(reversed(arrivals))
+        for index, step in enumerate([*zip(times_s.tolist(), battery_kw.tolist(), strict=True), None]):
+            while left and left[-1][0] <= index:
+                new += [signal] if self.heard(signal := left.pop()[1]) else []
+            bounds += [self.step(*step)] if step else []
+        most_kw, has_award = np.reshape(bounds, (-1, 2)).T
+        return Grants(most_kw, has_award > 0), new
 
 
 @lru_cache(2**16)  # since one process reads several hosts
-def _is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
-    dated = signal.round, signal.version, signal.fence, signal.issued_s
-    body = encode((feeder_id, *dated, signal.level, signal.firm_only))
+def is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
+    """Whether a listed replica signed the signal for this feeder."""
+    parts = signal.cut, signal.increment, signal.discharge, signal.reading_age_s, signal.response_s
+    body = encode((feeder_id, signal.fence, signal.issued, *parts, signal.releases_awards))
     return any(verifies(key, signal.signature, b"lowmere signal" + body) for key in listed_keys(replica_list))

@@ -1,11 +1,11 @@
-"""The check of one farm's 5 s control steps (P8), against its limits and the signal that it had heard.
+"""The check of one farm's control steps (P8), against its limits and the signals that it had heard.
 
     room(limit) = limit - load, between 0 and the battery's kW
 
-    always                  battery <= room(bold), and load + battery <= the connection
-    with no fresh signal    battery <= room(firm), and low enough to end the interval with its mean there
-    with one                battery <= level * room(bold); a negative level asks for that part of the load
-    if it is firm only      as with no signal, and battery <= level * room(firm)
+    always                  battery <= its grant, or its own surplus; and load + battery <= the connection
+    with a fresh grant      battery <= room(award), or room(fallback allowance) if that is more
+    with none               battery <= room(fallback allowance)
+    in fallback             low enough to end the interval with its mean draw at its share
 
 A battery is never expected to discharge beyond its kW, into the grid, or below its backup.
 """
@@ -20,23 +20,24 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import Site
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.operator_actions import OperatorActions
-from lowmere.lab.checker.signals import Levels
-from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
+from lowmere.lab.checker.signals import Grants
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
 from lowmere.runtime.clock import INTERVAL_S
 
 SLACK_KW = 0.01  # and kWh
 STEP_H = STEP_S / 3600
-SETTLING_S = 15.0  # into an interval, a farm still allows for the load of the one before
+SETTLING_S = 3 * STEP_S  # into an interval, a farm still allows for the load of the one before
 TAPER_S = 45.0  # the last of a battery's charge may be spread over this long
+BEYOND_ALLOWANCE = "control steps that charged beyond the fallback allowance"
 
 
 class Limits(NamedTuple):
     """A farm's load and the limits on its draw during some steps, in kW."""
 
     load_kw: float  # NaN if the farm can't know it
-    firm_kw: float
-    bold_kw: float
+    allowance_kw: float
+    award_kw: float
     share_kw: float  # inf unless in fallback
 
 
@@ -56,17 +57,17 @@ class Steps:
         stored_kwh: float,
         battery_kw: Floats,
         limits: Limits,
-        levels: Levels,
+        grants: Grants,
     ) -> None:
         """Judges consecutive steps of one interval. `stored_kwh` is the charge before the first."""
         self._round, self._times_s = round, times_s
         before_kwh = self._judge_energy(stored_kwh, battery_kw)
         self._interval_kw = np.append(self._interval_kw, battery_kw)
         if math.isnan(limits.load_kw):
-            self._expect_under(Invariant.BOLD_LIMIT, battery_kw > 0, battery_kw, 0.0)
+            self._expect_under(Invariant.AWARD, battery_kw > 0, battery_kw, 0.0)
             return
-        self._judge_charging(battery_kw, limits, levels)
-        self._judge_discharging(battery_kw, before_kwh, limits, levels)
+        self._judge_charging(battery_kw, limits, grants)
+        self._judge_discharging(battery_kw, before_kwh, limits, grants)
 
     def close(self, event: Dispatched, round: int) -> None:
         """Ends an interval, and checks that its reported means are those of its steps."""
@@ -96,23 +97,21 @@ class Steps:
         before_kwh: Floats = after_kwh - gain_kwh
         return before_kwh
 
-    def _judge_charging(self, battery_kw: Floats, limits: Limits, levels: Levels) -> None:
-        firm_kw, bold_kw = self._room_kw(limits.firm_kw, limits), self._room_kw(limits.bold_kw, limits)
-        connection_kw = max(self._site.import_kw - limits.load_kw, 0.0)
-        charges, is_signalled = battery_kw > 0, ~np.isnan(levels.usable)
+    def _judge_charging(self, battery_kw: Floats, limits: Limits, grants: Grants) -> None:
+        allowed_kw, awarded_kw = (self._room_kw(kw, limits) for kw in (limits.allowance_kw, limits.award_kw))
+        connection_kw, charges = max(self._site.import_kw - limits.load_kw, 0.0), battery_kw > 0
         self._expect_under(Invariant.CONNECTION, charges, battery_kw, connection_kw)
-        self._expect_under(Invariant.BOLD_LIMIT, charges, battery_kw, bold_kw)
-        self._expect_under(Invariant.FIRM_LIMIT, charges & ~is_signalled, battery_kw, firm_kw)
-        # A farm that could take the signal for lapsed has its firm limit instead.
-        most_kw = np.fmax(levels.usable * bold_kw, firm_kw)
-        most_kw = np.fmin(most_kw, levels.binding.clip(min=0) * np.where(is_signalled, bold_kw, firm_kw))
-        has_level = is_signalled | ~np.isnan(levels.binding)
-        self._expect_under(Invariant.LEVEL, charges & has_level, battery_kw, most_kw)
-        if beyond := int((battery_kw > firm_kw + SLACK_KW).sum()):
-            self._report.notes["control steps that charged beyond the firm limit"] += beyond
+        self._expect_under(
+            Invariant.AWARD, charges & grants.has_award, battery_kw, max(awarded_kw, allowed_kw)
+        )
+        self._expect_under(Invariant.ALLOWANCE, charges & ~grants.has_award, battery_kw, allowed_kw)
+        granted_kw = np.maximum(grants.most_kw, max(-limits.load_kw, 0.0))
+        self._expect_under(Invariant.GRANT, charges, battery_kw, granted_kw)
+        if beyond := int((battery_kw > allowed_kw + SLACK_KW).sum()):
+            self._report.notes[BEYOND_ALLOWANCE] += beyond
 
     def _judge_discharging(
-        self, battery_kw: Floats, before_kwh: Floats, limits: Limits, levels: Levels
+        self, battery_kw: Floats, before_kwh: Floats, limits: Limits, grants: Grants
     ) -> None:
         battery, into_s = self._site.battery, self._times_s % INTERVAL_S
         most_out_kw = min(max(limits.load_kw, 0.0), battery.kw)
@@ -120,12 +119,10 @@ class Steps:
         lasting_kw = spare_kwh * battery.efficiency * 3600 / np.maximum(INTERVAL_S - into_s, TAPER_S)
         least_kw = -np.minimum(most_out_kw, lasting_kw) * (into_s > SETTLING_S)
 
-        asked_kw = np.maximum(levels.binding * most_out_kw, least_kw)
-        self._expect_under(Invariant.ASKED_DISCHARGE, levels.binding < 0, battery_kw, asked_kw)
-        firm_kw = self._room_kw(limits.firm_kw, limits)
-        owed_kw = self._to_end_at(firm_kw)
-        is_owed = np.isnan(levels.usable) & (owed_kw < firm_kw - SLACK_KW)
-        self._expect_under(Invariant.GIVE_BACK, is_owed, battery_kw, np.maximum(owed_kw, least_kw))
+        is_asked = (grants.most_kw < 0) & (limits.load_kw > 0)
+        self._expect_under(
+            Invariant.ASKED_DISCHARGE, is_asked, battery_kw, np.maximum(grants.most_kw, least_kw)
+        )
         if limits.share_kw < math.inf:
             most_kw = np.maximum(self._to_end_at(limits.share_kw - limits.load_kw), least_kw)
             self._expect_under(Invariant.SHARE, into_s > SETTLING_S, battery_kw, most_kw)

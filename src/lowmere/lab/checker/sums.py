@@ -1,312 +1,260 @@
-"""The check of one feeder's sums (P3): each version and sale of bids, against the farms' traces."""
+"""The check of one feeder's hourly sums (P3): all that each round allows, against the farms' traces.
+
+A refusal's limits release power too, so they are judged as a version's are. Arrays are in kW by slot.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
-from numpy.typing import NDArray
 
-from lowmere.core.grid.arrays import Floats, unpack
-from lowmere.core.grid.history import MAX_READING_KW
-from lowmere.core.grid.site import DAY, Battery, Feeder
-from lowmere.core.limits.fallback import is_listed
-from lowmere.core.limits.fleet_bounds import OVER_LISTING
-from lowmere.core.limits.scales import CLOSED, DAY_PARTS
+from lowmere.core.grid.arrays import Bools, Floats, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder
 from lowmere.core.protocol.messages import Check
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.records import Evidence
-from lowmere.lab.checker.bids import NO_SALE, BidBounds, at_step, slots_of_bids
+from lowmere.lab.checker.bids import NO_SALE, at_step, slots_of_bids
+from lowmere.lab.checker.declarations import Declarations
 from lowmere.lab.checker.draws import SLACK_KW
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
-from lowmere.lab.checker.unmasking import connection_of
+from lowmere.lab.checker.unmasking import BIDS, BLOCK, DAYS, LOAD
 from lowmere.lab.checker.updates import Choices
 
-MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
-LOWEST_SHAPE = 0.4
-UNSUMMED_TERMS = "absent_load_kw", "absent_charging_kw", "uninstalled_kw", "other_load_kw", "over_listing_kw"
 FLOAT32 = 1e-6  # of the cap
+LOAD_TERMS = "absent_load_kw", "over_listing_kw", "unheard_kw", "uninstalled_kw"
+
+Terms = defaultdict[str, Floats]
 
 
 class Sums:
     """Judges one feeder's sums, reserves and named farms, round by round."""
 
-    def __init__(self, archive: RunData, feeder: Feeder, testimony: Observations, tally: CheckReport) -> None:
-        self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
-        self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.installed_sites}  # at least
-        self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
-        self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sale
-        self._over_listing: set[str] = set()  # farms that reported so, or may have
+    def __init__(self, data: RunData, feeder: Feeder, observed: Observations, report: CheckReport) -> None:
+        self._data, self._feeder, self._observed, self._report = data, feeder, observed, report
+        self._declared = Declarations(feeder, observed)
+        self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sum
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
         """Judges every attempt's challenge and set of farms, in undecided rounds too."""
-        for round, told in self._testimony.rounds.items():
+        for round, told in self._observed.rounds.items():
             judge_attempts(round, told, self._expect)
 
     def judge(self, evidence: Evidence, counted: Choices) -> None:
-        """Judges one round. Rounds must come in order, since reported peaks are remembered."""
-        self._remember_peaks(evidence.round, counted)
-        judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
-        self._judge_named_over_listing(evidence)
-        found = self._recompute(evidence)
-        self._judge_sale(evidence, found)
-        if not evidence.policy:
-            return
-        round, verdict = evidence.round, evidence.verdict
-        summed_kw, reserve_kw = unpack(verdict.summed_kw), unpack(verdict.reserve_kw)
-        if not len(summed_kw) == len(reserve_kw) == DAY:
-            self._expect(Invariant.UNDER_CAP, False, round, "published with no sum")
-            return
-        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Invariant.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
-        told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowances.firm) > CLOSED
-        # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
-        self._expect_under(Invariant.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
-        idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
-        least_kw = self._unchecked_load_kw(evidence, idle_kw, is_open) + told.charging_kw
-        least_kw += is_open * self._feeder.uninstalled_kw
-        without_margin_kw = sum(
-            (unpack(verdict.terms[name]) for name in UNSUMMED_TERMS if name in verdict.terms), np.zeros(DAY)
+        """Judges one round. Rounds must come in order, since declared peaks are remembered."""
+        round = evidence.round
+        self._declared.add(round, counted)
+        judge_farms(self._data, evidence, self._observed.rounds[round], self._expect)
+        within = self._declared.wrongly_named(evidence)
+        self._expect(Invariant.OVER_LISTING, not within, round, f"{within[:3]} declared no such load")
+        check = self._check_of(evidence)
+        if evidence.policy:
+            is_checked = check and is_candidate(evidence.policy, check, evidence.limit.fallback_allowance)
+            self._expect(Invariant.CANDIDATE, is_checked, round, "no farm was asked to check it")
+        found = self._recompute(evidence, check) if evidence.policy or evidence.verdict.summed_kw else None
+        cap_kw = self._data.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        totals_kw = (
+            self._judge_allowance(evidence, found, cap_kw),
+            self._judge_awards(evidence, found, cap_kw),
         )
-        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), without_margin_kw)
-        example = f"a safety of {verdict.safety}, but the feeder's is {self._feeder.safety}"
-        self._expect(Invariant.MARGIN, verdict.safety >= self._feeder.safety - FLOAT32, round, example)
-        self._judge_terms(evidence, verdict.terms, summed_kw, reserve_kw)
-        self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
+        if evidence.policy:
+            self._judge_peak(evidence, np.maximum(*totals_kw), cap_kw)
+
+    def _judge_allowance(self, evidence: Evidence, found: Recomputed | None, cap_kw: Floats) -> Floats:
+        """Judges the fallback allowance, and returns its stored total."""
+        round, verdict, feeder = evidence.round, evidence.verdict, self._feeder
+        allowance, terms = unpack(evidence.limit.fallback_allowance), _terms(verdict.terms)
+        is_open, charges = allowance >= 0, allowance > 0
+        total_kw = self._judge_terms(round, terms, verdict.summed_kw, verdict.reserve_kw)
+        self._expect_under(Invariant.UNDER_CAP, round, total_kw, cap_kw, is_open | bool(evidence.policy))
+
+        checked_kw = charging_kw(self._batteries(evidence), allowance)
+        absent_kw = self._observed.rounds[round].absent_charging_kw
+        reserved_kw = sum(terms[name] for name in LOAD_TERMS)
+        least_kw = self._declared.peaks_kw(self._checked(evidence)) + feeder.uninstalled_kw
+        self._expect_under(Invariant.RESERVE, round, least_kw, reserved_kw, is_open)
+        self._expect_under(Invariant.RESERVE, round, absent_kw, terms["absent_charging_kw"], is_open)
+        for margin_kw, name, slots in (
+            (feeder.safety * feeder.design_rise * (terms["summed_kw"] - checked_kw), "rise_kw", is_open),
+            (feeder.losses * (total_kw - terms["losses_kw"] - terms["cut_kw"]), "losses_kw", is_open),
+            (cap_kw - feeder.lowest_cap_kw, "cut_kw", charges),
+            (self._declared.largest_connection_kw(), "guard_kw", charges),
+        ):
+            self._expect_under(Invariant.MARGIN, round, margin_kw, terms[name], slots)
+        if found:
+            shift = shift_of(feeder)
+            due_kw = np.where(
+                is_open, worst_day_kw(found.summed_kw, shift) + checked_kw, found.summed_kw[LOAD]
+            )
+            self._expect_equal(Invariant.SUM, round, due_kw, terms["summed_kw"])
+            self._expect_under(Invariant.UPPER_BOUND, round, found.true_kw, found.summed_kw, True)
+        if is_open.any() and self._is_in_fault_model(evidence, found, most_hostile=1 if charges.any() else 0):
+            days_kw = found.risen_kw if found else np.zeros((1, DAY))
+            days_kw = days_kw + sum(each.risen_kw(self._now(evidence)) for each in self._unchecked(evidence))
+            worst_kw = _within(days_kw.max(0), shift_of(feeder)) + feeder.uninstalled_kw
+            draw_kw = (1 + feeder.losses) * (worst_kw + checked_kw + absent_kw)
+            firm_kw = np.where(charges, cap_kw.clip(max=feeder.lowest_cap_kw), cap_kw)
+            is_covered = charges | (not self._data.hostile_in(feeder.feeder_id, round))  # by the guard
+            self._expect_under(Invariant.EACH_DAY, round, draw_kw, firm_kw, is_open & is_covered)
+        return total_kw
+
+    def _judge_awards(self, evidence: Evidence, found: Recomputed | None, cap_kw: Floats) -> Floats:
+        """Judges the sale, or with no sum the even award, and returns its stored total."""
+        round, verdict, limit, now = evidence.round, evidence.verdict, evidence.limit, self._now(evidence)
+        terms, slots, is_sold = _terms(verdict.award_terms), slots_of_bids(now), np.zeros(DAY, bool)
+        is_sold[slots] = (
+            unpack(limit.cleared) < NO_SALE if limit.cleared else unpack(limit.headroom)[slots] > 0
+        )
+        total_kw = self._judge_terms(round, terms, verdict.award_summed_kw, verdict.award_reserve_kw)
+        self._expect_under(
+            Invariant.AWARD_UNDER_CAP, round, total_kw, cap_kw, is_sold | bool(evidence.policy)
+        )
+        if not is_sold.any():
+            return total_kw
+        absent_kw = self._observed.rounds[round].absent_charging_kw
+        if not limit.cleared:
+            batteries = [site.battery for site in self._feeder.installed_sites]
+            absent_kw = np.maximum(absent_kw, charging_kw(batteries, unpack(limit.headroom)))
+        # Two meters see what nobody has declared, so their feeder's sale reserves nothing for it.
+        is_seen = self._feeder.has_two_meters
+        unseen_kw, losses = (0.0, 0.0) if is_seen else (self._feeder.uninstalled_kw, self._feeder.losses)
+        least_kw = self._declared.usual_kw(self._checked(evidence), not is_seen) + unseen_kw + absent_kw
+        reserved_kw = sum(terms[name] for name in (*LOAD_TERMS, "absent_charging_kw"))
+        self._expect_under(Invariant.AWARD_RESERVE, round, least_kw, reserved_kw, is_sold)
+        true_kw = np.zeros(DAY)
+        if found and limit.cleared:
+            due_kw = sold_kw(found.summed_kw, unpack(limit.cleared), now)
+            self._expect_equal(Invariant.AWARD_SUM, round, due_kw, terms["summed_kw"])
+            true_kw = sold_kw(found.noiseless_kw, unpack(limit.cleared), now)
+        if self._is_in_fault_model(evidence, found, most_hostile=0):
+            unchecked = self._unchecked(evidence, heard_only=is_seen)
+            true_kw += sum(each.mean_load_kw(now) for each in unchecked) + unseen_kw + absent_kw
+            self._expect_under(Invariant.AWARDS_FIT, round, (1 + losses) * true_kw, cap_kw, is_sold)
+        return total_kw
+
+    def _judge_terms(self, round: int, terms: Terms, summed: bytes, reserve: bytes) -> Floats:
+        """The terms must make the stored sum and reserve, and only the sum may be negative."""
+        total_kw: Floats = sum(terms.values(), np.zeros(DAY))
+        if len(unpack(summed)) == DAY:
+            self._expect_equal(Invariant.TERMS, round, terms["summed_kw"], unpack(summed))
+        stored_kw = unpack(reserve) if len(unpack(reserve)) == DAY else np.zeros(DAY)
+        self._expect_equal(Invariant.TERMS, round, total_kw - terms["summed_kw"], stored_kw)
+        lowest_kw = np.min([np.zeros(DAY), *(kw for name, kw in terms.items() if name != "summed_kw")], 0)
+        self._expect_under(Invariant.TERMS, round, 0.0, lowest_kw, True)
+        return np.maximum(total_kw, terms["summed_kw"] + stored_kw)
 
     def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
         verdict = evidence.verdict
-        if len(verdict.bold_summed_kw) == len(verdict.bold_reserve_kw) == len(verdict.summed_kw):
-            total_kw = np.maximum(total_kw, unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw))
         is_a_total = np.abs(total_kw - verdict.checked_peak_kw).min() <= self._slack_kw
         spare_kw, least_kw = verdict.cap_kw - verdict.checked_peak_kw, (cap_kw - total_kw).min()
         example = f"{verdict.checked_peak_kw:.1f} kW with {spare_kw:.1f} spare, but a slot has {least_kw:.1f}"
-        self._expect(
-            Invariant.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
-        )
+        is_nearest = spare_kw <= least_kw + self._slack_kw
+        self._expect(Invariant.PEAK, is_a_total and is_nearest, evidence.round, example)
 
-    def _judge_sale(self, evidence: Evidence, found: Recomputed | str | None) -> None:
-        """A refusal's sale releases power too, so it must have passed as a version's has."""
-        round, verdict, check = evidence.round, evidence.verdict, self._check_of(evidence)
-        if not evidence.limit.cleared:
-            return
-        step, summed_kw, reserve_kw = map(
-            unpack, (evidence.limit.cleared, verdict.bold_summed_kw, verdict.bold_reserve_kw)
-        )
-        if not len(summed_kw) == len(reserve_kw) == DAY:
-            self._expect(Invariant.BOLD_UNDER_CAP, False, round, "a sale with no sum")
-            return
-        slots, is_sold = slots_of_bids(self._archive.start_of(round)), np.zeros(DAY, bool)
-        is_sold[slots] = step < NO_SALE
-        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Invariant.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_sold, cap_kw)
-        self._judge_terms(evidence, verdict.bold_terms, summed_kw, reserve_kw)
-        if isinstance(found, str) or (found and not len(found.bid_kw)):
-            self._expect(Invariant.BOLD_SUM, False, round, found if isinstance(found, str) else "nobody bid")
-            return
-        if not check:
-            return
-        idle_kw = None
-        if found:  # A lost history hides the sum, but not what the unchecked farms may draw.
-            idle_kw = found.summed_kw[-1]
-            errors_kw = at_step(np.vstack([found.bid_kw, idle_kw[slots]]), step) - summed_kw[slots]
-            error_kw = np.abs(errors_kw * is_sold[slots]).max()
-            self._expect(Invariant.BOLD_SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
-            worst_kw = np.zeros(DAY)
-            worst_kw[slots] = at_step(found.excess_kw.max(1), step)
-            seen_kw = unpack(verdict.bold_terms.get("seen_kw", bytes(4 * DAY)))
-            self._expect_under(Invariant.EACH_DAY, round, worst_kw * is_sold, seen_kw)
-        drawn_kw, charging_kw = np.zeros((2, DAY))
-        drawn_kw[slots], charging_kw[slots] = self._unchecked_bids_kw(evidence, check, step)
-        drawn_kw += self._testimony.rounds[round].listed_kw
-        self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, (summed_kw + drawn_kw) * is_sold, cap_kw)
-        least_kw = np.maximum(charging_kw, self._testimony.rounds[round].held_kw)
-        least_kw += self._unchecked_load_kw(evidence, idle_kw, is_sold) + self._excess_kw()
-        self._expect_under(Invariant.BOLD_RESERVE, round, least_kw * is_sold, reserve_kw)
+    def _is_in_fault_model(self, evidence: Evidence, found: Recomputed | None, most_hostile: int) -> bool:
+        """Whether the farms' true draws are known, and few enough of them lie for a limit to hold."""
+        hostile = self._data.hostile_in(self._feeder.feeder_id, evidence.round, since=1)
+        return (bool(found) or not evidence.verdict.summed_kw) and len(hostile) <= most_hostile
 
-    def _unchecked_bids_kw(self, evidence: Evidence, check: Check, step: Floats) -> tuple[Floats, Floats]:
-        """By interval, the draw and the bids of unchecked farms that may have bid their ceilings too late."""
-        draws_kw, bids_kw = np.zeros((2, NO_SALE + 1, len(step)))
-        now, checked = self._archive.start_of(evidence.round), set(evidence.checked)
-        for site in self._feeder.installed_sites:
-            if site.site_id in checked or is_listed(site.site_id, evidence.limit):
-                continue
-            if site.site_id not in self._traces:
-                self._traces[site.site_id] = SiteTraces(self._archive.fleet, site.site_id)
-            traces = self._traces[site.site_id]
-            bids = BidBounds(site.battery, traces, now, check.candidates[0].allowances.headroom)
-            draws_kw += np.vstack([bids.draws_kw(bids.most_kw), traces.loads_kw(now)[1].mean(0)[: len(step)]])
-            bids_kw[:NO_SALE] += bids.most_kw
-        return at_step(draws_kw, step), at_step(bids_kw, step)
+    def _unchecked(self, evidence: Evidence, heard_only: bool = False) -> list[SiteTraces]:
+        checked = self._checked(evidence)
+        site_ids = [site.site_id for site in self._feeder.installed_sites if site.site_id not in checked]
+        for site_id in set(site_ids) - self._traces.keys():
+            self._traces[site_id] = SiteTraces(self._data.fleet, site_id)
+        return [self._traces[each] for each in site_ids if not heard_only or self._declared.is_heard(each)]
+
+    def _now(self, evidence: Evidence) -> int:
+        return self._data.start_of(evidence.round)
 
     def _batteries(self, evidence: Evidence) -> list[Battery]:
-        first = {site_id: self._archive.fleet.site(site_id).battery for site_id in evidence.checked}
-        return self._archive.operated[self._feeder.feeder_id].least_batteries(first, evidence.round)
+        return [self._data.fleet.site(site_id).battery for site_id in sorted(self._checked(evidence))]
+
+    def _checked(self, evidence: Evidence) -> frozenset[str]:
+        return self._data.checked[self._feeder.feeder_id, evidence.round]
 
     def _check_of(self, evidence: Evidence) -> Check | None:
         """What farms were asked in the attempt that decided the round."""
-        checks = self._testimony.rounds[evidence.round].checks
+        checks = self._observed.rounds[evidence.round].checks
         names = [name for attempt, name in checks if attempt == evidence.attempts]
-        check = self._archive.large(names[0]) if names else None
+        check = self._data.large(names[0]) if names else None
         return check if isinstance(check, Check) else None
 
-    def _recompute(self, evidence: Evidence) -> Recomputed | str | None:
-        """The round's sum; or why the farms' histories don't make one; or None, if some of them are lost."""
-        told, checked = self._testimony.rounds[evidence.round], set(evidence.checked)
-        whole, check = subtotal_of(self._archive, told), self._check_of(evidence)
+    def _recompute(self, evidence: Evidence, check: Check | None) -> Recomputed | None:
+        """The round's sum; None if the farms' histories don't make one, or some of them are lost."""
+        round, told, checked = evidence.round, self._observed.rounds[evidence.round], set(evidence.checked)
+        whole = subtotal_of(self._data, told)
         missing = checked - whole.seeds.keys()
-        if missing and all(self._testimony.may_have_lost(site_id, evidence.round) for site_id in missing):
+        if missing and all(self._observed.may_have_lost(site_id, round) for site_id in missing):
+            self._report.notes["sums not recomputed, for a lost history"] += 1
             return None
-        if missing or not checked or not check:
-            return f"{len(checked)} farms were checked, but {len(whole.seeds)} of them drew"
-        for attempt, left_out, count in told.sets:
-            asked = told.queried[attempt] - set(left_out)
-            if attempt == evidence.attempts and not (asked <= checked and count == len(checked)):
-                return f"{len(checked)} farms were checked, but keepers saw another set"
-        return recompute(self._archive, self._feeder.feeder_id, check, whole, told, self._expect)
-
-    def _judge_sum(
-        self, evidence: Evidence, policy: Policy, summed_kw: Floats, found: Recomputed | str | None
-    ) -> Floats | None:
-        """Returns the checked farms' idle draw, if it can be known."""
-        round, check = evidence.round, self._check_of(evidence)
-        if found is None:
-            self._tally.notes["sums not recomputed, for a lost history"] += 1
-            return None
-        rise_kw = firm_rises_kw(policy, check, self._batteries(evidence)) if check else None
-        if not check or rise_kw is None or isinstance(found, str):
-            self._expect(Invariant.CANDIDATE, rise_kw is not None, round, "no farm was asked to check it")
-            self._expect(
-                Invariant.SUM, False, round, found if isinstance(found, str) else "it is no candidate's"
-            )
-            return None
-        is_used = self._expect_sum(round, summed_kw, rise_kw, found)
-        idle_kw: Floats = found.summed_kw[len(rise_kw) - 1]
-        adds_kw = np.vstack([found.event_kw, idle_kw]) - found.summed_kw[: len(rise_kw)]
-        least_kw = np.where(is_used, adds_kw, np.inf).min(0) if is_used.any(0).all() else np.zeros(DAY)
-        is_open = unpack(policy.allowances.firm) > CLOSED
-        event_kw, seen_kw = (
-            unpack(evidence.verdict.terms.get(name, bytes(4 * DAY))) for name in ("event_kw", "seen_kw")
+        is_one_set = all(
+            told.queried[attempt] - set(left_out) <= checked and count == len(checked)
+            for attempt, left_out, count in told.sets
+            if attempt == evidence.attempts
         )
-        self._expect_under(Invariant.MARGIN, round, least_kw * is_open, event_kw)
+        if missing or not checked or not check or not is_one_set:
+            why = f"{len(whole.seeds)} of them drew" if is_one_set else "keepers saw another set"
+            self._expect(Invariant.SUM, False, round, f"{len(checked)} farms were checked, but {why}")
+            return None
+        return recompute(self._data, self._feeder.feeder_id, check, whole, told, self._expect)
 
-        told, slots = self._testimony.rounds[round], slots_of_bids(self._archive.start_of(round))
-        whole_kw = summed_kw + told.unchecked_kw + min(self._feeder.safety, 1) * (least_kw + told.event_kw)
-        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Invariant.WHOLE_EVENT, round, whole_kw * is_open, cap_kw)
-        worst_kw = np.zeros(DAY)
-        worst_kw[slots] = (found.days_kw.max(1) + rise_kw[:-1, slots]).min(0, initial=np.inf)
-        worst_kw[~is_open] = -np.inf  # A closed slot's sum may be an export.
-        self._expect_under(Invariant.EACH_DAY, round, worst_kw, summed_kw + seen_kw)
-        return idle_kw
+    def _expect_equal(self, claim: Invariant, round: int, due_kw: Floats, stored_kw: Floats) -> None:
+        error_kw = np.abs(due_kw - stored_kw).max()
+        self._expect(claim, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
 
-    def _expect_sum(
-        self, round: int, summed_kw: Floats, rise_kw: Floats, found: Recomputed
-    ) -> NDArray[np.bool_]:
-        """Judges a stored sum against each candidate's own plus its `rise_kw`. Any one that fits will do.
-
-        Returns where it is that candidate's, as candidate x slot.
-        """
-        errors_kw = found.summed_kw[: len(rise_kw)] + rise_kw - summed_kw
-        is_bounded = (errors_kw.min(0) <= self._slack_kw).all()
-        self._expect(Invariant.CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
-        error_kw = np.abs(errors_kw).min(0).max()
-        self._expect(Invariant.SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
-        least_kw = (found.true_kw[: len(rise_kw)] + rise_kw).min(0)
-        self._expect_under(Invariant.UPPER_BOUND, round, least_kw, summed_kw)
-        is_used: NDArray[np.bool_] = np.abs(errors_kw) <= self._slack_kw
-        return is_used
-
-    def _judge_terms(
-        self, evidence: Evidence, terms: dict[str, bytes], summed_kw: Floats, added_kw: Floats
+    def _expect_under(
+        self, claim: Invariant, round: int, kw: Floats | float, most_kw: Floats | float, where: Bools | bool
     ) -> None:
-        """The stored terms must make the totals that were held against the cap, by the inequality."""
-        kw = defaultdict(lambda: np.zeros(DAY), {name: unpack(row) for name, row in terms.items()})
-        margin_kw = evidence.verdict.safety * (np.hypot(kw["event_kw"], kw["one_off_kw"]) + kw["spread_kw"])
-        errors_kw = (
-            kw["summed_kw"] - summed_kw,
-            kw["seen_kw"] + sum(kw[name] for name in UNSUMMED_TERMS) + margin_kw - added_kw,
-        )
-        error_kw = np.abs(errors_kw).max()
-        self._expect(
-            Invariant.MARGIN, error_kw <= self._slack_kw, evidence.round, f"out by {error_kw:.2f} kW"
-        )
-
-    def _unchecked_load_kw(
-        self, evidence: Evidence, idle_kw: Floats | None, is_open: NDArray[np.bool_]
-    ) -> Floats:
-        """The reserve's term `load`: unchecked farms' peaks, in the others' shape where nothing charges."""
-        checked = self._archive.checked[self._feeder.feeder_id, evidence.round]
-        absent = [
-            peaks_kw.clip(max=MAX_PEAK * self._import_kw[site_id])
-            for site_id, peaks_kw in self._peaks_kw.items()
-            if site_id not in checked
-        ]
-        shape = np.full((DAY_PARTS, DAY // DAY_PARTS), LOWEST_SHAPE)
-        if idle_kw is not None:
-            parts_kw = idle_kw.reshape(shape.shape)
-            shape = np.maximum(shape, parts_kw / np.maximum(parts_kw.max(1, keepdims=True), 1e-9))
-        shape += (1 - shape) * len(absent) / len(self._peaks_kw)
-        shape[is_open.reshape(shape.shape)] = 1
-        load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
-        return load_kw
-
-    def _excess_kw(self) -> Floats:
-        """What farms report beyond their listed connections, which no sum holds."""
-        excess_kw = [(self._peaks_kw[i] - self._import_kw[i]).clip(0) for i in self._over_listing]
-        return np.repeat(sum(excess_kw, np.zeros(DAY_PARTS)), DAY // DAY_PARTS)
-
-    def _judge_named_over_listing(self, evidence: Evidence) -> None:
-        named = {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}
-        within = sorted(named - self._over_listing)
-        self._expect(
-            Invariant.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load"
-        )
-
-    def _remember_peaks(self, round: int, counted: Choices) -> None:
-        for site_id, contributions in counted.items():
-            if site_id not in self._peaks_kw:
-                continue
-            reports_kw = [unpack(each.peaks) for each in contributions if len(each.peaks) == 4 * DAY_PARTS]
-            reports_kw = [kw for kw in reports_kw if kw.min() >= 0 and kw.max() <= 2 * MAX_READING_KW]
-            if len(contributions) != 1:  # It is not known which one was counted.
-                self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
-            elif reports_kw:
-                self._peaks_kw[site_id] = reports_kw[0]
-                self._over_listing.discard(site_id)
-            is_lost = not contributions and self._testimony.may_have_lost(site_id, round)
-            if is_lost or any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
-                self._over_listing.add(site_id)
-
-    def _expect_under(self, claim: Invariant, round: int, value_kw: Floats, most_kw: Floats) -> None:
-        slot = int((value_kw - most_kw).argmax())
-        example = f"{value_kw[slot]:.1f} kW against {most_kw[slot]:.1f} in slot {slot}"
-        self._expect(claim, value_kw[slot] <= most_kw[slot] + self._slack_kw, round, example)
+        kws, mosts_kw, applies = np.broadcast_arrays(kw, most_kw, where)
+        if applies.any():
+            slot = int(np.where(applies, kws - mosts_kw, -np.inf).argmax())
+            example = f"{kws[slot]:.1f} kW against {mosts_kw[slot]:.1f} in slot {slot}"
+            self._expect(claim, kws[slot] <= mosts_kw[slot] + self._slack_kw, round, example)
 
     def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
         feeder_id = self._feeder.feeder_id
-        if self._archive.operated[feeder_id].can_judge(self._tally, claim, round, holds):
-            self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
+        if self._data.operated[feeder_id].can_judge(self._report, claim, round, holds):
+            self._report.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
 
 
-def rises_kw(allowance: Floats, candidates: Floats, batteries: Iterable[Battery]) -> Floats:
-    """Candidate x slot: the most that these batteries can draw under `allowance` beyond what they do under
-    the candidate. It is infinite unless the allowance is that candidate, or is raised from an open one."""
-    kwh = sum(battery.kwh for battery in batteries if battery.kw > 0)
-    is_bound = (candidates == allowance) | ((candidates > CLOSED) & (candidates < allowance))
-    return np.where(is_bound, (allowance - candidates) * kwh, np.inf)
+def is_candidate(policy: Policy, check: Check, safe_allowance: bytes) -> bool:
+    """Whether farms bid under these parameters, and the allowance is no higher than the check found safe."""
+    is_alike = all(each.parameters == policy.parameters for each in check.candidates)
+    return is_alike and bool((unpack(policy.allowance) <= unpack(safe_allowance)).all())
 
 
-def firm_rises_kw(policy: Policy, check: Check, batteries: Iterable[Battery]) -> Floats | None:
-    """`rises_kw` for a policy's firm allowance; None if in some slot no candidate of the check bounds it."""
-    candidates = np.array([unpack(each.allowances.firm) for each in check.candidates])
-    rise_kw = rises_kw(unpack(policy.allowances.firm), candidates, batteries)
-    is_alike = all(
-        (each.parameters, each.allowances.event.rise) == (policy.parameters, policy.allowances.event.rise)
-        for each in check.candidates
-    )
-    return rise_kw if is_alike and np.isfinite(rise_kw).any(0).all() else None
+def charging_kw(batteries: Iterable[Battery], allowance: Floats) -> Floats:
+    """The most that these batteries charge under an allowance, which is in kW for each kWh."""
+    kwh, kw = np.reshape([(each.kwh, each.kw) for each in batteries], (-1, 2)).T[..., None]
+    total_kw: Floats = np.minimum(kwh * allowance.clip(0), kw).sum(0)
+    return total_kw
+
+
+def shift_of(feeder: Feeder) -> int:
+    """The slots by which farms' routines may move, either way."""
+    return round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+
+
+def worst_day_kw(summed_kw: Floats, shift: int) -> Floats:
+    """A sum's highest demand on any day, within `shift` slots."""
+    return _within(summed_kw[DAYS].reshape(-1, DAY // BLOCK).max(0).repeat(BLOCK), shift)
+
+
+def sold_kw(summed_kw: Floats, step: Floats, now: int) -> Floats:
+    """A sum's mean draw, with the bids that a sale at `step` awards from interval `now`."""
+    draw_kw, slots = summed_kw[LOAD].copy(), slots_of_bids(now)
+    draw_kw[slots] = at_step(np.vstack([summed_kw[BIDS].reshape(NO_SALE, -1), draw_kw[slots]]), step)
+    return draw_kw
+
+
+def _within(kw: Floats, shift: int) -> Floats:
+    highest_kw: Floats = np.max([np.roll(kw, by) for by in range(-shift, shift + 1)], 0)
+    return highest_kw
+
+
+def _terms(stored: dict[str, bytes]) -> Terms:
+    return defaultdict(lambda: np.zeros(DAY), {name: unpack(row) for name, row in stored.items()})

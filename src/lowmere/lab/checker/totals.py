@@ -8,9 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import DAY
-from lowmere.core.limits.fleet_bounds import OVER_LISTING
-from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.alarms import OVER_LISTING
 from lowmere.core.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.core.protocol.records import Evidence
 from lowmere.lab.checker.invariants import Invariant
@@ -18,7 +16,6 @@ from lowmere.lab.checker.keeper import MAX_CHECKS
 from lowmere.lab.checker.observations import RoundObservations, Subtotal
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.checker.unmasking import (
-    DAYS,
     PRIME,
     UNIT_KW,
     IntegerArray,
@@ -33,14 +30,12 @@ Expect = Callable[[Invariant, object, int, str], None]  # the claim, whether it 
 
 
 class Recomputed(NamedTuple):
-    """A round's sum as the check finds it, in kW, as candidate x slot."""
+    """A round's sum as the farms' histories give it, in kW, in the order of its sections."""
 
     summed_kw: Floats  # what the owner should have found
-    true_kw: Floats  # the farms' true values, cut to their connections, with the same noise
-    event_kw: Floats  # as `summed_kw`, in the design event; for all candidates but the last
-    days_kw: Floats  # for those candidates too, on each day: candidate x day x interval
-    bid_kw: Floats  # as `summed_kw`, but price x interval; no rows with no meter
-    excess_kw: Floats  # of each day over that: step x day x interval
+    noiseless_kw: Floats  # the farms' true values, cut to their connections
+    true_kw: Floats  # those with the same noise
+    risen_kw: Floats  # day x slot: their demand, with the design rise
 
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
@@ -100,30 +95,19 @@ def recompute(
         for keeper in (card.site_id for card in group):
             total = told.totals.get((check.attempt, keeper))
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):
-                _judge_total(check.round, keeper, total, due, layout, expect)
+                _judge_total(check.round, keeper, total, due, expect)
     noise_kw = noise.sum(0) * UNIT_KW
     rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
-    summed_kw, true_kw = (
-        values_kw[layout.firm].reshape(-1, DAY)
-        for values_kw in (whole.values_kw + noise_kw + rounding_kw, whole.true_kw + noise_kw)
-    )
-    event_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.event].reshape(-1, DAY)
-    bid_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.bids].reshape(-1, BID_SPAN)
-    days_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.days].reshape(-1, DAYS, BID_SPAN)
-    excess_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.excess].reshape(-1, DAYS, BID_SPAN)
-    excess_kw = excess_kw.repeat(layout.band_sizes[: len(excess_kw)], 0)
-    return Recomputed(summed_kw, true_kw, event_kw, days_kw, bid_kw, excess_kw)
+    summed_kw = whole.values_kw + noise_kw + rounding_kw
+    return Recomputed(summed_kw, whole.true_kw, whole.true_kw + noise_kw, whole.risen_kw)
 
 
-def _judge_total(
-    round: int, keeper: str, total: bytes, due: IntegerArray, layout: TableLayout, expect: Expect
-) -> None:
+def _judge_total(round: int, keeper: str, total: bytes, due: IntegerArray, expect: Expect) -> None:
     words = np.frombuffer(total, "<u4") if len(total) == 4 * len(due) else due + PRIME // 2
-    is_wrong = (words - due + 1) % PRIME > 2  # The noise's last unit may be rounded the other way.
-    for claim, section in (Invariant.NOISE, is_wrong), (Invariant.BOLD_HIDDEN, is_wrong[layout.metered]):
-        if section.size:
-            example = f"{section.sum()} of {keeper}'s totals are not its shares plus the noise"
-            expect(claim, not section.any(), round, example)
+    wrong = ((words - due + 1) % PRIME > 2).sum()  # The noise's last unit may be rounded the other way.
+    expect(
+        Invariant.NOISE, not wrong, round, f"{wrong} of {keeper}'s totals are not its shares plus the noise"
+    )
 
 
 def _judge_ranges(

@@ -8,7 +8,7 @@ import hashlib
 import hmac
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -21,11 +21,12 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from lowmere.core.grid.arrays import Floats, unpack
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
-from lowmere.core.limits.scales import BID_SPAN, CLOSED
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY, UNSTATED_KW, Feeder, Site
+from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Check, MaskedShare
+from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 IntegerArray = NDArray[np.int64]
 
@@ -35,47 +36,25 @@ TOP_LEVEL = 511
 PLACES = np.array([1, 8, 64])  # of a level's three digits
 COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
-DRAW, BOUND, DEMAND, VARIANCE, NET_BOUND, EXCESS = range(6)  # the kinds of value
+GROUPS = 3  # of keepers
+MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
+BOUND, NET_BOUND = 1, 4  # the kinds of value: from 0, or from the export connection
 PRICES = 10  # at which farms bid
-BAND_SIZES = 4, 3, 3, 1  # of those, and then no sale: a long sum holds each day's excess once for each band
-LONG_SUM = 8  # candidates; with fewer, each step is a band
-DAYS = 8  # whose draws a sum holds one by one: the week's, and today
+BLOCK = 6  # slots, of which a day's value is the highest
+# The sum's sections: the week's mean load, each day's demand, and the mean draw under each bid.
+LOAD = slice(0, DAY)
+DAYS = slice(LOAD.stop, LOAD.stop + 7 * DAY // BLOCK)
+BIDS = slice(DAYS.stop, DAYS.stop + PRICES * BID_SPAN)
 
 
 class TableLayout:
-    """Where a check's sections lie in its sum, and the context that binds its masks."""
+    """The sizes and ranges of a check's sum, and the context that binds its masks."""
 
     def __init__(self, feeder_id: str, check: Check) -> None:
-        bids = PRICES * BID_SPAN if check.candidates[0].allowances.headroom else 0
-        self.band_sizes = BAND_SIZES if len(check.candidates) >= LONG_SUM else (1,) * (PRICES + 1)
-        excess = len(self.band_sizes) * DAYS * BID_SPAN if bids else 0
-        last_hour = INTERVALS_PER_HOUR if bids else 0
-        firm = DAY * len(check.candidates)
-        days = (len(check.candidates) - 1) * DAYS * BID_SPAN
-        self.most_shift = max(np.abs(unpack(each.allowances.event.shifts)).max() for each in check.candidates)
-        later = (DAYS - 1) * (int(self.most_shift) + INTERVALS_PER_HOUR)
-        shifted = 2 * (2 * int(self.most_shift) + 1) * DAYS * BID_SPAN  # under two candidates
-        replayed = 2 * firm - DAY + days + later + shifted + DAY
-        sizes = firm, replayed - firm, DAY // 2, DAY // 2 + 1, 1 + bids, excess, last_hour
-        self.kinds = np.repeat(
-            np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, EXCESS, DRAW], np.uint8), sizes
-        )
-        self.length = length = sum(sizes)
-        self.firm, self.metered = slice(0, firm), slice(length - bids - excess - last_hour, length)
-        self.event, self.replayed = slice(firm, 2 * firm - DAY), slice(0, replayed)
-        self.days = slice(self.event.stop, self.event.stop + days)
-        self.later = slice(self.days.stop, self.days.stop + later)
-        self.shifted = slice(self.later.stop, self.later.stop + shifted)
-        self.highest = slice(self.shifted.stop, replayed - DAY // 2)
-        self.swing = slice(self.highest.stop, replayed)
-        is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
-        self.kinds[self.firm][is_open] = BOUND
-        self.bids = slice(self.metered.start, self.metered.start + bids)
-        self.excess, self.last_hour = (
-            slice(self.bids.stop, length - last_hour),
-            slice(length - last_hour, length),
-        )
-        self.digits = math.ceil(length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
+        self.length = BIDS.stop
+        self.kinds = np.full(self.length, NET_BOUND, np.uint8)
+        self.kinds[DAYS] = BOUND
+        self.digits = math.ceil(self.length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
         subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()
         terms = name, subject, self.kinds.tobytes(), float(check.noise_kw)
@@ -83,12 +62,8 @@ class TableLayout:
 
     def ranges(self, connection: tuple[int, int]) -> tuple[IntegerArray, IntegerArray]:
         """Each value's lowest, and its step from level to level, in UNIT_KW."""
-        span_kw = sum(connection)
-        widths_kw = np.where(self.kinds == BOUND, connection[0], span_kw)
-        most_variance = min(math.ceil(connection[0] ** 2 / 122.5), 10**6)
-        widths = np.where(self.kinds == VARIANCE, most_variance, widths_kw) / UNIT_KW
-        lows = np.where(np.isin(self.kinds, (DRAW, NET_BOUND)), -connection[1] / UNIT_KW, 0)
-        lows = np.where(self.kinds == EXCESS, -(span_kw // 7) / UNIT_KW, lows)
+        lows = np.where(self.kinds == BOUND, 0, -connection[1] / UNIT_KW)
+        widths = connection[0] / UNIT_KW - lows
         return lows.astype(np.int64), np.ceil(widths / TOP_LEVEL).clip(min=1).astype(np.int64)
 
     def levels(self, digits: IntegerArray) -> IntegerArray:
@@ -117,28 +92,31 @@ class Unmasker:
 
     def open(self, check: Check, draw: MaskedShare, layout: TableLayout) -> OpenedShare | None:
         """The share without its masks; None if the keepers could not open it either."""
-        count, seeds = layout.digits + BLIND_ROWS * COLUMNS, tuple(self._seeds(check, draw, layout))
+        bound = msgpack.encode((layout.context, self._site_id, tuple(draw.connection), b""))
+        count, seeds = layout.digits + BLIND_ROWS * COLUMNS, self.seeds(check.keepers, draw.seeds, bound)
         if not 0 < len(seeds) == len(check.keepers) or len(draw.masked) < 4 * count:
             return None
-        masks = np.array([_stream(seed, layout.context, count) for seed in seeds])
+        masks = np.array([stream(seed, layout.context, count) for seed in seeds])
         table = (np.frombuffer(draw.masked, "<u4", count) + masks.sum(0)) % PRIME
         return OpenedShare(table[: layout.digits], table[layout.digits :], seeds, masks)
 
     def dither(self, layout: TableLayout) -> Floats:
         """What the farm should add to each exact level before it rounds down."""
         seed = hmac.digest(self._deriving, layout.context + b"dither", "sha256")[:16]
-        return _stream(seed, layout.context, layout.length) / 2**31
+        return stream(seed, layout.context, layout.length) / 2**31
 
-    def _seeds(self, check: Check, draw: MaskedShare, layout: TableLayout) -> Iterator[bytes]:
-        """As most of each group's keepers would find it."""
-        bound = msgpack.encode((layout.context, self._site_id, tuple(draw.connection), b""))
-        wrapped = iter(wrapped_seeds(draw.seeds))
-        for group in check.keepers:
+    def seeds(
+        self, groups: Sequence[Sequence[SignedMaskKey]], data: bytes, bound: bytes
+    ) -> tuple[bytes, ...]:
+        """Each group's seed, as most of its keepers would find it. One that none can open is left out."""
+        wrapped, seeds = iter(wrapped_seeds(data)), list[bytes]()
+        for group in groups:
             found: Counter[bytes] = Counter()
             for card, each in zip(group, wrapped, strict=False):
                 with suppress(InvalidTag, ValueError):
                     found[self._cipher(card.key).decrypt(each[:12], each[12:], bound)] += 1
-            yield from (seed for seed, _ in found.most_common(1))
+            seeds += [seed for seed, _ in found.most_common(1)]
+        return tuple(seeds)
 
     def _cipher(self, keeper_key: bytes) -> AESGCM:
         if keeper_key not in self._ciphers:
@@ -158,6 +136,12 @@ def connection_of(site: Site) -> tuple[int, int]:
     return import_kw, export_kw
 
 
+def range_of(site: Site, feeder: Feeder) -> tuple[int, int]:
+    """The part of that connection which the farm uses as its range on this feeder."""
+    import_kw, export_kw = (min(kw, math.ceil(MOST_CAPS * feeder.cap_kw)) for kw in connection_of(site))
+    return import_kw, export_kw
+
+
 def wrapped_seeds(data: bytes) -> list[bytes]:
     """Splits a share's seeds into the encrypted seed for each keeper."""
     return [data[start : start + WRAPPED_BYTES] for start in range(0, len(data), WRAPPED_BYTES)]
@@ -166,7 +150,7 @@ def wrapped_seeds(data: bytes) -> list[bytes]:
 def noise_of_group(layout: TableLayout, seeds: Iterable[bytes], noise_kw: float) -> IntegerArray:
     """Gamma(1/3, noise_kw) in UNIT_KW, by Johnk's method. `seeds` are the group's, by the farms' names."""
     secret = hashlib.sha256(b"".join([b"lowmere noise", layout.context, *seeds])).digest()
-    uniform = (_stream(secret, b"noise", 3 * (2 * layout.length + 200)).reshape(3, -1) + 0.5) / 2**31
+    uniform = (stream(secret, b"noise", 3 * (2 * layout.length + 200)).reshape(3, -1) + 0.5) / 2**31
     part, rest = uniform[0] ** 3, uniform[1] ** 1.5
     gamma = (part / (part + rest) * -np.log(uniform[2]))[part + rest <= 1]
     noise: IntegerArray = (gamma[: layout.length] * noise_kw / UNIT_KW).astype(np.int64)
@@ -181,6 +165,7 @@ def shows_through(words: NDArray[np.integer], most: float = 0.1) -> bool:
     return bool((words < 2**24).mean() > most)
 
 
-def _stream(seed: bytes, context: bytes, count: int) -> IntegerArray:
+def stream(seed: bytes, context: bytes, count: int) -> IntegerArray:
+    """`count` words of 31 bits that follow from a seed."""
     data = AESGCM(seed).encrypt(hashlib.sha256(context).digest()[:12], bytes(4 * count), None)
     return np.frombuffer(data, "<u4", count).astype(np.int64) % 2**31

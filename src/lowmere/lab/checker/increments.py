@@ -1,0 +1,106 @@
+"""The check of one feeder's signals against its true draw (P8): no increment shares out more than its room.
+
+    draw at the reading + increments since + this one  <=  cap - guard + the reading's error
+
+The draw is the traces' and the batteries' own, so a fault in a reading that the owner believed shows here.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+
+import numpy as np
+
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.signal_messages import WHOLE, Signal
+from lowmere.core.secagg.live.values import Quantity
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.live_reports import TOP_LEVEL
+from lowmere.lab.checker.observations import Observations
+from lowmere.lab.checker.run_data import RunData
+from lowmere.lab.checker.signals import issued_s
+from lowmere.lab.plant.feeder_load import STEP_S, FeederLoad
+
+DEVIATIONS = 5.0  # of a reading's noise
+SILENT_S = 30.0  # A meter with no reading for this long does not report.
+
+
+class Increments:
+    """Judges the signals that reached one feeder's farms."""
+
+    def __init__(
+        self, data: RunData, feeder: Feeder, load: FeederLoad, observed: Observations, report: CheckReport
+    ) -> None:
+        self._data, self._feeder, self._load, self._report = data, feeder, load, report
+        self._signals = sorted(observed.signalled_kw, key=issued_s)
+        self._times_s = [issued_s(each) for each in self._signals]
+        added_kw = [each.increment / WHOLE * observed.signalled_kw[each] for each in self._signals]
+        self._added_kw = np.append(0, np.cumsum(added_kw)).tolist()  # by all before each
+        self._battery_kw = np.broadcast_to(observed.steps_kw, data.steps).tolist()
+        draws = [(terms, told) for terms, told in observed.epochs.items() if terms.quantity == Quantity.DRAW]
+        spans_kw = np.array(
+            list({site: kw.span_kw for _, told in draws for site, _, kw in told.claims.values()}.values())
+        )
+        self._guard_kw = spans_kw.max(initial=0) if feeder.guard == "connection" else 0.0
+        noise_kw = max((terms.noise_kw for terms, _ in draws), default=0.0)
+        self._noise_kw = math.sqrt(noise_kw**2 + ((spans_kw / TOP_LEVEL) ** 2).sum() / 4)
+        self._read_s: defaultdict[str, list[float]] = defaultdict(list)  # by meter
+        for meter_id, taken_s, _ in data.meter_readings[feeder.feeder_id]:
+            self._read_s[meter_id].append(taken_s)
+
+    def judge(self) -> None:
+        """Judges every signal."""
+        for index, signal in enumerate(self._signals):
+            round = self._data.round_at(int(issued_s(signal) // INTERVAL_S))
+            if signal.releases_awards and self._feeder.has_two_meters:
+                self._judge_release(signal, round)
+            if signal.increment and 1 <= round <= self._data.rounds:
+                self._judge_increment(index, signal, round)
+
+    def _judge_release(self, signal: Signal, round: int) -> None:
+        now_s = issued_s(signal)
+        reporting = sum(
+            bisect_right(s, now_s) > bisect_left(s, now_s - SILENT_S) for s in self._read_s.values()
+        )
+        if any(times_s[-1] >= now_s for times_s in self._read_s.values()):  # Otherwise the record ends early.
+            self._expect(Invariant.TWO_METERS, reporting >= 2, round, f"{reporting} reported")
+
+    def _judge_increment(self, index: int, signal: Signal, round: int) -> None:
+        now_s, first_s = issued_s(signal), self._data.first_interval * INTERVAL_S
+        steps = range(
+            max(int(now_s - signal.reading_age_s - first_s) // STEP_S, 0), int(now_s - first_s) // STEP_S + 1
+        )
+        # The reading may be of any of these steps, and may show the batteries as they were a step before.
+        draws_kw = [
+            self._load.idle_kw(first_s + STEP_S * step)
+            + (self._battery_kw[shown] if shown >= 0 else 0.0)
+            + self._added_kw[index + 1]
+            - self._added_kw[min(bisect_left(self._times_s, first_s + STEP_S * shown), index)]
+            for step in steps
+            for shown in (step - 1, step)
+        ]
+        margin_kw = self._margin_kw(round, max(map(abs, draws_kw)))
+        if margin_kw is None or math.isnan(sum(draws_kw)):
+            self._report.notes["increments not judged, for a lost history or two faults at once"] += 1
+            return
+        most_kw = self._data.known_cap_kw(self._feeder, int(now_s // INTERVAL_S)) - margin_kw
+        example = f"at {now_s % 3600:.0f} s it allows a draw of {min(draws_kw):.0f} kW, over {most_kw:.0f}"
+        self._expect(Invariant.INCREMENT, min(draws_kw) <= most_kw, round, example)
+
+    def _margin_kw(self, round: int, draw_kw: float) -> float | None:
+        """How far under the cap the true draw must stay. None outside the fault model."""
+        faults, rounds = self._data.faults, (round - 1, round)
+        if self._feeder.has_two_meters:
+            if any(faults.meter_fault(each, meter=1) for each in rounds):
+                return None
+            return -draw_kw * (abs(faults.meter.bias) + DEVIATIONS * faults.meter.noise)
+        hostile = self._data.hostile_in(self._feeder.feeder_id, round, since=round - 1)
+        if len(hostile) > (self._feeder.guard == "connection"):
+            return None
+        return (0.0 if hostile else self._guard_kw) - DEVIATIONS * self._noise_kw
+
+    def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
+        feeder_id = self._feeder.feeder_id
+        if self._data.operated[feeder_id].can_judge(self._report, claim, round, holds):
+            self._report.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
