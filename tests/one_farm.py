@@ -13,7 +13,8 @@ from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.local import StandaloneFarm
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
-from lowmere.lab.plant.site import SimulatedSite
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS
+from lowmere.lab.plant.site import SimulatedSite, step_sites
 
 
 def _with_no_signal():
@@ -40,9 +41,16 @@ def dispatch(machine, moment, interval, reading):
     """What a farm's battery does in an interval of steady load, with no signal and no memory of samples."""
     site = SimulatedSite(machine.site.battery, interval, *np.array([reading[:1], reading[1:2]]))
     site.resume(interval, reading.stored_kwh)
-    machine.battery.control_state = _with_no_signal()
-    site.run_alone(machine, moment, interval)
+    long_lapsed(states := new_states(1))
+    run_compiled(states, site.plan(machine, moment, interval), interval)
     return site.end(machine, interval, site.row)
+
+
+def run_compiled(states, row, interval):
+    """One site's power at each step of an interval with no signal, as a study steps it."""
+    signals, is_linked = np.array([NO_SIGNAL], float), np.ones(1, bool)
+    times_s = (interval * 900.0 + STEP_S * np.arange(STEPS)).tolist()
+    return [step_sites(states, row[None], signals, now_s, is_linked, True)[0] for now_s in times_s]
 
 
 def flat_policy(allowance, parameters=STARTING_POLICY.parameters):

@@ -6,7 +6,7 @@ import pytest
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.core.protocol.messages import Check
-from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS
 from lowmere.lab.plant.site import POWER, SimulatedSite
 from tests.protocol.world import FIRST, World
 

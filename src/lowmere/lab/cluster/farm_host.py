@@ -26,7 +26,7 @@ from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
 from lowmere.lab.cluster.simulated_farm import SimulatedFarm
-from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.plant.feeder_load import STEP_S
 from lowmere.lab.plant.site import warm_up_sites
 from lowmere.lab.run.history import History
 from lowmere.runtime.logs import log_to_stderr

@@ -16,7 +16,7 @@ from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
-from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.plant.feeder_load import STEP_S
 from lowmere.lab.plant.site import POWER, STORED, SimulatedSite
 from lowmere.lab.run.history import History, HistoryRecorder
 from lowmere.runtime.clock import INTERVAL_S, Clock

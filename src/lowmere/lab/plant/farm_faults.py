@@ -1,5 +1,6 @@
 """What the faults file makes one farm do with its messages, and with what it puts into secure sums."""
 
+import math
 import random
 import zlib
 
@@ -7,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import MAX_AMOUNT, Site
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.messages import (
@@ -120,19 +122,35 @@ def _round_of(message: Check | SignedOutcome) -> int:
 
 
 class Spoiler:
-    """The `spoil` fault: it changes a farm's levels after they are clipped, and before they are masked.
+    """The `spoil` fault: it changes what a farm puts into the hourly sum and the live one, before masking.
 
     `false_peaks` changes messages instead, so `FarmFaults` does it.
     """
 
-    def __init__(self) -> None:
-        self.how: Spoil | None = None
+    def __init__(self, how: Spoil | None = None) -> None:
+        self.how, self._garbage = how, random.Random(0)
 
     def attach(self, machine: FarmMachine) -> None:
-        """Take the machine's hook for fault injection. Call it again after a reboot, with the new one."""
+        """Take the machine's hook for the hourly sum. Call it again after a reboot, with the new one."""
         machine.round.levels_hook = lambda levels, *rest: (
             spoilt_levels(self.how, levels, *rest) if self.how else levels
         )
+
+    def live_kw(self, kw: float, site: Site, cap_kw: float) -> float:
+        """What a farm reports to the live sum for this true value. Its range then clips that."""
+        if math.isnan(kw):
+            return kw
+        match self.how:
+            case "understate" | "overstate":
+                return kw + SHIFT * cap_kw * (1 if self.how == "overstate" else -1)
+            case "lowest":
+                return -MAX_AMOUNT
+            case "highest":
+                return site.import_kw
+            case "garbage":
+                return self._garbage.uniform(-site.export_kw, site.import_kw)
+            case "false_peaks" | None:
+                return kw
 
 
 def spoilt_levels(

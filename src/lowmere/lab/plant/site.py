@@ -1,7 +1,7 @@
-"""A simulated farm's meter and battery, which its real battery controller steers every 5 s.
+"""A simulated farm's meter and battery, which its real battery controller steers at every step.
 
-The load is steady within an interval, and the battery is prompt. So that compiled code can step one farm or a
-whole feeder, a site in one interval is a flat row: the columns below, and then its controller's plan.
+The load is steady within an interval. So that compiled code can step a whole feeder, a site in one interval
+is a flat row: the columns below, and then its controller's plan.
 """
 
 import math
@@ -11,45 +11,59 @@ import numba
 import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
+from lowmere.core.control.grant import HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, SiteRatings
 from lowmere.core.control.planner import BatteryParams, Targets
-from lowmere.core.control.step import NO_SIGNAL, Bounds, StepInputs, turn
-from lowmere.core.control.tracking import new_states
+from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import KEPT, MeterHistory
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.core.grid.site import INTERVALS_PER_HOUR, Battery
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_RESPONSE_S, Battery, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, Dispatch, FarmMachine, SiteReading
+from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import HISTORY
-from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS
+from lowmere.lab.plant.feeder_meter import extra_delay_s
 
 # In kW, kWh and flags. IN and OUT are the battery's mean power each way, as far as the interval has run.
-DEMAND, SOLAR, STORED, POWER, KWH, EFFICIENCY, IN, OUT, IS_BELIEVED, HEARS, _PLAN = range(11)
-_RATINGS, _TARGETS, _BOUNDS, _BATTERY = (
-    len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams)
+# From _COMMANDS on are the last few setpoints, newest first. The battery obeys the one _LAG steps old.
+DEMAND, SOLAR, STORED, POWER, KWH, EFFICIENCY, IN, OUT, IS_BELIEVED, _LAG, _COMMANDS = range(11)
+# Then whether the history takes this interval's reading for true, and the parts of the plan.
+_IS_TRUSTED = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
+_RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
+    len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams, HeardSignal)
 )
-_COLUMNS = _PLAN + _RATINGS + _TARGETS + _BOUNDS + _BATTERY
+_RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, _COLUMNS = np.cumsum(
+    [_IS_TRUSTED + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
+).tolist()
 # A real meter's last digit moves. Without that, a trace's steady load would be tested as a stuck meter.
 FLICKER_KW = 1e-9
 
 
-class SimulatedSite:
-    """A farm's traces, in kW by interval from `first_interval`, and its battery.
+def battery_lag_s(feeder: Feeder, faults: Faults) -> int:
+    """How late a feeder's batteries obey. With two meters, the faults file's `delay_s` is in the readings."""
+    return 0 if feeder.has_two_meters else min(extra_delay_s(faults), int(MAX_RESPONSE_S) - STEP_S)
 
-    Each interval is run by `run_alone`; or by `plan`, `step_sites` and `end`; or by `step`s and `end`.
+
+class SimulatedSite:
+    """A farm's traces, in kW by interval from `first_interval`, and its battery, which obeys `lag_s` late.
+
+    Each interval is run by `plan`, `step_sites` and `end`; or by `step`s and `end`.
     """
 
-    def __init__(self, battery: Battery, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
-        self._battery, self._first_interval = battery, first_interval
+    def __init__(
+        self, battery: Battery, first_interval: int, demand_kw: Floats, solar_kw: Floats, lag_s: int = 0
+    ) -> None:
+        self.battery, self._first_interval, self._lag = battery, first_interval, lag_s // STEP_S
         self._demand_kw, self._solar_kw = demand_kw, solar_kw
-        self._stored_kwh, self._power_kw = battery.kwh / 2, 0.0
+        self._stored_kwh = battery.kwh / 2
         self._columns_metered = HISTORY
         self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._hour: list[Dispatch] = []
-        self.row = np.zeros(_PLAN)  # of the interval in progress
+        self.row = np.zeros(_IS_TRUSTED)  # of the interval in progress
 
     def resume(self, interval: int, stored_kwh: float) -> None:
         """Move to the start of `interval`, with this charge."""
@@ -71,22 +85,14 @@ class SimulatedSite:
         column = interval - self._first_interval
         return SiteReading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
 
-    def plan(self, machine: FarmMachine, moment: Clocks, interval: int, is_blind: bool = False) -> Floats:
-        """Begin an interval, and return its row. A farm that `is_blind` gets no readings."""
-        reading = SiteReading(math.nan, math.nan, self._stored_kwh) if is_blind else self.reading(interval)
-        machine.battery.observe(interval, reading)
+    def plan(self, machine: FarmMachine, moment: Clocks, interval: int) -> Floats:
+        """Begin an interval, and return its row."""
+        machine.battery.observe(interval, reading := self.reading(interval))
         targets, bounds, battery = machine.battery.plan(moment, interval)
-        self.begin(reading, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
+        is_trusted = not math.isnan(machine.battery.history.at(interval)[0])
+        self.begin(reading, is_trusted, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
         self.note_version(machine, moment)
         return self.row
-
-    def run_alone(
-        self, machine: FarmMachine, moment: Clocks, interval: int, is_blind: bool = False
-    ) -> Floats:
-        """The battery's kW at each step of an interval with no live signal. Call `end` afterwards."""
-        row = self.plan(machine, moment, interval, is_blind)
-        powers_kw: Floats = _run_alone(machine.battery.control_state, row, float(interval * INTERVAL_S))
-        return powers_kw
 
     def step(
         self, machine: FarmMachine, now_s: float, decide: Callable[[DeviceSample], BatteryCommand]
@@ -101,9 +107,8 @@ class SimulatedSite:
 
     def end(self, machine: FarmMachine, interval: int, row: Floats) -> Dispatch:
         """What the battery did in the interval that left `row`. Its means are filed, if it was believed."""
-        demand_kw, solar_kw, stored_kwh, self._power_kw, _, _, in_kw, out_kw, is_believed = row[
-            :HEARS
-        ].tolist()
+        self.row = row
+        demand_kw, solar_kw, stored_kwh, _, _, _, in_kw, out_kw, is_believed = row[:_LAG].tolist()
         if not is_believed:
             demand_kw = solar_kw = math.nan
         machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh, in_kw - out_kw))
@@ -118,8 +123,10 @@ class SimulatedSite:
 
     def begin(self, reading: SiteReading, *plan: float) -> None:
         """Make the row of an interval with this reading."""
-        hardware = self._power_kw, self._battery.kwh, self._battery.efficiency
-        self.row, self._running = np.array([*reading[:3], *hardware, 0, 0, 0, 0, *plan], float), (None, True)
+        hardware = self.row[POWER], self.battery.kwh, self.battery.efficiency
+        commands = self._lag, *self.row[_COMMANDS:_IS_TRUSTED].tolist()
+        self.row = np.array([*reading[:3], *hardware, 0, 0, 0, *commands, *plan], float)
+        self._running = None, True
 
     def note_version(self, machine: FarmMachine, moment: Clocks) -> None:
         """Note the version that it runs. An interval counts as in fallback only if all of it was."""
@@ -128,38 +135,35 @@ class SimulatedSite:
 
 
 def warm_up_sites() -> None:
-    """Compile a site's steps, so that forked farms share one copy."""
+    """Compile a site's `step`, so that forked farms share one copy."""
     row = np.ones(_COLUMNS)
-    _run_alone(new_states(1)[0], row, 0.0)
     _obey(row, _figures(row, 0.0)[0], True)
 
 
-# These three are not cached: numba would keep an old `turn` inside them after its own file had changed.
+# It is not cached: numba would keep an old `turn` inside it after that function's own file had changed.
 @numba.njit
-def step_sites(states, rows, now_s, level, firm_only):  # type: ignore[no-untyped-def]
-    """One step of every site, given their controllers' states. Returns the batteries' total kW."""
+def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignore[no-untyped-def]
+    """One step of every site, given its controller's state and the `HeardSignal` that it holds.
+
+    It returns the batteries' total kW until the next step, and each farm's report to the live sum: the draw
+    or the battery's power in its sample. That is NaN if the farm has no link, or no sound reading.
+    """
+    total_kw, reports_kw = 0.0, np.full(len(rows), np.nan)
     for site in range(len(rows)):
-        _step(states[site], rows[site], now_s, level if rows[site, HEARS] else NO_SIGNAL, firm_only)
-    return rows[:, POWER].sum()
-
-
-@numba.njit
-def _run_alone(state, row, first_s):  # type: ignore[no-untyped-def]
-    powers_kw = np.empty(STEPS)
-    for index in range(STEPS):
-        _step(state, row, first_s + index * STEP_S, NO_SIGNAL, False)
-        powers_kw[index] = row[POWER]
-    return powers_kw
-
-
-@numba.njit
-def _step(state, row, now_s, level, firm_only):  # type: ignore[no-untyped-def]
-    plan = to_fixed_tuple(row, _COLUMNS)[_PLAN:]
-    ratings, rest = SiteRatings(*plan[:_RATINGS]), plan[_RATINGS:]
-    targets, rest = Targets(*rest[:_TARGETS]), rest[_TARGETS:]
-    inputs = StepInputs(targets, Bounds(*rest[:_BOUNDS]), BatteryParams(*rest[_BOUNDS:]))
-    verdict = turn(state, (now_s, now_s), _figures(row, now_s), ratings, inputs, level, firm_only)
-    _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
+        state, row, heard = states[site], rows[site], to_fixed_tuple(signals[site], _SIGNAL)
+        inputs = StepInputs(
+            Targets(*to_fixed_tuple(row[_TARGETS_AT:], _TARGETS)),
+            Bounds(*to_fixed_tuple(row[_BOUNDS_AT:], _BOUNDS)),
+            BatteryParams(*to_fixed_tuple(row[_BATTERY_AT:], _BATTERY)),
+        )
+        figures, ratings = _figures(row, now_s), SiteRatings(*to_fixed_tuple(row[_RATINGS_AT:], _RATINGS))
+        signal = HeardSignal(*heard[:-1], heard[-1] != 0)  # type: ignore[call-arg]
+        verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
+        _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
+        total_kw += row[POWER]
+        if is_linked[site] and verdict <= HUGE_IMPORT and row[_IS_TRUSTED]:
+            reports_kw[site] = figures[0] if is_draw else figures[2]
+    return total_kw, reports_kw
 
 
 @numba.njit(cache=True)
@@ -171,7 +175,11 @@ def _figures(row, now_s):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True)
 def _obey(row, setpoint_kw, is_believed):  # type: ignore[no-untyped-def]
-    load_kw, row[IS_BELIEVED] = row[DEMAND] - row[SOLAR] if setpoint_kw else 0.0, is_believed
+    for age in range(int(row[_LAG]), 0, -1):
+        row[_COMMANDS + age] = row[_COMMANDS + age - 1]
+    row[_COMMANDS], row[IS_BELIEVED] = setpoint_kw, is_believed
+    setpoint_kw, load_kw = row[_COMMANDS + int(row[_LAG])], row[DEMAND] - row[SOLAR]
+    load_kw = 0.0 if np.isnan(load_kw) else load_kw
     row[POWER], row[STORED] = run_battery(
         setpoint_kw, load_kw, row[STORED], row[KWH], row[EFFICIENCY], STEP_S
     )

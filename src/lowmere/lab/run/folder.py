@@ -28,7 +28,7 @@ from lowmere.core.protocol.records import Evidence
 from lowmere.errors import UserError
 from lowmere.lab.cluster.control_messages import Adoption
 from lowmere.lab.fleet.folder import Fleet, read_fleet
-from lowmere.lab.plant.feeder_meter import SignalRow
+from lowmere.lab.plant.signal_log import SignalRow
 from lowmere.lab.run.history import HISTORY_FOLDER, STORE
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import FinalStoreState, OperatorActionLog
@@ -37,7 +37,7 @@ from lowmere.runtime.clock import INTERVAL_S
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 RUN_FORMAT = 2  # of the evidence, the history and the fleet's digest. Up to 0.4.1 a run stated none.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
-SIGNAL = "signal.parquet"  # a `SignalRow` for each interval of each metered feeder
+SIGNAL = "signal.parquet"  # a `SignalRow` for each interval of each feeder
 LOGS = "logs"
 OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
 OPERATIONS = "operations.json"  # what those commands did, if any were given
@@ -89,10 +89,7 @@ _ROUNDS = pa.schema(
 _ADOPTIONS = pa.schema(
     {"site_id": pa.string(), "version": pa.int64(), "policy_sha256": pa.string(), "held_s": pa.float64()}
 )
-_SIGNAL = pa.schema(
-    {"feeder_id": pa.string(), "time": pa.timestamp("ms", "UTC")}
-    | dict.fromkeys(SignalRow._fields, pa.float64())
-)
+_SIGNAL_KEYS = {"feeder_id": pa.string(), "time": pa.timestamp("ms", "UTC")}
 
 
 class RunFolder:
@@ -111,7 +108,7 @@ class RunFolder:
         self.operations: OperatorActionLog = ()
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
-        self._signal: list[tuple[object, ...]] = []
+        self._signal: list[dict[str, object]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
         source = (str(fleet.folder), fleet.sha256()) if fleet.folder else (None, None)
         self._manifest = {"format": RUN_FORMAT, "fleet": source[0], "fleet_sha256": source[1], **manifest}
@@ -137,8 +134,8 @@ class RunFolder:
         self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
 
     def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
-        """File a metered feeder's readings and live signal in one interval."""
-        self._signal.append((feeder_id, interval * INTERVAL_S * 1000, *row))
+        """File a feeder's readings and live signal in one interval."""
+        self._signal.append({"feeder_id": feeder_id, "time": interval * INTERVAL_S * 1000, **row})
 
     def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
         """File versions that a farm has saved."""
@@ -179,8 +176,8 @@ class RunFolder:
         pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
         pq.write_table(self.rounds(), self.path / "rounds.parquet")
         if self._signal:
-            columns = [list(column) for column in zip(*self._signal, strict=True)]
-            pq.write_table(pa.table(columns, schema=_SIGNAL), self.path / SIGNAL)
+            types = {name: _SIGNAL_KEYS.get(name, pa.float64()) for row in self._signal for name in row}
+            pq.write_table(pa.Table.from_pylist(self._signal, pa.schema(types)), self.path / SIGNAL)
         if self._adoptions:
             pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
         self._write_manifest({"finished": True, **results})

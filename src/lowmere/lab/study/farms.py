@@ -11,15 +11,14 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved
 from lowmere.core.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
-from lowmere.lab.fleet.faults import SiteFaults
+from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
-from lowmere.lab.plant.site import HEARS, SimulatedSite, warm_up_sites
+from lowmere.lab.plant.site import SimulatedSite, battery_lag_s
 from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")
@@ -37,14 +36,12 @@ class FarmAnswer(NamedTuple):
 class StudyFarm:
     """One farm of a study: its real machine, its simulated site and its faults."""
 
-    def __init__(self, fleet: Fleet, identity: Identity, fault_seed: int) -> None:
+    def __init__(self, fleet: Fleet, identity: Identity, faults: Faults) -> None:
         site_id = identity.card.site_id
         site, row = fleet.site(site_id), fleet.row(site_id)
-        self.is_metered, self.is_deaf = fleet.feeder_of(site_id).metered, False
-        self.faults = FarmFaults(site_id, fault_seed)
-        self.site = SimulatedSite(
-            site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
-        )
+        self.faults = FarmFaults(site_id, faults.seed)
+        traces = fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
+        self.site = SimulatedSite(site.battery, *traces, battery_lag_s(fleet.feeder_of(site_id), faults))
         self.machine = FarmMachine(site, identity, Saved(site=site))
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
@@ -68,29 +65,21 @@ class StudyFarm:
             sent += [actual] * (2 if self.faults.repeats(actual) else 1)
         return not (reply and self.faults.drops_at(reply))
 
-    def run_alone(self, interval: int) -> None:
-        """Run an interval of a feeder with no meter."""
-        self.site.run_alone(self.machine, Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval)
-        self.site.end(self.machine, interval, self.site.row)
-
-    def plan(self, interval: int, round: int) -> Floats:
-        """Its row for an interval of a metered feeder. It obeys signals only with that round's outcome."""
-        row = self.site.plan(self.machine, Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval)
-        row[HEARS] = self.machine.heard_round == round and not self.is_deaf
-        return row
-
 
 class FarmBatch:
     """The farms of one process."""
 
-    def __init__(self, fleet: Fleet, identities: Sequence[Identity], fault_seed: int) -> None:
-        self.farms = {each.card.site_id: StudyFarm(fleet, each, fault_seed) for each in identities}
+    def __init__(self, fleet: Fleet, identities: Sequence[Identity], faults: Faults) -> None:
+        self.farms = {each.card.site_id: StudyFarm(fleet, each, faults) for each in identities}
+
+    def call(self, method: Callable[..., list[T]], *arguments: object) -> list[T]:
+        """As `ForkedBatches.call`, for a study that has no other process."""
+        return method(self, *arguments)
 
     def begin(self, round: int, faults: dict[str, SiteFaults]) -> list[None]:
         """Give each farm its faults for a round."""
         for site_id, farm in self.farms.items():
             farm.faults.begin(round, faults[site_id])
-            farm.is_deaf = faults[site_id].deaf or faults[site_id].cut_off
         return []
 
     def deliver(self, now_s: float, mail: Mail) -> list[FarmAnswer]:
@@ -107,18 +96,18 @@ class FarmBatch:
             FarmAnswer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()
         ]
 
-    def plan(self, interval: int, round: int) -> list[tuple[str, list[float]]]:
-        """The row of each farm on a metered feeder."""
+    def plan(self, interval: int) -> list[tuple[str, bytes]]:
+        """Each farm's row for an interval. Bytes cross a pipe ten times as fast as small arrays."""
+        moment = Clocks(interval * INTERVAL_S, interval * INTERVAL_S)
         farms = self.farms.items()
-        return [(site_id, farm.plan(interval, round).tolist()) for site_id, farm in farms if farm.is_metered]
+        return [
+            (site_id, farm.site.plan(farm.machine, moment, interval).tobytes()) for site_id, farm in farms
+        ]
 
-    def run(self, interval: int, rows: dict[str, list[float]]) -> list[None]:
-        """Give each such farm its row as the interval's steps have left it. The others run it now."""
+    def end(self, interval: int, rows: dict[str, bytes]) -> list[None]:
+        """Give each farm its row as the interval's steps have left it."""
         for site_id, farm in self.farms.items():
-            if farm.is_metered:
-                farm.site.end(farm.machine, interval, np.array(rows[site_id]))
-            else:
-                farm.run_alone(interval)
+            farm.site.end(farm.machine, interval, np.frombuffer(rows[site_id]))
         return []
 
     def take_hour(self) -> list[tuple[str, tuple[Dispatch, ...]]]:
@@ -126,7 +115,7 @@ class FarmBatch:
         return [(site_id, farm.site.take_hour()) for site_id, farm in self.farms.items()]
 
 
-class FarmBatches:
+class ForkedBatches:
     """The processes that hold a study's farms."""
 
     def __init__(self, pipes: Sequence[Connection]) -> None:
@@ -140,23 +129,28 @@ class FarmBatches:
         return [each for pipe in self._pipes for each in pipe.recv()]
 
 
+FarmBatches = FarmBatch | ForkedBatches
+
+
 @contextmanager
-def forked_batches(
-    fleet: Fleet, identities: Sequence[Identity], fault_seed: int, count: int
+def farm_batches(
+    fleet: Fleet, identities: Sequence[Identity], faults: Faults, count: int
 ) -> Iterator[FarmBatches]:
-    """Fork `count` processes, share the farms among them, and kill them on leaving."""
+    """Share the farms among `count` processes. If that is over one, fork them, and kill them on leaving."""
+    if count == 1:
+        yield FarmBatch(fleet, identities, faults)
+        return
     warm_up()
-    warm_up_sites()
     context, pipes, processes = multiprocessing.get_context("fork"), list[Any](), []
     try:
         for index in range(count):
             ours, theirs = context.Pipe()
             pipes.append(ours)
-            arguments = theirs, pipes, fleet, identities[index::count], fault_seed
+            arguments = theirs, pipes, fleet, identities[index::count], faults
             processes.append(context.Process(target=_serve, args=arguments))
             processes[-1].start()
             theirs.close()
-        yield FarmBatches(pipes)
+        yield ForkedBatches(pipes)
     finally:
         for process in processes:
             process.kill()
@@ -168,12 +162,12 @@ def _serve(
     inherited: list[Connection],
     fleet: Fleet,
     identities: Sequence[Identity],
-    fault_seed: int,
+    faults: Faults,
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for other in inherited:
         other.close()  # Or we would never see the study die.
-    batch = FarmBatch(fleet, identities, fault_seed)
+    batch = FarmBatch(fleet, identities, faults)
     with suppress(EOFError, ConnectionError):
         while True:
             method, arguments = pipe.recv()

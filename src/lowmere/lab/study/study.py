@@ -5,19 +5,16 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
-from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
-from lowmere.core.live.controller import FeederController
-from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Identity
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
-from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.publisher import signed_alone
 from lowmere.core.protocol.owner.round import RoundMachine
@@ -29,9 +26,7 @@ from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.plant.feeder_meter import simulated_meters
-from lowmere.lab.plant.metered_feeder import MeteredFeeder
-from lowmere.lab.plant.site import HEARS, step_sites
+from lowmere.lab.plant.feeder_load import feeder_loads
 from lowmere.lab.run.folder import RunFolder
 from lowmere.lab.run.scenario import (
     announced_in_mid_round,
@@ -42,7 +37,8 @@ from lowmere.lab.run.scenario import (
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
-from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_batches
+from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
+from lowmere.lab.study.live_feeder import LiveFeeder
 from lowmere.runtime.clock import INTERVAL_S
 
 
@@ -65,39 +61,35 @@ class Study:
         check_request(fleet, options.rule, options.rounds)
         self.rounds = options.rounds or fleet.rounds
         self._fleet, self._options, self._faults = fleet, options, faults
-        self.folder = self._run = RunFolder(
-            out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds}
-        )
+        manifest = vars(options) | {"rounds": self.rounds, "faults": msgspec.to_builtins(faults)}
+        self.folder = self._run = RunFolder(out.resolve(), fleet, self.rounds, manifest)
         self._tariff = tariff_days(fleet)
         self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
         self._now = time.time()  # A wait takes no time here: it only moves this on.
         self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
         self._identities = {site_id: self._identity(site_id, enrolment) for site_id in fleet.site_ids}
-        self._feedback = {feeder.feeder_id: FeederController() for feeder in fleet.feeders}
+        terms, loads = (
+            {each.feeder_id: self._terms(each) for each in fleet.feeders},
+            feeder_loads(fleet, faults),
+        )
+        self.live = {
+            feeder_id: LiveFeeder(each.feeder, faults, loads[feeder_id], each.noise_kw, options.seed)
+            for feeder_id, each in terms.items()
+        }
         self._owners = {
-            feeder.feeder_id: RoundMachine(
-                self._now,
-                self._terms(feeder),
-                self._own,
-                None,
-                (),
-                metering=self._feedback[feeder.feeder_id].metering,
+            feeder_id: RoundMachine(
+                self._now, each, self._own, None, (), measure=self.live[feeder_id].controller.measured
             )
-            for feeder in fleet.feeders
+            for feeder_id, each in terms.items()
         }
-        self._outcomes: dict[str, Outcome] = {}  # each feeder's last
-        self._metered = {
-            feeder.feeder_id: MeteredFeeder(self._feedback[feeder.feeder_id], meters)
-            for feeder, meters in simulated_meters(fleet, faults)
-        }
-        # The control states of the farms that are stepped in this process.
-        self._states = {each.feeder_id: new_states(len(each.sites)) for each in fleet.feeders if each.metered}
+        self.farms: dict[str, StudyFarm] = {}  # while it runs, if they are in this process
 
     def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
         """Play every round, calling `on_round` with 0 and then after each, and return the summary."""
         identities = list(self._identities.values())
         processes = self._options.processes or _processes(len(identities))
-        with forked_batches(self._fleet, identities, self._faults.seed, processes) as batches:
+        with farm_batches(self._fleet, identities, self._faults, processes) as batches:
+            self.farms = batches.farms if isinstance(batches, FarmBatch) else {}
             on_round(0)
             for round in range(1, self.rounds + 1):
                 self._begin(batches, round)
@@ -119,6 +111,7 @@ class Study:
             elif site_id not in owner.participants.present:
                 owner.joined(self._now, card)
         for feeder_id, owner in self._owners.items():
+            self.live[feeder_id].begin(faults)
             first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
             owner.begin(
                 round, outlook_at(first, owner.config.feeder.cap_kw, self._tariff, caps), owner.config
@@ -132,11 +125,8 @@ class Study:
                     if isinstance(entry, Decided):
                         entry = signed_alone(entry, self._own)
                     owner.stored(self._now, entry)
-                    self._feedback[owner.config.feeder.feeder_id].follow(*owner.news())
+                    self.live[owner.config.feeder.feeder_id].controller.follow(*owner.news())
                     if isinstance(entry, Decided):
-                        self._outcomes[owner.config.feeder.feeder_id] = decode(
-                            entry.head.outcome.body, Outcome
-                        )
                         self._run.add_round(entry.evidence, began_s)
             if self._exchange(batches, first_interval_of(self._fleet, round)):
                 continue
@@ -145,20 +135,17 @@ class Study:
             self._now = min(owner.wake_s for owner in owners)
 
     def _run_hour(self, batches: FarmBatches, round: int) -> None:
-        """A metered feeder's farms plan in their own processes, and are then stepped together in this one."""
+        """Farms plan in their own processes, and each feeder's are then stepped together in this one."""
         first = first_interval_of(self._fleet, round)
-        for feeder_id, metered in self._metered.items():
-            metered.follow(self._outcomes[feeder_id])
         for interval in range(first, first + INTERVALS_PER_HOUR):
             self._announce_caps(batches, round, interval)
-            planned = dict(batches.call(FarmBatch.plan, interval, round))
-            for feeder_id, metered in self._metered.items():
-                site_ids = [site.site_id for site in self._owners[feeder_id].config.feeder.sites]
-                rows = np.array([planned[site_id] for site_id in site_ids])
-                signal = metered.run_interval(interval, partial(step_sites, self._states[feeder_id], rows))
-                self._run.add_signal(feeder_id, interval, signal)
-                planned |= dict(zip(site_ids, rows[:, :HEARS].tolist(), strict=True))
-            batches.call(FarmBatch.run, interval, planned)
+            planned = dict(batches.call(FarmBatch.plan, interval))
+            for feeder_id, live in self.live.items():
+                site_ids = [site.site_id for site in live.sites]
+                rows = np.array([np.frombuffer(planned[site_id]) for site_id in site_ids], ndmin=2)
+                self._run.add_signal(feeder_id, interval, live.run_interval(interval, rows[: len(site_ids)]))
+                planned |= {site_id: row.tobytes() for site_id, row in zip(site_ids, rows, strict=False)}
+            batches.call(FarmBatch.end, interval, planned)
         for site_id, hour in batches.call(FarmBatch.take_hour):
             self._run.add_hour(site_id, round, hour)
 
@@ -170,7 +157,7 @@ class Study:
                 owner.set_overrides(Overrides(share_through=round))
             first, feeder = first_interval_of(self._fleet, round), owner.config.feeder
             owner.revise(feeder, outlook_at(first, feeder.cap_kw, self._tariff, caps, known_at=interval))
-            self._feedback[feeder_id].follow(*owner.news())
+            self.live[feeder_id].controller.follow(*owner.news())
             self._exchange(batches, interval)
 
     def _exchange(self, batches: FarmBatches, interval: int) -> bool:

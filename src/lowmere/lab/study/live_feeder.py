@@ -1,0 +1,97 @@
+"""One feeder's live loop in a study: all its farms' control steps, its live sum or meters, and its owner.
+
+At every step:
+
+    farms    take a sample and the last signal that they heard, and set their batteries
+    sum      adds up those samples, with the real ranges, rounding, carrying and noise, but with no pads
+    meters   read the draw
+    owner    decides the next signal, which its recipients hear unless they are deaf or away
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from lowmere.core.control.grant import NO_SIGNAL
+from lowmere.core.control.tracking import new_states
+from lowmere.core.grid.arrays import Bools, Floats
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.status import LiveStatus
+from lowmere.core.protocol.messages import Pong
+from lowmere.core.protocol.signal import SignalReceiver, signal_of
+from lowmere.core.secagg.live.values import PlainSum, Quantity
+from lowmere.lab.fleet.faults import Faults, SiteFaults
+from lowmere.lab.plant.farm_faults import Spoiler
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad, seeded
+from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
+from lowmere.lab.plant.signal_log import SignalRow, signal_row
+from lowmere.lab.plant.site import battery_lag_s, step_sites
+
+_ROUND_STEPS = INTERVALS_PER_HOUR * STEPS
+
+
+class LiveFeeder:
+    """Joins the real `FeederController` to its farms' compiled steps. Arrays are by installed farm."""
+
+    def __init__(self, feeder: Feeder, faults: Faults, load: FeederLoad, noise_kw: float, seed: int) -> None:
+        """`noise_kw` is the live sum's, and `seed` the study's."""
+        self.controller, self._feeder, self._load = FeederController(), feeder, load
+        self.sites = feeder.installed_sites
+        self._meters = SimulatedMeters(feeder, faults, load)
+        self._noise_kw, self._rng = noise_kw, seeded("live sum", seed, feeder.feeder_id)
+        self._sum: PlainSum | None = None
+        self._receiver = SignalReceiver(feeder.feeder_id, ())  # It rounds and dates a signal for all farms.
+        self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
+        self.states = new_states(len(self.sites))
+        self.states["response_s"] = response_s = STEP_S + battery_lag_s(feeder, faults)
+        self.controller.enrol(meter_names(feeder))
+        for site in self.sites:
+            self.controller.responses.report(site.site_id, response_s)
+        self.begin({site.site_id: SiteFaults() for site in self.sites})
+
+    def begin(self, faults: Mapping[str, SiteFaults]) -> None:
+        """Take a round's faults."""
+        farms = [faults[site.site_id] for site in self.sites]
+        self._is_linked: Bools = np.tile([not farm.cut_off for farm in farms], (_ROUND_STEPS, 1))  # by step
+        for row, farm in enumerate(farms):
+            if farm.away_from_s is not None:
+                self._is_linked[:, row] = [not farm.is_away(STEP_S * step) for step in range(_ROUND_STEPS)]
+        self._can_hear = self._is_linked & [not farm.deaf for farm in farms]
+        self._spoilers = [(row, Spoiler(farm.spoil)) for row, farm in enumerate(farms) if farm.spoil]
+
+    def run_interval(self, interval: int, rows: Floats) -> SignalRow:
+        """Step the farms' `rows`, which `SimulatedSite.plan` gave, through an interval."""
+        first_step = (interval - self._load.first_interval) % INTERVALS_PER_HOUR * STEPS
+        statuses = [
+            self._step(float(interval * INTERVAL_S + step * STEP_S), first_step + step, rows)
+            for step in range(STEPS)
+        ]
+        return signal_row(statuses)
+
+    def _step(self, now_s: float, step: int, rows: Floats) -> LiveStatus:
+        controller, is_linked = self.controller, self._is_linked[step]
+        is_draw = controller.quantity == Quantity.DRAW
+        battery_kw, reports_kw = step_sites(self.states, rows, self._heard, now_s, is_linked, is_draw)
+        self._take_sum(now_s, reports_kw)
+        for meter_id, measured_s, kw in self._meters.read(now_s, battery_kw):
+            controller.read(now_s, meter_id, measured_s, kw)
+        is_due = is_draw or controller.is_due(now_s)
+        if is_due and (decision := controller.tick(now_s, is_linked)):
+            self._receiver.take(now_s, signal_of(decision, 0, now_s))
+            if self._receiver.needs_sync(now_s):
+                self._receiver.synchronised(Pong(now_s, 0, now_s))
+            self._heard[controller.recipients & self._can_hear[step]] = self._receiver.held
+        return controller.status(now_s)
+
+    def _take_sum(self, now_s: float, reports_kw: Floats) -> None:
+        ranges = self.controller.ranges
+        assert ranges
+        self._sum = self._sum or PlainSum(ranges, self._noise_kw, self._rng)
+        self._sum.ranges = ranges
+        for row, spoiler in self._spoilers:
+            reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
+        if reading := self._sum.tick(int(now_s) // STEP_S, now_s, reports_kw):
+            step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
+            self.controller.read_sum(now_s, reading._replace(total_kw=reading.total_kw + step_kw))
