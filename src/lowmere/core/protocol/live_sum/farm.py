@@ -4,7 +4,7 @@ import hashlib
 import math
 import os
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
@@ -28,7 +28,6 @@ from lowmere.core.secagg.live.client import Entropy, Pads
 from lowmere.core.secagg.live.keeper import Keeper
 from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
 from lowmere.core.secagg.live.values import (
-    CARRY_TICKS,
     NOISE_WORDS,
     Quantity,
     is_summable,
@@ -41,33 +40,28 @@ from lowmere.core.secagg.masks import Keyring, Refusal
 from lowmere.core.secagg.proof import warm_up_proofs
 from lowmere.core.secagg.ranges import Integers
 
-SAMPLE_LIFE_S = 5.0  # An older sample is no reading.
 _MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
 
 T = TypeVar("T")
 
 
-class Reported(NamedTuple):
-    """The sample with which a farm answered a poll."""
-
-    uptime_s: float
-    draw_kw: float
-    battery_kw: float
-
-
 class FarmLiveSum:
     """Hands in stocks, answers polls from its last sound sample, and keeps when it is asked to."""
 
-    def __init__(self, card: SignedMaskKey, keyring: Keyring, least_noise_kw: float) -> None:
-        self.card, self.keyring, self._least_noise_kw = card, keyring, least_noise_kw
+    def __init__(
+        self,
+        card: SignedMaskKey,
+        keyring: Keyring,
+        least_noise_kw: float,
+        read_kw: Callable[[float], tuple[float, float] | None],
+    ) -> None:
+        """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
+        self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
         self.entropy: Entropy = os.urandom
-        self.sample_life_s = SAMPLE_LIFE_S
         # The seam for faults. Each is given an honest value, and returns the one that is used.
         self.kw_hook: Callable[[Quantity, float], float] | None = None
         self.level_hook: Callable[[int], int] | None = None
         self.pads_hook: Callable[[Integers], Integers] | None = None
-        self._sample: Reported | None = None
-        self._reported: dict[int, Reported] = {}  # by tick
         self._stocks: dict[int, tuple[int, Pads]] = {}  # by epoch, with their names
         self._nonce = b""
         self._kept: dict[int, tuple[Keeper, dict[bytes, StockSketch]]] = {}  # by epoch, with its answers
@@ -77,14 +71,6 @@ class FarmLiveSum:
         """What it tells an owner on connecting."""
         self._nonce = self._nonce or self.entropy(NONCE_BYTES)
         return Ready(self._nonce, tuple(name for name, _ in self._stocks.values()))
-
-    def sampled(self, sample: Reported | None) -> None:
-        """Take the latest sample, or None if that was not sound."""
-        self._sample = sample
-
-    def reported(self, tick: int) -> Reported | None:
-        """The sample with which it answered this poll, for as long as a sum may carry that."""
-        return self._reported.get(tick)
 
     def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
         """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
@@ -115,19 +101,16 @@ class FarmLiveSum:
         for held in self._stocks, self._kept:
             for epoch in held.keys() - poll.epochs:
                 del held[epoch]
-        sample, ciphers, beyond = self._sample, {}, 0
-        if not sample or uptime_s > sample.uptime_s + self.sample_life_s:
+        sample, ciphers, beyond = self.read_kw(uptime_s), {}, 0
+        if not sample:
             return Report(poll.tick, {}, 0)
         for name, pads in self._stocks.values():
             quantity = pads.terms.quantity
-            kw = sample.draw_kw if quantity == Quantity.DRAW else sample.battery_kw
-            kw = self.kw_hook(quantity, kw) if self.kw_hook else kw
+            kw = self.kw_hook(quantity, sample[quantity]) if self.kw_hook else sample[quantity]
             if pads.can_report(poll.tick) and math.isfinite(kw):
                 level = pads.level(poll.tick, kw)
                 ciphers[name] = pads.spend(poll.tick, self.level_hook(level) if self.level_hook else level)
                 beyond = steps_beyond(float(kw), pads.range.high_kw) if quantity == Quantity.DRAW else 0
-        if ciphers:
-            _put(self._reported, poll.tick, sample, CARRY_TICKS + 2)
         return Report(poll.tick, ciphers, beyond)
 
     def _sketch(self, query: StockQuery) -> StockSketch:

@@ -1,0 +1,176 @@
+"""A live sum in memory: the real machines, with every message encoded, on a network that misbehaves."""
+
+import heapq
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.live_sum.epoch import SumPlan
+from lowmere.core.protocol.live_sum.farm import FarmLiveSum
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Poll
+from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
+from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading
+from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.core.secagg.masks import Keyring, Refusal
+
+ENROLMENT = bytes(range(32))
+START_S = 1.8e9
+ONE_WAY_S = 0.05
+LOW_KW, HIGH_KW = -27, 100  # so that a level is 1 kW
+
+
+class Farm:
+    """One farm. `tamper` may change or drop each of its replies."""
+
+    def __init__(self, feeder: "Feeder", place: int) -> None:
+        self.feeder, self.place, self.site_id = feeder, place, f"farm-{place:04}"
+        self.secret = feeder.rng.bytes(32)
+        self.card = sign_card(ENROLMENT, self.site_id, "f", mask_public_key(self.secret))
+        self.keyring = Keyring(self.secret, self.card, public_key(ENROLMENT))
+        self.tamper: Callable[[LiveFromFarm], LiveFromFarm | None] = lambda reply: reply
+        self.line = 0  # Each connection has its own number, and 0 is none.
+        self.is_silent = False  # Its line is down, but the owner has not been told.
+        self.free_s = {True: 0.0, False: 0.0}  # by direction, since a connection keeps its order
+        self.sent_kw: dict[int, float] = {}  # by tick
+        self.restart()
+
+    def restart(self) -> None:
+        self.machine = FarmLiveSum(self.card, self.keyring, 0.0, self._read)
+        self.machine.entropy = self.feeder.rng.bytes
+
+    def _read(self, uptime_s: float) -> tuple[float, float] | None:
+        kw = self.feeder.kw[self.place]
+        return None if math.isnan(kw) else (kw, self.feeder.battery_kw[self.place])
+
+    def hear(self, message: LiveToFarm) -> LiveFromFarm | None:
+        if isinstance(message, Poll):
+            self.sent_kw[message.tick] = self.feeder.kw[self.place]
+        try:
+            reply = self.machine.received(self.feeder.now_s, message)
+        except Refusal as refusal:
+            self.feeder.refusals.append((self.site_id, str(refusal)))
+            return None
+        return reply and self.tamper(reply)
+
+
+class Feeder:
+    """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact."""
+
+    def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0) -> None:
+        self.rng, self.now_s, self.fence = np.random.default_rng(seed), START_S, 0
+        self.farms = [Farm(self, place) for place in range(count)]
+        self.by_id = {farm.site_id: farm for farm in self.farms}
+        ranges = Ranges.of_draws(np.full(count, LOW_KW), np.full(count, HIGH_KW))
+        self.plan = SumPlan(tuple(self.by_id), ranges, noise_kw)
+        self.kw, self.battery_kw = np.zeros((2, count))
+        self.next_kw: Callable[[], np.ndarray] = lambda: self.rng.integers(LOW_KW, HIGH_KW + 1, count) * 1.0
+        self.delay_s: Callable[[Farm, LiveFromFarm], float] = lambda farm, reply: 0.0  # of a reply, extra
+        self.readings: list[SumReading] = []
+        self.read_s: list[float] = []
+        self.refusals: list[tuple[str, str]] = []
+        self.log: list[tuple[str, LiveToFarm | LiveFromFarm]] | None = None
+        self.polls, self.bytes, self.messages = 0, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
+        self._events: list[tuple[float, int, Callable[[], None]]] = []
+        self._numbers = itertools.count(1)
+        self.new_owner()
+        for farm in self.farms:
+            self.connect(farm)
+
+    def new_owner(self) -> None:
+        """Replace the owner. Every connection is lost."""
+        self.fence += 1
+        self.owner = OwnerLiveSum("f", self.fence, self.now_s)
+        self.owner.follow(self.now_s, self.plan)
+        for farm in self.farms:
+            farm.line = 0
+
+    def follow(self, plan: SumPlan) -> None:
+        self.plan = plan
+        self.owner.follow(self.now_s, plan)
+        self._flush()
+
+    def connect(self, farm: Farm) -> None:
+        farm.line, farm.is_silent, farm.free_s = next(self._numbers), False, {True: 0.0, False: 0.0}
+        self.owner.joined(self.now_s, farm.card, farm.machine.ready())
+        self._flush()
+
+    def disconnect(self, farm: Farm) -> None:
+        farm.line = 0
+        self.owner.left(self.now_s, farm.site_id)
+        self._flush()
+
+    def reboot(self, farm: Farm, down_s: float) -> None:
+        self.disconnect(farm)
+        farm.restart()
+        self.after(down_s, lambda: self.connect(farm))
+
+    def after(self, wait_s: float, action: Callable[[], None]) -> None:
+        heapq.heappush(self._events, (self.now_s + wait_s, next(self._numbers), action))
+
+    def keepers(self) -> list[list[Farm]]:
+        """Those of the epoch in use."""
+        groups = self.owner.epochs[0].terms.groups
+        return [[self.by_id[seat.card.site_id] for seat in group] for group in groups]
+
+    def run(self, ticks: float) -> list[SumReading]:
+        """Let so many ticks pass, and return their readings."""
+        until_s, before = self.now_s + ticks * TICK_S, len(self.readings)
+        while (next_s := min(self.owner.wake_s, self._events[0][0] if self._events else math.inf)) < until_s:
+            self.now_s = max(self.now_s, next_s)
+            if self._events and self._events[0][0] <= self.now_s:
+                heapq.heappop(self._events)[2]()
+            else:
+                self.owner.advance(self.now_s)
+                self._flush()
+        self.now_s = until_s
+        return self.readings[before:]
+
+    def error_kw(self, reading: SumReading, without: Farm | None = None) -> float:
+        """The reading's total, less what its counted farms really drew when they were polled."""
+        counted = [
+            each for each in self.farms if reading.age[each.place] != NOT_COUNTED and each is not without
+        ]
+        true_kw = sum(farm.sent_kw[reading.tick - int(reading.age[farm.place])] for farm in counted)
+        return round((reading.total_kw - true_kw) * TOP_LEVEL) / TOP_LEVEL
+
+    def send(self, farm: Farm, reply: LiveFromFarm) -> None:
+        """Send a message from a farm to the owner."""
+        data = self._noted(farm, reply, encode(reply))
+
+        def arrive() -> None:
+            if reading := self.owner.received(self.now_s, farm.site_id, decode(data, LiveFromFarm)):
+                self.readings.append(reading)
+                self.read_s.append(self.now_s)
+            self._flush()
+
+        self._carry(farm, True, self.delay_s(farm, reply), arrive)
+
+    def _flush(self) -> None:
+        for site_ids, message in self.owner.outbox():
+            if isinstance(message, Poll):
+                self.polls, self.kw = self.polls + 1, self.next_kw()
+            heard = decode(data := encode(message), LiveToFarm)
+            for farm in map(self.by_id.get, site_ids):
+                self._noted(farm, message, data)
+                self._carry(farm, False, 0.0, lambda farm=farm, heard=heard: self._deliver(farm, heard))
+
+    def _deliver(self, farm: Farm, message: LiveToFarm) -> None:
+        if reply := farm.hear(message):
+            self.send(farm, reply)
+
+    def _carry(self, farm: Farm, is_up: bool, extra_s: float, arrive: Callable[[], None]) -> None:
+        if (line := farm.line) and not farm.is_silent:
+            farm.free_s[is_up] = at_s = max(farm.free_s[is_up], self.now_s + ONE_WAY_S + extra_s)
+            heapq.heappush(self._events, (at_s, next(self._numbers), lambda: farm.line == line and arrive()))
+
+    def _noted(self, farm: Farm, message: LiveToFarm | LiveFromFarm, data: bytes) -> bytes:
+        if farm.line:
+            self.bytes[farm.site_id, type(message).__name__] += len(data)
+            self.messages[farm.site_id, type(message).__name__] += 1
+        if self.log is not None:
+            self.log.append((farm.site_id, message))
+        return data

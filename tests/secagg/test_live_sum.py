@@ -1,0 +1,283 @@
+"""The live sum's machines together, under honest faults: every sum is exact, and few are lost."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from tests.secagg.live_rig import HIGH_KW, LOW_KW, Feeder
+
+from lowmere.core.protocol.live_sum.epoch import SumPlan
+from lowmere.core.protocol.live_sum.messages import Deal, Report, TickEntry
+from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM
+from lowmere.core.secagg.live.values import (
+    CARRY_TICKS,
+    LATE_TICKS,
+    NOT_COUNTED,
+    TICK_S,
+    PlainSum,
+    Quantity,
+    Ranges,
+    SumReading,
+)
+
+
+def assert_exact(feeder: Feeder) -> None:
+    assert feeder.readings
+    assert {feeder.error_kw(reading) for reading in feeder.readings} == {0}
+
+
+def longest_gap_s(feeder: Feeder) -> float:
+    return np.diff([*feeder.read_s, feeder.now_s]).max()
+
+
+def not_a_keeper(feeder: Feeder):
+    return next(farm for farm in feeder.farms if farm.site_id not in feeder.owner.epochs[0].seats)
+
+
+def test_every_tick_gives_the_exact_sum_of_all_farms_across_epochs():
+    feeder = Feeder()
+    readings = feeder.run(2 * EPOCH_TICKS + 20)
+    assert_exact(feeder)
+    assert np.diff([each.tick for each in readings]).tolist() == [1] * (2 * EPOCH_TICKS + 19)
+    assert not np.any([each.age for each in readings])
+    assert (feeder.owner.deals, feeder.refusals) == (3, [])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sums_are_exact_under_reboots_reconnections_repeated_deals_and_late_messages(seed):
+    feeder = Feeder(24, seed)
+    rng, feeder.log = feeder.rng, []
+    feeder.delay_s = lambda farm, reply: rng.uniform(1, 12) if rng.random() < 0.05 else 0.0
+    for _ in range(500):
+        for farm in (farm for farm in feeder.farms if farm.line):
+            chance = rng.random()
+            if chance < 0.001:
+                feeder.reboot(farm, rng.uniform(1, 120))
+            elif chance < 0.004:
+                feeder.disconnect(farm)
+                feeder.after(rng.uniform(0, 30), lambda farm=farm: feeder.connect(farm))
+            elif chance < 0.006 and (
+                deals := [m for to, m in feeder.log if to == farm.site_id and type(m) is Deal]
+            ):
+                feeder.send(farm, farm.hear(deals[-1]))
+        feeder.run(rng.uniform(0.5, 1.5))
+    assert_exact(feeder)
+    assert len(feeder.readings) > 0.95 * feeder.polls
+    assert np.mean([each.absent.mean() for each in feeder.readings]) < 0.03
+    reports = [(site_id, each) for site_id, each in feeder.log if isinstance(each, Report)]
+    assert max(Counter((id, name, each.tick) for id, each in reports for name in each.ciphers).values()) == 1
+
+
+def test_a_late_farm_is_carried_then_absent_then_dropped_and_counts_again_at_once():
+    feeder = Feeder()
+    feeder.run(3)
+    farm = not_a_keeper(feeder)
+    farm.is_silent = True
+    readings = feeder.run(CARRY_TICKS + 2)
+    ages = [*range(1, CARRY_TICKS + 1), NOT_COUNTED, NOT_COUNTED]
+    assert [each.age[farm.place] for each in readings] == ages
+    assert [each.absent[farm.place] for each in readings] == [age > LATE_TICKS for age in ages]
+    assert [each.least_kw[farm.place] for each in readings] == [LOW_KW] * CARRY_TICKS + [0, 0]
+    feeder.connect(farm)
+    assert feeder.run(1)[0].age[farm.place] == 0
+    assert feeder.messages[farm.site_id, "Stock"] == 1
+    assert_exact(feeder)
+
+
+def test_a_farm_with_no_sound_reading_is_absent_and_holds_no_tick_up():
+    feeder = Feeder()
+    feeder.next_kw = lambda: np.array([np.nan] + [30.0] * 11)
+    reading = feeder.run(5)[-1]
+    assert reading.absent.tolist() == [True] + [False] * 11
+    assert reading.total_kw == pytest.approx(330)
+    assert feeder.read_s[-1] - reading.taken_s < 0.25
+
+
+def test_a_farm_that_restarts_is_counted_again_within_a_tick_until_its_stocks_run_out():
+    feeder = Feeder()
+    feeder.run(3.5)
+    farm, ages = not_a_keeper(feeder), []
+    for _ in range(STOCKS_PER_FARM):
+        feeder.reboot(farm, 1.0)
+        ages.append(feeder.run(1)[0].age[farm.place])
+    assert ages == [0] * (STOCKS_PER_FARM - 1) + [1]
+    assert feeder.run(EPOCH_TICKS)[-1].age[farm.place] == 0
+    assert_exact(feeder)
+
+
+@pytest.mark.parametrize("missing", [0, 3])
+def test_a_new_owner_has_a_sum_within_five_seconds_of_the_farms_coming(missing):
+    feeder = Feeder(24)
+    feeder.run(5.5)
+    feeder.new_owner()
+    came_s, before = feeder.now_s, len(feeder.read_s)
+    for farm in feeder.farms[missing:]:
+        feeder.after(feeder.rng.uniform(0, 1), lambda farm=farm: feeder.connect(farm))
+    first = feeder.run(1)[0]
+    assert feeder.read_s[before] - came_s < 5
+    assert first.absent.sum() == missing
+    assert feeder.error_kw(first) == 0
+
+
+def test_two_keepers_of_a_group_that_restart_cost_no_more_than_a_tick():
+    feeder = Feeder(24)
+    feeder.run(5.8)
+    for farm in feeder.keepers()[0][:2]:
+        feeder.reboot(farm, 120)
+    feeder.run(30)
+    assert longest_gap_s(feeder) < 1.5 * TICK_S
+    assert_exact(feeder)
+
+
+def test_two_keepers_of_a_group_that_fall_silent_are_replaced_after_two_ticks():
+    feeder = Feeder(24)
+    feeder.run(5.8)
+    for farm in feeder.keepers()[0][:2]:
+        farm.is_silent = True
+    feeder.run(30)
+    assert longest_gap_s(feeder) < 3.3 * TICK_S
+    assert feeder.owner.deals == 2
+    assert_exact(feeder)
+
+
+@pytest.mark.parametrize("answers", [0.0, 0.3])
+def test_one_flaky_keeper_costs_no_tick_and_is_replaced(answers):
+    feeder = Feeder(24)
+    feeder.run(3)
+    keeper = feeder.keepers()[1][0]
+    keeper.tamper = lambda reply: reply if type(reply) is Report or feeder.rng.random() < answers else None
+    assert len(feeder.run(80)) == 80
+    assert keeper.site_id not in feeder.owner.epochs[0].seats
+    assert feeder.owner.deals == 2
+
+
+def test_keepers_that_all_keep_failing_cost_one_deal_in_five_minutes():
+    feeder = Feeder(24)
+    for farm in feeder.farms:
+        farm.tamper = lambda reply: reply if type(reply) is Report else None
+    assert not feeder.run(360)
+    assert feeder.owner.deals <= 12 + 4
+
+
+def test_a_feeder_whose_farms_have_no_readings_is_not_dealt_again_and_again():
+    feeder = Feeder()
+    feeder.next_kw = lambda: np.full(12, np.nan)
+    assert not feeder.run(300)
+    assert feeder.owner.deals == 1
+
+
+@pytest.mark.parametrize(("count", "silent"), [(MIN_SUM + 1, 2), (24, 13)])
+def test_keepers_are_not_asked_with_under_eight_fresh_farms_or_under_half(count, silent):
+    feeder = Feeder(count)
+    feeder.run(3)
+    feeder.next_kw, feeder.log = lambda: np.array([np.nan] * silent + [1.0] * (count - silent)), []
+    assert not feeder.run(CARRY_TICKS)
+    assert not any(isinstance(message, TickEntry) for _, message in feeder.log)
+
+
+def test_nine_farms_keep_their_sum_when_any_one_goes():
+    for place in range(9):
+        feeder = Feeder(9)
+        feeder.run(3)
+        feeder.disconnect(feeder.farms[place])
+        assert len(feeder.run(50)) == 50
+        assert_exact(feeder)
+
+
+def test_new_ranges_take_over_with_no_tick_lost_and_a_floor_holds():
+    feeder = Feeder()
+    feeder.next_kw = lambda: np.zeros(12)
+    feeder.run(3)
+    feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([40] + [0] * 11, [HIGH_KW] * 12)))
+    assert [round(each.total_kw) for each in feeder.run(3)] == [40, 40, 40]
+
+
+def test_a_sum_of_draws_ends_at_once_when_batteries_are_to_be_summed():
+    feeder = Feeder()
+    feeder.battery_kw[:] = 50
+    feeder.run(3.002)  # The farms have just been polled.
+    feeder.follow(feeder.plan._replace(ranges=Ranges.of_batteries([50] * 12)))
+    assert {(each.quantity, round(each.total_kw)) for each in feeder.run(3)} == {(Quantity.BATTERY, 600)}
+
+
+def test_a_farm_that_leaves_the_roster_is_in_no_later_sum():
+    feeder = Feeder()
+    feeder.next_kw = lambda: np.full(12, 10.0)
+    feeder.run(3)
+    feeder.follow(SumPlan(feeder.plan.site_ids[1:], Ranges.of_draws([LOW_KW] * 11, [HIGH_KW] * 11), 0.0))
+    assert {(len(each.age), round(each.total_kw)) for each in feeder.run(3)} == {(11, 110)}
+
+
+def test_load_beyond_a_connection_is_told_coarsely_and_never_too_low():
+    feeder = Feeder()
+    feeder.next_kw = lambda: np.array([100, 101, 112, 113, 150, 151, 200, 5000, 0, 0, 0, 0], float)
+    reading = feeder.run(2)[-1]
+    assert reading.beyond_kw.tolist() == [0, 12.5, 12.5, 25, 50, 100, 100, 100, 0, 0, 0, 0]
+    assert reading.total_kw == pytest.approx(8 * HIGH_KW)
+
+
+def test_after_a_pause_reports_are_as_old_as_the_clock_says():
+    feeder = Feeder()
+    last = feeder.run(3)[-1]
+    farm = not_a_keeper(feeder)
+    farm.is_silent, feeder.now_s = True, feeder.now_s + 60
+    reading = feeder.run(0.2)[0]
+    assert reading.age[farm.place] == int((reading.taken_s - last.taken_s) // TICK_S)
+
+
+def test_ticks_go_on_when_the_clock_is_set_back():
+    feeder = Feeder()
+    feeder.run(3)
+    feeder.now_s -= 100
+    for farm in feeder.farms:
+        farm.free_s = {True: 0.0, False: 0.0}
+    feeder.owner.advance(feeder.now_s)
+    assert len(feeder.run(5)) >= 4
+
+
+def test_the_noise_is_centred_new_at_each_tick_and_as_large_as_the_reading_says():
+    feeder = Feeder(noise_kw=22.5)
+    readings = feeder.run(1000)
+    noise_kw = np.array([feeder.error_kw(each) for each in readings])
+    assert abs(noise_kw.mean()) < 3 * 22.5 / np.sqrt(1000)
+    assert noise_kw.std() == pytest.approx(readings[0].noise_kw, rel=0.07)
+    assert abs(np.corrcoef(noise_kw[1:], noise_kw[:-1])[0, 1]) < 0.1
+
+
+def test_the_plain_sum_of_a_study_gives_the_same_readings_as_the_protocol():
+    feeder, count = Feeder(30), 30
+    rng, away = feeder.rng, np.zeros(count, int)
+    ranges = Ranges.of_draws(rng.uniform(-40, 20, count), rng.uniform(30, 300, count))
+    feeder.follow(feeder.plan._replace(ranges=ranges))
+    feeder.next_kw = lambda: np.full(count, np.nan)
+    feeder.run(3.5)
+    feeder.owner.epochs[:-1] = []  # With no readings it has had no tick at which to switch.
+
+    def next_kw() -> np.ndarray:
+        away[:] = np.where(rng.random(count) < 0.03, rng.integers(1, 30, count) ** 2 // 30, away - 1)
+        return np.where(away > 0, np.nan, rng.uniform(-60, 320, count))
+
+    feeder.next_kw, plain = next_kw, PlainSum(ranges, 0.0, rng)
+    for reading in feeder.run(200):
+        stocks = [list(farm.machine._stocks.values())[-1][1] for farm in feeder.farms]
+        kw, dither = np.array(
+            [
+                (f.sent_kw[reading.tick], s.dither(reading.tick))
+                for f, s in zip(feeder.farms, stocks, strict=True)
+            ]
+        ).T
+        expected = plain.tick(reading.tick, reading.taken_s, kw.copy(), dither.copy())
+        for name in SumReading._fields:
+            assert np.array_equal(getattr(reading, name), getattr(expected, name)), name
+    assert len(feeder.readings) == 200
+    assert any(NOT_COUNTED in each.age and each.beyond_kw.any() for each in feeder.readings)
+
+
+def test_the_plain_sum_has_the_same_noise_and_no_bias():
+    plain = PlainSum(Ranges.of_draws([0] * 30, [1000] * 30), 22.5, np.random.default_rng(0))
+    draws_kw = np.random.default_rng(1).uniform(0, 1000, (4000, 30))
+    readings = [plain.tick(tick, 0.0, kw) for tick, kw in enumerate(draws_kw)]
+    errors_kw = [each.total_kw for each in readings] - draws_kw.sum(1)
+    assert abs(errors_kw.mean()) < 3 * readings[0].noise_kw / np.sqrt(4000)
+    assert errors_kw.std() == pytest.approx(readings[0].noise_kw, rel=0.04)
