@@ -1,14 +1,17 @@
 """Sending a feeder meter's readings to whichever worker owns the feeder.
 
 The session stays connected to the owner, its standby and one worker of each replica, and sends readings to
-any that says it is the owner. So a takeover costs no handshake, which would queue behind the feeder's farms,
+any that asks for them as the owner. So a takeover costs no handshake, which would queue behind the feeder's farms,
 and no wait for a paused owner to time out. Farms are too many for that, and use session.py.
+
+An owner that sums the farms' draws asks for no readings, and is told only of an excess: see `Compare`.
 """
 
 import asyncio
 import contextlib
 import math
 import ssl
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
@@ -17,13 +20,16 @@ import aiohttp
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.meter_messages import (
+    Compare,
     Directions,
+    Excess,
     FromMeter,
     MeterPing,
     MeterReceipt,
     MeterRefused,
     MeterRenewed,
     RenewMeter,
+    excess_steps,
     reading_at,
     to_meter,
 )
@@ -37,6 +43,8 @@ ANSWER_S = 5.0
 # How long a reading waits for an owner: until the slowest meter's next is due. An owner counts silence from a
 # reading's arrival, so one that came later would make a meter that has stopped seem to report.
 OFFER_S = 5.0
+# A sum is of samples that are a few seconds old, so it is compared with the lowest reading of this long.
+COMPARED_S = 10.0
 IDLE_PING_S = 30.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 REFUSED_RETRY_S = 10.0
@@ -48,7 +56,8 @@ class _Worker:
 
     def __init__(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         self.websocket = websocket
-        self.is_owner = False
+        self.wants_readings = False
+        self.compare: Compare | None = None  # until it is answered
         self.addresses: tuple[str, ...] = ()
         self.heard_s = self.uptime_s = math.nan  # our uptime at its last message, and its own in that
         self.receipt: MeterReceipt | None = None
@@ -71,7 +80,7 @@ class MeterSession:
         self.named: tuple[str, ...] = ()  # the workers in the latest directions
         self._replicas, self._tls, self._clock = tuple(replicas), tls, clock
         self._workers: dict[str, _Worker] = {}  # by address, once they have admitted us
-        self._latest: FeederSample | None = None
+        self._recent: deque[FeederSample] = deque(maxlen=256)
         self._offered_until_s = -math.inf  # our uptime
         self._given = self._taken = 0  # the numbers of the latest reading, and of the last that was taken
         self._certificate: bytes | None = None
@@ -85,7 +94,8 @@ class MeterSession:
         """Send a reading, in place of any that still waits for an owner."""
         if not (math.isfinite(sample.taken_s) and math.isfinite(sample.kw)):
             raise ValueError(f"{sample} is not finite")
-        self._latest, self._given = sample, self._given + 1
+        self._recent.append(sample)
+        self._given += 1
         self._offered_until_s = self._clock.uptime_s() + OFFER_S
         self._notify()
 
@@ -158,8 +168,10 @@ class MeterSession:
     async def _hear(self, worker: _Worker) -> None:
         match message := to_meter(await receive_bytes(worker.websocket)):
             case Directions():
-                worker.is_owner, worker.addresses = message.is_owner, message.workers
+                worker.wants_readings, worker.addresses = message.wants_readings, message.workers
                 self.named, self.refusal = message.workers, ""
+            case Compare():
+                worker.compare = message
             case MeterReceipt():
                 worker.receipt = message
             case MeterRenewed():
@@ -178,20 +190,26 @@ class MeterSession:
         sent = 0
 
         def is_due() -> bool:
-            return worker.is_owner and self._given > sent and self._clock.uptime_s() <= self._offered_until_s
+            is_offered = self._given > sent and self._clock.uptime_s() <= self._offered_until_s
+            return worker.wants_readings and is_offered
 
         while True:
-            await self._wait_for(is_due, IDLE_PING_S)
-            if not is_due() or not self._latest:
-                await self._ask(worker, MeterPing())
-                continue
-            sent = self._given
-            if await self._ask(worker, reading_at(*self._latest, worker.heard_s, worker.uptime_s)):
+            await self._wait_for(lambda: is_due() or bool(worker.compare), IDLE_PING_S)
+            message: FromMeter = self._excess(worker.compare) if worker.compare else MeterPing()
+            worker.compare = None
+            if is_due():
+                sent, message = self._given, reading_at(*self._recent[-1], worker.heard_s, worker.uptime_s)
+            if await self._ask(worker, message):
                 self._taken, self.owner = max(self._taken, sent), address
                 self._notify()
 
+    def _excess(self, compare: Compare) -> Excess | MeterPing:
+        """With no recent reading it has nothing to say."""
+        recent_kw = [each.kw for each in self._recent if each.taken_s >= self._clock.uptime_s() - COMPARED_S]
+        return Excess(excess_steps(min(recent_kw), compare)) if recent_kw else MeterPing()
+
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:
-        """Whether the worker took a reading. Raises TimeoutError if it doesn't answer."""
+        """Whether the worker took a reading or an excess. Raises TimeoutError if it doesn't answer."""
         worker.receipt = None
         async with asyncio.timeout(ANSWER_S):
             await worker.websocket.send_bytes(encode(message))

@@ -10,11 +10,13 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 import numpy as np
+from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT, KEPT_BATTERY
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
 from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
@@ -44,6 +46,7 @@ class BufferedWriter:
         self._database, self._clock = database, clock
         self._entries: dict[int, IntervalRecord] = {}
         self._messages: list[SentMessage] = []
+        self._tallies: dict[tuple[str, str], SentMessage] = {}  # by address and kind, since the last write
         self._lock = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
 
@@ -57,9 +60,13 @@ class BufferedWriter:
     async def note_sent(self, address: str, message: FromFarm) -> bool:
         """Record a message, and say whether it may be sent: only once that record is on the disk.
 
-        Those of greetings, pings and health reports wait for the next write.
+        Those of greetings, pings and health reports wait for the next write. So do the live sum's messages of
+        every tick, which share one record.
         """
         kind, size_bytes = type(message).__name__, len(encode(message))
+        if isinstance(message, Report | TickAnswer):
+            self._tally(address, message, size_bytes)
+            return True
         sent = SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message))
         self._messages.append(sent)
         if isinstance(message, Hello | Ping | HealthReport):
@@ -137,8 +144,19 @@ class BufferedWriter:
 
         return recorded_dial
 
+    def _tally(self, address: str, message: Report | TickAnswer, size_bytes: int) -> None:
+        key = address, type(message).__name__
+        so_far = self._tallies.get(key) or SentMessage(self._clock.now_s(), *key, 0, {"messages": 0})
+        contents = so_far.contents | {"messages": so_far.contents["messages"] + 1, "last_tick": message.tick}
+        if isinstance(message, Report):
+            contents["masked_values"] = contents.get("masked_values", 0) + len(message.ciphers)
+            contents["highest_beyond"] = max(contents.get("highest_beyond", 0), message.beyond)
+        self._tallies[key] = replace(so_far, size_bytes=so_far.size_bytes + size_bytes, contents=contents)
+
     async def _write(self) -> None:
         async with self._lock:
+            self._messages += self._tallies.values()
+            self._tallies.clear()
             entries, messages = list(self._entries.values()), self._messages[:]
             try:
                 await asyncio.to_thread(self._database.write, entries, messages)
@@ -162,7 +180,9 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields |= _plain(fields.pop("contribution"))
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
-    if isinstance(message, MaskedShare | Sketch | MaskTotal):
+    if isinstance(message, Stock):
+        fields |= asdict(fields.pop("pads"))
+    if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):
         fields |= {
             name: f"[{len(data)} unreadable bytes]" for name, data in fields.items() if type(data) is bytes
         }

@@ -75,7 +75,7 @@ class IntervalRecord(NamedTuple):
 
 
 class SentMessage(msgspec.Struct, frozen=True):
-    """A message that the farm sent, with its fields in plain form."""
+    """A message that the farm sent, with its fields in plain form; or a tally, which counts `messages`."""
 
     time_s: float
     address: str
@@ -195,10 +195,10 @@ class FarmDatabase:
             return float(database.execute(query, [first, shadow]).fetchone()[0])
 
     def messages(self, count: int | None) -> list[SentMessage]:
-        """The last `count` sent messages other than pings, or if None every one; oldest first."""
+        """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""
         with self._open() as database:
             self._add_those_aside(database)
-            query = "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind != 'Ping'"
+            query = "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN ('Ping', 'Report', 'TickAnswer')"
             query += " ORDER BY number DESC, time_s DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
             return [_built(SentMessage, *row[1:-1], msgspec.json.decode(row[-1])) for row in reversed(rows)]
@@ -207,7 +207,8 @@ class FarmDatabase:
         """What has been sent, by kind of message."""
         with self._open() as database:
             self._add_those_aside(database)
-            query = "SELECT kind, count(*), sum(size_bytes), min(time_s) FROM every_sent GROUP BY kind"
+            messages = "sum(coalesce(json_extract(contents, '$.messages'), 1))"
+            query = f"SELECT kind, {messages}, sum(size_bytes), min(time_s) FROM every_sent GROUP BY kind"
             return [_built(Total, *row) for row in database.execute(query)]
 
     @contextlib.contextmanager

@@ -8,12 +8,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lowmere.client.connection import Connector, dialler
 from lowmere.client.session import Session
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
 from lowmere.core.protocol.messages import (
     Check,
     FallBack,
@@ -35,6 +38,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.core.secagg.masks import Refusal
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.usual_boot import UsualBoot
@@ -84,6 +88,7 @@ class RoundClient:
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
+        self._live_sum_refusal = ""
         self.save_trouble = ""  # why the last save failed
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
         self._list_cache.on_change.add(self._take_list)
@@ -117,7 +122,7 @@ class RoundClient:
     def use_keys(self, identity: Identity, key_changes: tuple[KeyChange, ...]) -> None:
         """Go by rotated keys, and connect again. The link's TLS context must already hold the new key."""
         self._identity, self._key_changes, self.is_asked_to_rotate = identity, key_changes, False
-        self.machine.trust.use_keys(identity)
+        self.machine.use_keys(identity)
         self.link.hang_up()
 
     def turn(self, sample: DeviceSample) -> BatteryCommand:
@@ -131,7 +136,8 @@ class RoundClient:
         self._list_cache.refresh()
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
-        return self.machine.trust.hello(self.moment(), lost, self._vouched_s(), self._key_changes)
+        hello = self.machine.trust.hello(self.moment(), lost, self._vouched_s(), self._key_changes)
+        return replace(hello, live_sum=self.machine.live.ready())
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """The answer to a message, if any.
@@ -141,6 +147,8 @@ class RoundClient:
         if self._missed_by_clock and not self.clock_is_wrong:
             self._missed_by_clock = False
             raise ConnectionResetError("connecting again, now that the clocks agree")
+        if isinstance(message, LiveToFarm):
+            return self._answer_live_sum(message)
         match message:
             case Signal() | Pong():
                 return self._take_signal(message)
@@ -194,6 +202,15 @@ class RoundClient:
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(self._vouched_s(), uptime_s) if must_ping else None
+
+    def _answer_live_sum(self, message: LiveToFarm) -> LiveFromFarm | None:
+        try:
+            return self.machine.live.received(self._clock.uptime_s(), message)
+        except Refusal as refusal:
+            if str(refusal) != self._live_sum_refusal:
+                log.warning("not answering a %s of the live sum: %s", type(message).__name__, refusal)
+            self._live_sum_refusal = str(refusal)
+            return None
 
     def _vouched_s(self) -> float:
         """The time that we tell an owner, which skips rounds on its farms' word.

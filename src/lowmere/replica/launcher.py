@@ -20,7 +20,7 @@ import uvloop
 
 from lowmere.compile_cache import survive_a_bad_cache
 from lowmere.core.protocol.codec import NewerFormat
-from lowmere.core.secagg.proof import warm_up_proofs
+from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.replica.api.server import Api
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.signing import run_signer
@@ -87,7 +87,7 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve)
 async def _once_compiled(body: Body) -> None:
     """A worker that loaded its compiled code in its first check would miss heartbeats, and be deposed."""
     survive_a_bad_cache()
-    warm_up_proofs()
+    warm_up_live_sum()
     await body()
 
 

@@ -1,4 +1,7 @@
-"""Everything that a farm and the coordinator say to each other, in the order of a round."""
+"""Everything that a farm and the coordinator say to each other, in the order of a round.
+
+The live sum's messages are in live_sum/messages.py.
+"""
 
 import hashlib
 from typing import Annotated, ClassVar, Literal, cast, get_args
@@ -8,6 +11,7 @@ from msgspec import Meta, Struct
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import Message, Number, decode, encode
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
 from lowmere.core.protocol.signal_messages import Signal as Signal
@@ -68,6 +72,7 @@ class Hello(Message, frozen=True):
     is_share_current: bool | None = None
     no_rises_until_s: float = 0.0  # of its last `SiteConfig`
     lost_before: Number = 0  # of its saved outcome
+    live_sum: Ready | None = None  # Without it, the farm is absent from the live sum.
 
 
 class Welcome(Message, frozen=True):
@@ -327,6 +332,7 @@ FromFarm = (
     | MaskTotal
     | Ack
     | NewerVersion
+    | LiveFromFarm
 )
 # What a farm's machine acts on.
 Instruction = (
@@ -342,7 +348,7 @@ Instruction = (
     | Signal
     | NewRoundInputs
 )
-ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
+ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction | LiveToFarm
 
 
 def from_farm(data: bytes) -> FromFarm:

@@ -6,13 +6,17 @@ own uptime, which is in every message from the worker: see `reading_at`.
 
 import copy
 import math
-from typing import cast
+from typing import Annotated, cast
+
+from msgspec import Meta
 
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.codec import Message, decode
 from lowmere.core.protocol.messages import Address
 
 MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this.
+EXCESS_STEP = 0.02  # of the cap
+MOST_EXCESS_STEPS = 100
 
 
 class FeederReading(Message, frozen=True):
@@ -24,6 +28,12 @@ class FeederReading(Message, frozen=True):
     def __post_init__(self) -> None:
         if not (math.isfinite(self.taken_s) and math.isfinite(self.kw)):
             raise ValueError(f"`taken_s` is {self.taken_s} and `kw` is {self.kw}, but both must be finite")
+
+
+class Excess(Message, frozen=True):
+    """A lone meter's answer to `Compare`: see `excess_steps`."""
+
+    steps: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)]
 
 
 class MeterPing(Message, frozen=True):
@@ -38,8 +48,22 @@ class Directions(Message, frozen=True):
     """Tells a meter where to send readings. It is sent on admission, and whenever it changes."""
 
     uptime_s: float
-    is_owner: bool  # If so, send readings here.
+    wants_readings: bool  # It owns the feeder, and holds no sum of the farms' draws.
     workers: tuple[Address, ...]  # to stay connected to: the owner, its standby, and one of each replica
+
+
+class Compare(Message, frozen=True):
+    """Asks a lone meter, after each live sum, whether it reads more than the owner allows for.
+
+    The meter keeps its reading to itself: less that sum, it would show a farm that is missing from the sum.
+    """
+
+    allowed_kw: float  # the draw by the sum, with every reserve
+    cap_kw: Annotated[float, Meta(gt=0)]
+
+    def __post_init__(self) -> None:
+        if not math.isfinite(self.allowed_kw + self.cap_kw):
+            raise ValueError(f"`allowed_kw` is {self.allowed_kw} and `cap_kw` is {self.cap_kw}; both must be finite")
 
 
 class MeterReceipt(Message, frozen=True):
@@ -61,8 +85,14 @@ class MeterRefused(Message, frozen=True):
     reason: str
 
 
-FromMeter = FeederReading | MeterPing | RenewMeter
-ToMeter = Directions | MeterReceipt | MeterRenewed | MeterRefused
+FromMeter = FeederReading | Excess | MeterPing | RenewMeter
+ToMeter = Directions | Compare | MeterReceipt | MeterRenewed | MeterRefused
+
+
+def excess_steps(meter_kw: float, compare: Compare) -> int:
+    """By how many EXCESS_STEPs of the cap a reading is over what is allowed for, rounded up."""
+    steps = (meter_kw - compare.allowed_kw) / compare.cap_kw / EXCESS_STEP
+    return math.ceil(min(max(steps, 0), MOST_EXCESS_STEPS))
 
 
 def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:

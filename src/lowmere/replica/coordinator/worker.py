@@ -387,7 +387,7 @@ class Worker:
             connection.admit()
             connection.write(frame(owner.welcome))
             owner.roster_sync.greet(connection, hello)
-            await owner.attend(owner.machine, connection, card)
+            await owner.attend(owner.machine, connection, card, hello.live_sum)
 
     async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:
         """Our ownership of the farm's feeder. A farm that has lost its owner may wait for the takeover."""

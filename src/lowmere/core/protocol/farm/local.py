@@ -32,7 +32,7 @@ from lowmere.core.limits.peaks import declaration
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import farms_values
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
-from lowmere.core.secagg.proof import warm_up_proofs
+from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
 
@@ -242,6 +242,6 @@ def warm_up() -> None:
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
-    warm_up_proofs()
+    warm_up_live_sum()
     inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL)

@@ -10,6 +10,7 @@ from lowmere.core.protocol.farm.keeper import FarmKeeper
 from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.state import Clocks, Dispatch, Identity, Reaction, Saved, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import (
     Check,
     FallBack,
@@ -38,7 +39,7 @@ __all__ = ["Clocks", "Dispatch", "FarmMachine", "Identity", "Reaction", "Saved",
 
 
 class FarmMachine:
-    """One farm. It hands each message to one of five parts, each of which uses only those before it."""
+    """One farm. It hands each message to one of its parts, each of which uses only those before it."""
 
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
         """`site` is as the installer last confirmed it, and `saved` is what the disk holds."""
@@ -47,6 +48,7 @@ class FarmMachine:
         self.battery = BatteryController(self.trust, self.limits)
         self.round = FarmRound(self.trust, self.limits, self.battery)
         self.keeper = FarmKeeper(self.trust)
+        self.live = FarmLiveSum(identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw)
         self._note_if_outgrown()
 
     @property
@@ -68,6 +70,11 @@ class FarmMachine:
     def heard_round(self) -> int:
         """That outcome's round, or 0."""
         return self.trust.heard_round
+
+    def use_keys(self, identity: Identity) -> None:
+        """Go by rotated keys."""
+        self.trust.use_keys(identity)
+        self.live.card, self.live.keyring = identity.card, self.trust.keyring
 
     def received(self, moment: Clocks, message: Instruction) -> Reaction:
         """What to save and send. Raises Malformed if the message is forged, impossible or too revealing."""

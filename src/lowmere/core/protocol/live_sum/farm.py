@@ -30,6 +30,9 @@ from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
 from lowmere.core.secagg.live.values import (
     NOISE_WORDS,
     Quantity,
+    Ranges,
+    ages_at,
+    reading_of,
     is_summable,
     level_of,
     noise_units,
@@ -140,13 +143,14 @@ class FarmLiveSum:
             raise Refusal(f"`noise_kw` is {terms.noise_kw:g}, but must be at least {self._least_noise_kw:g}")
 
 
-def warm_up() -> None:
-    """Compile all that a farm needs for the live sum, or load it from the cache, so that no tick waits."""
+def warm_up_live_sum() -> None:
+    """Compile all that the live sum needs, or load it from the cache, so that no tick waits for that."""
     warm_up_proofs()
     nothing = np.zeros(0, np.int64)
     PadShares(0, 0).total(nothing, nothing, nothing)
     level_of(0.0, 0, 1, 0.0), steps_beyond(0.0, 1), is_summable(0, 0)
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
+    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages_at(0, nothing), nothing)
 
 
 def _put(held: dict[int, T], key: int, value: T, most: int) -> None:
