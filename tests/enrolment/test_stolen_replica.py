@@ -200,7 +200,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 sign_signal("told", signal, thief.own.key),
                 sign(forged(true, timetable, LAST, 0.5), thief.own.key),
                 Query(LAST, LAST, b"", bytes(1), 1e3, 1, 0, (), (), b""),
-                Unmask(LAST, LAST, (), 8, SUM_FORMAT),
+                Unmask(LAST, LAST, (), 8, SUM_FORMAT, 0),
                 Rotate(hello.card.key),
                 SiteConfig(site, LAST, LAST),
                 # Last, since a farm with so little patience may leave before it has heard the rest.

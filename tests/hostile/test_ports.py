@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from lowmere.client.connection import dialler
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import (
+    SUM_FORMAT,
     Ack,
     Hello,
     MaskedShare,
@@ -166,8 +167,18 @@ async def test_fuzzed_messages_leave_the_connection_answering(target, record_pro
     async with connected(target, farm) as websocket:
         opened = await answer(websocket, Open)
         update = Update(opened.round, opened.base_version, CONTRIBUTION)
-        draw, sketch = MaskedShare(1, 1, bytes(64), bytes(44), (100, 50)), Sketch(1, 1, 0, bytes(72))
-        messages = [hello(farm), update, draw, sketch, MaskTotal(1, 1, bytes(64)), Ack(1, 1)]
+        draw, sketch = (
+            MaskedShare(1, 1, bytes(64), bytes(44), (100, 50), SUM_FORMAT),
+            Sketch(1, 1, 0, bytes(72)),
+        )
+        messages = [
+            hello(farm),
+            update,
+            draw,
+            sketch,
+            MaskTotal(1, 1, bytes(64), SUM_FORMAT, bytes(64)),
+            Ack(1, 1),
+        ]
         for count, rng in enumerate(tries("socket", 300, record_property)):
             await websocket.send_bytes(encoded_mutant(rng, rng.choice(messages), 0.5))
             if count % 100 == 99:

@@ -16,7 +16,7 @@ from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
 from lowmere.core.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
-from lowmere.core.secagg.noise import group_noise, noise_for
+from lowmere.core.secagg.noise import NOISE_MEAN, group_noise, noise_for
 from lowmere.core.secagg.proof import SKETCH_WORDS
 from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, UNITS_PER_KW, GridConnection, ValueKind
 
@@ -67,12 +67,16 @@ class Farms:
         words = session.sketches(*self.request(total, keeper))
         return session, np.frombuffer(words, WORD).reshape(-1, SKETCH_WORDS)
 
-    def answer(self, total, keeper):
-        return self.ask(total, keeper)[0].total((), len(total.sites))
+    def answer(self, total, keeper, left_out=()):
+        member = next(group.index(keeper) for group in self.groups if keeper in group)
+        return self.ask(total, keeper)[0].total(left_out, len(total.sites) - len(left_out), member)
+
+    def totals(self, total):
+        return [agreed_total({each: self.answer(total, each) for each in group[:2]}) for group in self.groups]
 
     def reveal(self, total):
         assert not total.judge([{k: self.ask(total, k)[1] for k in group} for group in self.groups]).left_out
-        return total.reveal(total.sites, [self.answer(total, group[0]) for group in self.groups])
+        return total.reveal(total.sites, self.totals(total))
 
 
 @pytest.fixture
@@ -88,7 +92,7 @@ def draws_of(count):
 def test_a_groups_members_agree_and_open_a_tight_upper_bound(enrolled, summed):
     farms, draws = Farms(enrolled), draws_of(summed)
     total = farms.collect(draws)
-    assert all(len({farms.answer(total, keeper) for keeper in group}) == 1 for group in farms.groups)
+    assert all(len({farms.answer(total, keeper).words for keeper in group}) == 1 for group in farms.groups)
     excess_kw = farms.reveal(total) - draws.sum(axis=0)
     assert excess_kw.min() >= 0 and excess_kw.max() <= 6 * STEP_KW * summed**0.5
 
@@ -103,9 +107,7 @@ def test_rounding_is_unbiased():
 @pytest.mark.parametrize("value", [1e12, -1e12])
 def test_sixteen_of_the_largest_connections_do_not_wrap_round(kind, value):
     farms = Farms(16, GridConnection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=kind)
-    ranges = {ValueKind.BOUND: (0, 2e5), ValueKind.DEMAND: (0, 4e5), ValueKind.VARIANCE: (0, 1e6)}
-    ranges[ValueKind.EXCESS] = -4e5 / 7, 6 * 4e5 / 7
-    expected = 16 * ranges.get(kind, (-2e5, 2e5))[value > 0]
+    expected = 16 * (0 if kind == ValueKind.BOUND else -2e5, 2e5)[value > 0]
     assert farms.reveal(farms.collect(np.full((16, LENGTH), value))) == pytest.approx(expected, abs=10_000)
 
 
@@ -150,17 +152,38 @@ def test_asking_a_farm_twice_in_one_context_shows_nothing(farms):
 
 
 def test_every_group_is_needed():
-    farms = Farms(kind=ValueKind.DEMAND)
+    farms = Farms(connection=GridConnection(511, 0), kind=ValueKind.DRAW)
     total = farms.collect(np.zeros((10, LENGTH)))
-    answers = [farms.answer(total, group[0]) for group in farms.groups]
+    answers = farms.totals(total)
     assert not total.reveal(total.sites, answers).any()
     for two in itertools.combinations(answers, 2):
         assert looks_random(total.reveal(total.sites, two) * 128)
 
 
-def test_one_total_is_never_agreed():
-    agreed = [agreed_total(dict(zip("abc", each, strict=False))) for each in ("x", "xy", "xyz", "xyy")]
-    assert agreed == [None, None, None, "y"]
+def test_a_total_is_agreed_only_by_two_members_whatever_the_third_says(farms):
+    total, group = farms.collect(draws_of(12)), farms.groups[0]
+    first, second, third = (farms.answer(total, keeper) for keeper in group)
+    true = agreed_total({"a": first, "b": second})
+    assert true and true == agreed_total({"b": second, "c": third}) == agreed_total({"a": first, "c": third})
+    assert agreed_total({"a": first}) is None
+    for false in third._replace(words=third.words[::-1]), third._replace(key=third.key[:16] + bytes(48)):
+        assert agreed_total({"a": first, "c": false}) is None
+        assert agreed_total({"c": false, "a": first, "b": second}) == true
+
+
+def test_members_that_total_different_sets_open_none_of_them(farms):
+    total, group = farms.collect(draws_of(12)), farms.groups[0]
+    answers = [farms.answer(total, keeper, total.sites[n : n + 1]) for n, keeper in enumerate(group)]
+    for answer in answers:
+        assert agreed_total({"a": answer, "again": answer, **dict(zip("xyz", answers, strict=True))}) is None
+
+
+def test_a_keeper_gives_the_parts_of_only_one_member(farms):
+    total = farms.collect(draws_of(12))
+    session, _ = farms.ask(total, farms.groups[0][0])
+    assert session.total((), 12, 0) == session.total((), 12, 0)
+    with pytest.raises(Refusal, match="has been totalled"):
+        session.total((), 12, 1)
 
 
 def test_seeds_open_only_for_their_keeper_context_farm_and_connection(farms):
@@ -258,7 +281,7 @@ def test_a_keeper_refuses_small_padded_or_misshapen_sets(farms):
         session = KeeperSession(farms.rings[keeper], farms.terms, CHALLENGE)
         session.sketches(some_cards, connections, some_seeds)
         with pytest.raises(Refusal, match="at least 8"):
-            session.total(left_out, count)
+            session.total(left_out, count, 0)
     for request in (cards, connections, seeds[:-1]), (cards, connections[1:], seeds):
         with pytest.raises(Refusal, match="for each card"):
             session.sketches(*request)
@@ -289,7 +312,7 @@ def test_a_full_cache_stays_bounded_and_right(monkeypatch):
 def test_the_noise_is_as_large_in_a_small_sum_as_in_a_large_one(count):
     farms = Farms(count, kind=ValueKind.DRAW, noise_kw=100.0)
     noise_kw = farms.reveal(farms.collect(np.ones((count, LENGTH)))) - count
-    assert noise_kw.min() >= 0 and (noise_kw.mean(), noise_kw.std()) == pytest.approx((100, 100), rel=0.2)
+    assert noise_kw.min() >= 0 and (noise_kw.mean(), noise_kw.std()) == pytest.approx((173, 100), rel=0.2)
 
 
 def keepers(feeder_id, day, present):
@@ -318,7 +341,12 @@ def test_noise_is_never_negative_and_its_sum_has_the_size_asked_for():
     shares = np.array([group_noise(bytes([group] * 32), 5000, 100.0) for group in range(3)]) / UNITS_PER_KW
     assert shares.min() >= 0
     assert shares.sum(axis=0).std() == pytest.approx(100, rel=0.08)
-    assert shares.sum(axis=0).mean() == pytest.approx(100, rel=0.08)
+    assert shares.sum(axis=0).mean() == pytest.approx(100 * NOISE_MEAN, rel=0.08)
+
+
+def test_the_least_of_many_noisy_sums_still_varies_as_much_as_their_mean():
+    noise = sum(group_noise(bytes([group] * 32), 60_000, 100.0) for group in range(3)).reshape(-1, 60)
+    assert noise.min(1).std() > 0.8 * noise.mean(1).std()
 
 
 def test_default_noise_shrinks_with_small_feeders_and_does_not_grow_with_large_ones():

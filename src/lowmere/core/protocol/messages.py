@@ -15,6 +15,7 @@ from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Re
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
 from lowmere.core.protocol.signal_messages import Signal as Signal
+from lowmere.core.secagg.keepers import GROUP_SIZE
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.ranges import GridConnection
 from lowmere.learning.update import LocalUpdate
@@ -23,8 +24,8 @@ MAX_FARM_MESSAGE_BYTES = 96 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
 MAX_KEY_CHANGES = 128  # in a Hello
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
-# A question or an answer in another format is passed over. Those of 0.1.0 have no such field, so read as 0.
-SUM_FORMAT = 3
+# A question or an answer in another format is passed over.
+SUM_FORMAT = 4
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
@@ -219,7 +220,7 @@ class Check(Message, frozen=True):
     keepers: tuple[tuple[SignedMaskKey, ...], ...]
     noise_kw: float  # in the whole sum
     outlook_sha256: bytes  # of the round's outlook
-    sum_format: Number = 0
+    sum_format: Number
 
 
 class MaskedShare(Message, frozen=True):
@@ -233,7 +234,7 @@ class MaskedShare(Message, frozen=True):
     masked: bytes  # the farm's values and their proof
     seeds: bytes
     connection: GridConnection  # that the values are proved to fit
-    sum_format: Number = 0
+    sum_format: Number
 
 
 class Query(Message, frozen=True):
@@ -267,7 +268,8 @@ class Unmask(Message, frozen=True):
     attempt: Number
     left_out: tuple[str, ...]
     farms: Number  # that are left
-    sum_format: Number = 0
+    sum_format: Number
+    member: Annotated[int, Meta(ge=0, lt=GROUP_SIZE)]  # the keeper's place in its group
 
 
 class MaskTotal(Message, frozen=True):
@@ -276,7 +278,8 @@ class MaskTotal(Message, frozen=True):
     round: Number
     attempt: Number
     total: bytes
-    sum_format: Number = 0
+    sum_format: Number
+    key: bytes  # with `total`, a `LockedTotal`
 
 
 class Signature(Struct, frozen=True, array_like=True):

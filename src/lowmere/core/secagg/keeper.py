@@ -1,12 +1,18 @@
-"""A keeper's part in one secure sum: it sketches its share of each farm, then totals those that passed."""
+"""A keeper's part in one secure sum: it sketches its share of each farm, then totals those that passed.
+
+A total is locked under a key of three parts, of which each member gives two. So it opens only if two members
+have totalled the same set, and an owner gets one sum from a group, and not one from each member.
+"""
 
 import hashlib
+import hmac
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.secagg.field import WORD, P, stream
-from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.field import WORD, P, Words, stream
+from lowmere.core.secagg.keepers import GROUP_SIZE, MIN_SUM
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, SumContext
 from lowmere.core.secagg.noise import group_noise
@@ -14,6 +20,21 @@ from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge, add_levels
 from lowmere.core.secagg.ranges import GridConnection, lows_and_steps
 
 UNREADABLE = P  # fills the sketch of a farm whose seed does not open
+PART_BYTES = 16
+KEY_BYTES = PART_BYTES * (1 + GROUP_SIZE)
+
+
+class LockedTotal(NamedTuple):
+    """One keeper's total for its group."""
+
+    words: bytes  # with a pad added, which follows from the key
+    key: bytes  # the key's lock, and then each of its parts, with zeros for the member's own
+
+
+def lock_and_pad(parts: Sequence[bytes], count: int) -> tuple[bytes, Words]:
+    """The hash by which the right parts are known, and the pad that they give."""
+    digest = hashlib.sha256(b"lowmere total" + b"".join(parts)).digest()
+    return digest[:PART_BYTES], stream(digest[PART_BYTES:], b"pad", count)
 
 
 class KeeperSession:
@@ -22,7 +43,7 @@ class KeeperSession:
     def __init__(self, keyring: Keyring, context: SumContext, challenge: int) -> None:
         self._keyring, self._context, self._challenge = keyring, context, Challenge(context.shape, challenge)
         self._farms: dict[str, tuple[bytes, GridConnection] | None] = {}  # None if its seed does not open
-        self._total: tuple[list[str], bytes] | None = None
+        self._total: tuple[tuple[list[str], int], LockedTotal] | None = None
 
     def sketches(
         self, cards: Sequence[SignedMaskKey], connections: Sequence[GridConnection], seeds: bytes
@@ -41,11 +62,14 @@ class KeeperSession:
             self._farms.setdefault(card.site_id, (seed, connection) if seed else None)
         return words.tobytes()
 
-    def total(self, left_out: Collection[str], count: int) -> bytes:
-        """Its share of the sum of the `count` farms that are not left out, with its group's noise."""
+    def total(self, left_out: Collection[str], count: int, member: int) -> LockedTotal:
+        """Its share of the sum of the `count` farms that are not left out, with its group's noise.
+
+        `member` is its place in its group. A false one gains the owner nothing, since it answers only once.
+        """
         site_ids, context = sorted(self._farms.keys() - set(left_out)), self._context
         if self._total:
-            if self._total[0] != site_ids:
+            if self._total[0] != (site_ids, member):
                 raise Refusal("this sum has been totalled for another set of farms")
             return self._total[1]
         farms = [farm for site_id in site_ids if (farm := self._farms[site_id])]
@@ -58,5 +82,9 @@ class KeeperSession:
         total = group_noise(secret, context.shape.values, context.noise_kw) % P
         for seed, steps in zip(seeds, lows_and_steps(connections)[1], strict=True):
             add_levels(total, stream(seed, context.digest, context.shape.table_words), context.kinds, steps)
-        self._total = site_ids, total.astype(WORD).tobytes()
+        parts = [hmac.digest(secret, bytes([each]), "sha256")[:PART_BYTES] for each in range(GROUP_SIZE)]
+        lock, pad = lock_and_pad(parts, len(total))
+        parts[member] = bytes(PART_BYTES)
+        locked = LockedTotal(((total + pad) % P).astype(WORD).tobytes(), lock + b"".join(parts))
+        self._total = (site_ids, member), locked
         return self._total[1]

@@ -13,7 +13,7 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.secagg.field import WORD, P, Words
-from lowmere.core.secagg.keeper import UNREADABLE
+from lowmere.core.secagg.keeper import KEY_BYTES, PART_BYTES, UNREADABLE, LockedTotal, lock_and_pad
 from lowmere.core.secagg.keepers import GROUP_SIZE
 from lowmere.core.secagg.masks import SEED_BYTES, SumContext, commitment
 from lowmere.core.secagg.proof import Challenge, add_levels, holds, weights_for
@@ -117,9 +117,18 @@ class MaskedSum:
         return from_total(total, self.context.kinds, connections)
 
 
-def agreed_total(totals: Mapping[str, bytes]) -> bytes | None:
-    """The total that at least QUORUM of a group's keepers gave, if there is one."""
-    return next((total for total, votes in Counter(totals.values()).items() if votes >= QUORUM), None)
+def agreed_total(totals: Mapping[str, LockedTotal]) -> bytes | None:
+    """The total that at least QUORUM of a group's keepers gave, unlocked, if there is one."""
+    votes = Counter((words, key[:PART_BYTES]) for words, key in totals.values())
+    starts = range(PART_BYTES, KEY_BYTES, PART_BYTES)
+    offered = [{key[start : start + PART_BYTES] for _, key in totals.values()} for start in starts]
+    for words, lock in (total for total, count in votes.items() if count >= QUORUM):
+        locked = np.frombuffer(words, WORD).astype(np.int64)
+        for parts in itertools.product(*offered):
+            found, pad = lock_and_pad(parts, len(locked))
+            if found == lock:
+                return bytes(((locked - pad) % P).astype(WORD).tobytes())
+    return None
 
 
 def _vote(group: Mapping[str, Words], sites: np.ndarray) -> tuple[Words, np.ndarray, np.ndarray]:

@@ -15,7 +15,6 @@ from msgspec import Meta
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import UNSTATED_KW, Feeder, Site
 
 Integers = NDArray[np.int64]
@@ -25,11 +24,6 @@ UNITS_PER_KW = 128  # A sum can then be 16 GW above the farms' lows before it wr
 SUM_ROOM = 16e6  # of that, for the farms' values; the rest is for the noise
 MAX_CONNECTION_KW = 200_000
 MOST_CAPS = 2.0  # times the feeder's usual cap: the most of a connection that is used as a range
-VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
-MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
-# A farm's variance ends where this many standard deviations are its `import_kw`. The check takes no more of
-# them, so a false variance adds at most that, before the design event and the safety factor raise it.
-CONNECTION_SIGMAS = 3.5
 # Rounding errors add up to over this many times the root of the steps' squares with a chance under 2e-8.
 ROUNDING_BOUND = 3.0
 
@@ -39,10 +33,7 @@ class ValueKind(IntEnum):
 
     DRAW = 0  # from -export_kw to import_kw
     BOUND = 1  # from 0 to import_kw: a draw with no sun, whose sum must not come out too low
-    DEMAND = 2  # from 0 to import_kw + export_kw, the span
-    VARIANCE = 3  # from 0 to (import_kw / CONNECTION_SIGMAS)^2
-    NET_BOUND = 4  # as BOUND, but net of solar, so from -export_kw
-    EXCESS = 5  # as BOUND, but of one day over the week's mean, so from -1/7 to 6/7 of the span
+    NET_BOUND = 2  # as BOUND, but net of solar, so from -export_kw
 
 
 class GridConnection(NamedTuple):
@@ -74,14 +65,10 @@ def lows_and_steps(connections: Sequence[GridConnection]) -> tuple[Integers, Int
     """Each range's lowest value and its step, as farm x `ValueKind`, in 1 / UNITS_PER_KW kW."""
     import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
     span_kw = import_kw + export_kw
-    most_variance = np.ceil(import_kw**2 / (CONNECTION_SIGMAS**2 * VARIANCE_UNIT_KW)).clip(max=MAX_VARIANCE)
     ranges_kw = {
         ValueKind.DRAW: (-export_kw, span_kw),
         ValueKind.BOUND: (0 * import_kw, import_kw),
-        ValueKind.DEMAND: (0 * span_kw, span_kw),
-        ValueKind.VARIANCE: (0 * span_kw, most_variance.astype(np.int64)),
         ValueKind.NET_BOUND: (-export_kw, span_kw),
-        ValueKind.EXCESS: (-(span_kw // WEEK_DAYS), span_kw),
     }
     lows, spans = UNITS_PER_KW * np.stack([ranges_kw[kind] for kind in ValueKind], -1)
     return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
@@ -124,6 +111,6 @@ def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[
     """The sum of the values, given that of step * level. A bound gains what rounding may hide."""
     lows, steps = lows_and_steps(connections)
     rounding = np.minimum(steps.sum(0), ROUNDING_BOUND * np.linalg.norm(steps, axis=0))
-    is_bound = np.isin(list(ValueKind), (ValueKind.BOUND, ValueKind.NET_BOUND, ValueKind.EXCESS))
+    is_bound = np.array(list(ValueKind)) != ValueKind.DRAW
     summed: Floats = (total + (lows.sum(0) + rounding * is_bound)[kinds]) / UNITS_PER_KW
     return summed

@@ -58,8 +58,8 @@ class FarmKeeper:
             return Reaction()
         if ask.sum_format != SUM_FORMAT:
             return Reaction()
-        total = self._keeping[1].total(ask.left_out, ask.farms)
-        return Reaction(reply=MaskTotal(ask.round, ask.attempt, total, SUM_FORMAT))
+        total, key = self._keeping[1].total(ask.left_out, ask.farms, ask.member)
+        return Reaction(reply=MaskTotal(ask.round, ask.attempt, total, SUM_FORMAT, key))
 
     def discard_rounds_after(self, latest: int) -> None:
         """Cut its record of a later round back to the end of `latest`."""

@@ -13,6 +13,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD, Words
+from lowmere.core.secagg.keeper import KEY_BYTES, LockedTotal
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import QUORUM, MaskedSum, ProofVerdict, Share, agreed_total
@@ -39,7 +40,7 @@ class SecAggSession:
         self._parts: list[tuple[str, ...]] = []
         self._sketches: dict[str, dict[int, bytes]] = {}  # by keeper and part
         self._verdict: tuple[int, ProofVerdict] | None = None  # and the number of keepers that it rests on
-        self._totals: dict[str, bytes] = {}
+        self._totals: dict[str, LockedTotal] = {}
 
     @property
     def sites(self) -> tuple[str, ...]:
@@ -96,8 +97,9 @@ class SecAggSession:
             if part not in answered
         ]
         if self.left_out is not None and keeper not in self._totals and len(self.passed) >= MIN_SUM:
+            member = next(group.index(keeper) for group in self.groups if keeper in group)
             asked.append(
-                Unmask(check.round, check.attempt, self.left_out, len(self.passed), check.sum_format)
+                Unmask(check.round, check.attempt, self.left_out, len(self.passed), check.sum_format, member)
             )
         return asked
 
@@ -116,9 +118,9 @@ class SecAggSession:
             return "unexpected"
         if masks.sum_format != self.check.sum_format:
             return "stale"
-        if len(masks.total) != 4 * self._sum.context.shape.values:
+        if (len(masks.total), len(masks.key)) != (4 * self._sum.context.shape.values, KEY_BYTES):
             return "malformed"
-        self._totals.setdefault(site_id, masks.total)
+        self._totals.setdefault(site_id, LockedTotal(masks.total, masks.key))
         return None
 
     def silent(self) -> list[str]:
