@@ -15,6 +15,7 @@ from lowmere.client.connection import Connection, Connector, StandbyConnection
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
+from lowmere.core.protocol.live_sum.messages import Poll
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
@@ -29,7 +30,7 @@ MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
 # But a busy owner or standby shakes hands in turn, and giving up our place would only add to its work.
 GUESS_WAIT, TURN_WAIT = 2, 8
 GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what is slow
-# Live signals are the owner's heartbeat, at no extra cost in traffic. One may be this late before the farm
+# Polls and live signals are the owner's heartbeat, at no extra cost. One may be this late before the farm
 # pings, and the ping has twice as long: in seconds, or as a fraction of `patience_s` if that is more.
 SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
 
@@ -75,7 +76,7 @@ class Session:
         self._standby: StandbyConnection | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
-        self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
+        self._signalled_s = -math.inf  # when the last live signal or poll came
         self._report: messages.HealthReport | None = None
         self._report_is_due = asyncio.Event()
         self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
@@ -234,7 +235,7 @@ class Session:
                 continue
             reply = self._handler.hear(message)
             self._heard_s = time.monotonic()
-            if isinstance(message, messages.Signal):
+            if isinstance(message, messages.Signal | Poll):
                 self._signalled_s = self._heard_s
             if reply:
                 await connection.send(reply)

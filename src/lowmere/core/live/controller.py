@@ -262,6 +262,14 @@ class FeederController:
             absent_farms=int(np.count_nonzero(self._sum.absent)) if self._sum and not self.is_metered else 0,
         )
 
+    def allowed_for(self, now_s: float) -> tuple[float, float] | None:
+        """For a lone meter: the draw that the last signal allowed for without it, and the usual cap."""
+        sent, feeder = self._sent, self._feeder
+        if not (feeder and feeder.metered and feeder.cap_kw and sent and 0 <= now_s - sent.at_s < TICK_S):
+            return None
+        reserve_kw = sum(sent.reserves_kw.values()) - sent.reserves_kw.get("meter_excess_kw", 0.0)
+        return float(sent.seen.draw_kw + reserve_kw), float(feeder.cap_kw)
+
     def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
         if self.is_metered:
             return self._meters.alarms(now_s, self._began_s)

@@ -1,4 +1,8 @@
-"""A feeder's live sum, joined to the clock and to its farms' connections."""
+"""A feeder's live sum, joined to the clock, its farms' connections, its meters and its live loop.
+
+A meter's reading less a sum of draws would show a farm that is missing from the sum. So replicas never get
+both: meters are asked for readings only while batteries are summed, and a lone one tells only of an excess.
+"""
 
 import asyncio
 import logging
@@ -6,12 +10,15 @@ import math
 from collections.abc import Callable, Mapping
 from typing import NoReturn
 
+from lowmere.core.live.controller import FeederController
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.secagg.live.values import TICK_S, SumReading
+from lowmere.core.protocol.meter_messages import EXCESS_STEP, Compare, Excess
+from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.signal_sender import SignalSender
 from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
@@ -26,9 +33,16 @@ class LiveSum:
         fence: int,
         clock: Clock,
         connections: Mapping[str, PeerSocket],
-        on_reading: Callable[[SumReading], None],
+        feedback: FeederController,
+        tell_meters: Callable[[Compare | None], None],
     ) -> None:
-        self.machine, self.on_reading = OwnerLiveSum(feeder_id, fence, clock.now_s()), on_reading
+        """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
+        self.machine = OwnerLiveSum(feeder_id, fence, clock.now_s())
+        self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
+        self.signals: SignalSender | None = None  # while the feeder is loaded
+        self.noise_kw, self.has_posted_meter = 0.0, False
+        self._feedback, self._tell_meters = feedback, tell_meters
+        self._compared: tuple[Compare, float] | None = None  # the last question, and the sum behind it
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
         self._sleep: asyncio.Task[None] | None = None
         self._wake_s, self._logged_deals = math.inf, 0
@@ -46,15 +60,49 @@ class LiveSum:
             finally:
                 self._sleep.cancel()
 
-    def follow(self, plan: SumPlan | None) -> None:
-        """Sum this from now on."""
+    @property
+    def wants_readings(self) -> bool:
+        """Whether the feeder's meters may send their readings."""
+        plan = self.machine.plan
+        is_of_draws = bool(plan and plan.ranges.quantity == Quantity.DRAW)
+        return bool(self.signals) and self._feedback.is_metered and not is_of_draws
+
+    def begin(self, signals: SignalSender) -> None:
+        """Start, once the feeder's roster and meters are known."""
+        self.signals = signals
+        self.follow()
+
+    def follow(self) -> None:
+        """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""
+        if not self.signals:
+            return
+        ranges = self._feedback.ranges
+        # A reading that is posted to the API reaches a replica whether or not it is wanted.
+        if ranges and ranges.quantity == Quantity.DRAW and self.has_posted_meter:
+            text = "feeder %s has no live sum while a meter posts to the API, unless two meters steer it"
+            log.warning(text, self._feeder_id, extra={"feeder": self._feeder_id})
+            ranges = None
+        plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
         self.machine.follow(self._clock.now_s(), plan)
         self._flush()
+        self._tell_meters(None)
 
-    def joined(self, card: SignedMaskKey, ready: Ready) -> None:
+    def joined(self, card: SignedMaskKey, ready: Ready | None) -> None:
         """A farm has connected."""
+        if not ready:
+            self.left(card.site_id)
+            return
         self.machine.joined(self._clock.now_s(), card, ready)
         self._flush()
+
+    def read_excess(self, excess: Excess) -> bool:
+        """Take a lone meter's answer. False if nothing has been asked."""
+        if not (self.signals and self._compared):
+            return False
+        compare, total_kw = self._compared
+        meter_kw = compare.allowed_kw + excess.steps * EXCESS_STEP * compare.cap_kw
+        self.signals.read_excess(meter_kw - total_kw if excess.steps else 0.0)
+        return True
 
     def left(self, site_id: str) -> None:
         """A farm's connection has ended."""
@@ -66,6 +114,14 @@ class LiveSum:
         if reading := self.machine.received(self._clock.now_s(), site_id, message):
             self.on_reading(reading)
         self._flush()
+
+    def _steer(self, reading: SumReading) -> None:
+        if not self.signals:
+            return
+        self.signals.read_sum(reading)
+        if reading.quantity == Quantity.DRAW and (allowed := self._feedback.allowed_for(self._clock.now_s())):
+            self._compared = Compare(*allowed), reading.total_kw
+            self._tell_meters(self._compared[0])
 
     def _flush(self) -> None:
         machine = self.machine

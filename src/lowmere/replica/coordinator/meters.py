@@ -9,7 +9,9 @@ from typing import NoReturn
 
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.meter_messages import (
+    Compare,
     Directions,
+    Excess,
     FeederReading,
     MeterReceipt,
     MeterRefused,
@@ -61,6 +63,13 @@ class MeterServer:
         for meter in self._admitted:
             self._direct(meter)
 
+    def tell(self, feeder_id: str, compare: Compare | None) -> None:
+        """Tell a feeder's meters whether its owner here now wants readings, and send them its question."""
+        for meter in (each for each in self._admitted if each.feeder_id == feeder_id):
+            self._direct(meter)
+            if compare:
+                meter.connection.write(frame(compare))
+
     async def run(self) -> NoReturn:
         """Applies each revocation, whether or not its meter is sending."""
         while True:
@@ -104,12 +113,16 @@ class MeterServer:
                 certificate = authority.renew(connection.site_id, connection.key, meter_of=meter.feeder_id)
                 connection.write(frame(MeterRenewed(certificate)))
             else:
-                is_taken = isinstance(message, FeederReading) and self._take(meter, message)
+                is_taken = isinstance(message, FeederReading | Excess) and self._take(meter, message)
                 connection.write(frame(MeterReceipt(self._clock.uptime_s(), is_taken)))
 
-    def _take(self, meter: _Meter, reading: FeederReading) -> bool:
-        owner, age_s = self._owner_of(meter.feeder_id), self._clock.uptime_s() - reading.taken_s
-        if not owner or not owner.machine or age_s < -MAX_LEAD_S:
+    def _take(self, meter: _Meter, reading: FeederReading | Excess) -> bool:
+        if not (owner := self._owner_of(meter.feeder_id)):
+            return False
+        if isinstance(reading, Excess):
+            return owner.live_sum.read_excess(reading)
+        age_s = self._clock.uptime_s() - reading.taken_s
+        if not owner.live_sum.wants_readings or age_s < -MAX_LEAD_S:
             return False
         owner.read_meter(meter.connection.site_id, self._clock.now_s() - max(age_s, 0.0), reading.kw)
         return True
@@ -159,7 +172,8 @@ class MeterServer:
         both = view.owners.get(meter.feeder_id), view.standbys.get(meter.feeder_id)
         workers = {each.address for each in both if each and each in view.live}
         workers |= {addresses[0] for addresses in placement.addresses(view.live)}
-        directions = self._owner_of(meter.feeder_id) is not None, tuple(sorted(workers))
+        owner = self._owner_of(meter.feeder_id)
+        directions = bool(owner and owner.live_sum.wants_readings), tuple(sorted(workers))
         if directions != meter.directions:
             meter.directions = directions
             meter.connection.write(frame(Directions(self._clock.uptime_s(), *directions)))

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.controller import FeederController
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
     Ack,
     HealthReport,
@@ -25,6 +26,7 @@ from lowmere.core.protocol.messages import (
     SiteConfigAck,
     Welcome,
 )
+from lowmere.core.protocol.meter_messages import Compare
 from lowmere.core.protocol.owner.round import Phase, RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
@@ -33,6 +35,7 @@ from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.live_sum import LiveSum
 from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.replica.coordinator.signal_sender import Lease, SignalSender
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -85,9 +88,10 @@ class Owner:
         *,
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
+        tell_meters: Callable[[Compare | None], None] = lambda compare: None,
     ) -> None:
         """`compare_clocks` returns only if the other replicas agree with our clock as it is now. `guard`
-        holds rounds when all their clocks may be wrong together."""
+        holds rounds when all their clocks may be wrong together. `tell_meters` is as for `LiveSum`."""
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
@@ -104,6 +108,8 @@ class Owner:
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
+        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters)
+        self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
         self._wakeup = asyncio.Event()
         self._has_news = False
@@ -139,6 +145,8 @@ class Owner:
                 self._count_clocks(machine)
                 self.machine = machine
                 self.loaded.set()
+                self.live_sum.begin(signals)
+                tasks.create_task(self.live_sum.run())
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine, counting))
                 tasks.create_task(signals.run())
@@ -150,12 +158,14 @@ class Owner:
         except* Fenced:
             log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
         finally:
-            self.machine = self.signals = None
+            self.machine = self.signals = self.live_sum.signals = None
             self.loaded.set()
             for connection in self.connections.values():
                 connection.close()
 
-    async def attend(self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey) -> None:
+    async def attend(
+        self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey, ready: Ready | None = None
+    ) -> None:
         """Serve one farm until its connection ends. Its update and its other messages come in here."""
         site_id = card.site_id
         if earlier := self.connections.get(site_id):
@@ -163,8 +173,12 @@ class Owner:
         self.connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)
         self._flush(machine)
+        self.live_sum.joined(card, ready)
         try:
             while (message := await connection.receive()) and self.connections.get(site_id) is connection:
+                if isinstance(message, LiveFromFarm):
+                    self.live_sum.received(site_id, message)
+                    continue
                 match message:
                     case Ping():
                         self.heard_clock(site_id, message.wall_s)
@@ -189,6 +203,7 @@ class Owner:
             if self.connections.get(site_id) is connection:
                 del self.connections[site_id]
                 machine.participants.left(self._now(), site_id)
+                self.live_sum.left(site_id)
                 self._wakeup.set()
 
     def is_checking_with_older_card(self, card: SignedMaskKey) -> bool:
@@ -210,10 +225,15 @@ class Owner:
 
     def follow_meters(self, meters: Meters) -> None:
         """Tell the live loop which meters have joined and are not revoked. That decides what it steers by."""
-        enrolments = meters.enrolments.items()
-        self.feedback.enrol(
-            [name for name, each in enrolments if (each.key != b"" or each.posts_to_api) and not each.revoked]
-        )
+        if 0 < meters.revision <= self._meters_revision:  # At 0 they have been deleted.
+            return
+        self._meters_revision = meters.revision
+        usable = {
+            name: each for name, each in meters.enrolments.items() if each.key != b"" and not each.revoked
+        }
+        self.feedback.enrol(list(usable))
+        self.live_sum.has_posted_meter = any(each.posts_to_api for each in usable.values())
+        self.live_sum.follow()
 
     def announce(self, welcome: Welcome) -> None:
         """Set the welcome for farms, and send it to those that are here if it names a new standby."""
@@ -466,7 +486,10 @@ class Owner:
 
     def _flush(self, machine: RoundMachine) -> None:
         """Pass on what the machine has for the live loop and the farms, and wake `_drive`."""
-        self.feedback.follow(*machine.news())
+        if news := machine.news():
+            self.feedback.follow(*news)
+            self.live_sum.noise_kw = machine.config.noise_kw
+            self.live_sum.follow()
         for site_ids, message in machine.outbox():
             if isinstance(message, Open):
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.

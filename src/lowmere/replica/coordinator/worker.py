@@ -7,6 +7,7 @@ import math
 import secrets
 import time
 from collections import defaultdict, deque
+from functools import partial
 from pathlib import Path
 
 from lowmere.core.protocol.codec import decode
@@ -214,6 +215,7 @@ class Worker:
                     self._fault_hook,
                     compare_clocks=self._compare_clocks,
                     guard=ClockGuard(self._jumps, self._is_clock_disputed),
+                    tell_meters=partial(self._meters.tell, feeder_id),
                 )
                 running = self._resignations.run_owner(owner, view.settings)
                 self._ownerships[feeder_id] = owner, tasks.create_task(running)

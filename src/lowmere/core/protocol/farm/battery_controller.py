@@ -27,6 +27,7 @@ from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.learning.model import Model, ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
+SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
 
 
 class BatteryCommand(NamedTuple):
@@ -55,6 +56,8 @@ class BatteryController:
         self.stored_kwh = self.site.battery.kwh / 2
         self.gauge = Gauge()
         self._uncommanded_kw = 0.0  # in shadow mode: the mean of its own discharge in this interval, negative
+        self.sample_life_s = SAMPLE_LIFE_S
+        self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
 
@@ -114,9 +117,14 @@ class BatteryController:
         """The live signal that it holds, unless that has lapsed."""
         return self.signal.held if self.signal.held.is_fresh(uptime_s) else None
 
+    def live_kw(self, uptime_s: float) -> tuple[float, float] | None:
+        """The farm's draw and its battery's power, for the live sum; None with no sound and recent sample."""
+        return self._believed[1:] if uptime_s <= self._believed[0] + self.sample_life_s else None
+
     def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint until the next sample."""
         state, silent = self.control_state, f"silent: {sample.trouble}" if sample.trouble else "silent"
+        self._believed = -math.inf, 0.0, 0.0
         troubles = {"clock": clock_trouble} if clock_trouble else {}
         if not (abs(sample.grid_kw) < MAX_READING_KW and abs(sample.solar_kw) < MAX_READING_KW):
             troubles["meter"] = silent
@@ -157,7 +165,10 @@ class BatteryController:
         wanted_kw = float(state["setpoint_kw"])
         state["setpoint_kw"] = self.response.allowed_kw(moment.uptime_s, wanted_kw, sample, self.site)
         # A verdict of 0 is SOUND.
-        if not verdict and not math.isnan(self.history.at(interval)[0]):
+        is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
+        if is_sound or verdict == HUGE_IMPORT:  # Load beyond a listing must be told.
+            self._believed = moment.uptime_s, sample.grid_kw, sample.battery_kw
+        if is_sound:
             ends_s = self.signal.commands_end_s if self.fresh_signal(moment.uptime_s) else math.inf
             return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)
         fault = verdict or (NEGATIVE if sample.demand_kw < 0 else None)
