@@ -64,6 +64,7 @@ class FeederModel:
         self.hides = np.zeros(farms, bool)  # It reports the least that it can.
         self.meters, self.enrolled = dict.fromkeys(meters, sound), meters if enrolled is None else enrolled
         self.noise, self.meter_late_s, self.late_reports = noise, 0, 0.0
+        self.meter_period_s, self.meter_gain = 5, 1.0
         self.has_owner, self.response_s = True, response_s
         self.draws_kw, self.charged_kw, self.caps_kw, self.told = [], [], [], set()
         self.power_kw, self.decision, self.decided_s = np.zeros(farms), None, -math.inf
@@ -139,8 +140,8 @@ class FeederModel:
         self.charged_kw.append(self.power_kw.sum())
         self.draws_kw.append(self.other_kw + self.load_kw.sum() + self.charged_kw[-1])
         self.caps_kw.append(self.cap_kw[second // 900 % DAY])
-        for name, spoil in self.meters.items() if second % 5 == 0 else ():
-            if (kw := spoil(self.draws_kw[-1] * self.rng.normal(1, self.noise))) is not None:
+        for name, spoil in self.meters.items() if second % self.meter_period_s == 0 else ():
+            if (kw := spoil(self.draws_kw[-1] * self.rng.normal(self.meter_gain, self.noise))) is not None:
                 self._readings.append((name, now_s, kw))
         has_reading = False
         while self._readings and self._readings[0][1] + self.meter_late_s <= now_s:
@@ -218,7 +219,7 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
         left_s -= 1
         if not is_off[i] and (second % 3 == 0 or heard[i, 0] == now_s - 1):
             row = heard[i]
-            signal = HeardSignal(row[0], row[1], row[2], row[3], row[4], row[5], row[6] > 0)
+            signal = HeardSignal(row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7] > 0)
             sampled[i, 0], sampled[i, 1] = (load_kw[i] + power_kw[i]) * noise[0, i], power_kw[i] * noise[1, i]
             to_kwh = _KWH / 2 + max(want[i], 0.0) * award_kw[i] * max(900 - now_s % 900, 6.0) / 3600
             targets = Targets(0.0 if want[i] < 0 else np.inf, 0.0, to_kwh, 0.0, 0.0, 0.0)

@@ -19,6 +19,7 @@ from pathlib import Path
 import uvloop
 
 from lowmere.compile_cache import survive_a_bad_cache
+from lowmere.core.live.ledger import warm_up_ledger
 from lowmere.core.protocol.codec import NewerFormat
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.replica.api.server import Api
@@ -88,6 +89,8 @@ async def _once_compiled(body: Body) -> None:
     """A worker that loaded its compiled code in its first check would miss heartbeats, and be deposed."""
     survive_a_bad_cache()
     warm_up_live_sum()
+    warm_up_proofs()
+    warm_up_ledger()
     await body()
 
 

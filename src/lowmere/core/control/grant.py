@@ -14,7 +14,8 @@ full, is no longer its own. Cuts and discharge build on measured power too, so r
 compound while a slow battery has yet to answer.
 
 LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
-slowly, so that an owner which still steers the others sees the rise coming.
+slowly, so that an owner which still steers the others sees the rise coming. It first waits for `pause_s`, if
+the meters showed load that leaves no room for the allowances.
 """
 
 import math
@@ -32,6 +33,7 @@ GRANT_FIELDS = [
     ("releases_awards", "i8"),  # whether its last signal did, and has not lapsed
     ("signal_s", "f8"),  # when that signal was issued. All times here are the farm's uptime.
     ("lapses_s", "f8"),  # inf until the first sample
+    ("pause_s", "f8"),  # from then until it climbs
     ("kept_kw", "f8"),  # the charging from which it climbs after a lapse
     ("sample_count", "i8"),
     ("samples", "f8", (_SAMPLES, 2)),  # a ring: the time, and the battery's measured kW
@@ -49,6 +51,7 @@ class HeardSignal(NamedTuple):
     discharge: float = 0.0
     reading_age_s: float = 0.0
     response_s: float = 0.0
+    pause_s: float = 0.0
     releases_awards: bool = True
 
     def is_fresh(self, uptime_s: float) -> bool:
@@ -77,14 +80,14 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
     if uptime_s < state.lapses_s:
         state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
     else:
-        climbed_kw = battery_kw * (uptime_s - state.lapses_s) / CLIMB_S
+        climbed_kw = battery_kw * max(uptime_s - state.lapses_s - state.pause_s, 0.0) / CLIMB_S
         state.grant_kw, state.releases_awards = min(state.kept_kw + climbed_kw, battery_kw), False
 
 
 @numba.njit(cache=True)
 def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
     state.signal_s, state.lapses_s = signal.issued_s, signal.issued_s + LIFE_S
-    state.releases_awards = signal.releases_awards
+    state.pause_s, state.releases_awards = signal.pause_s, signal.releases_awards
     if signal.discharge > 0 or state.grant_kw < 0:
         state.grant_kw = min(min(measured_kw, 0.0) - signal.discharge * battery_kw, 0.0)
         return

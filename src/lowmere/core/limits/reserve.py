@@ -170,12 +170,15 @@ class LiveLimits(NamedTuple):
 
     bounds: FarmBounds
     sold_kw: Floats  # by slot, the room that was for sale
+    allowance_kw: Floats  # by slot, the most that all farms charge with no signal
 
 
 def live_limits(feeder: Feeder, state: bytes) -> LiveLimits:
     """From the roster and the stored state alone, so that a new owner gets the same."""
     known = load_state(state)
-    return LiveLimits(farm_bounds(feeder, known), unpack(known.sold_kw) if known.sold_kw else np.zeros(DAY))
+    bounds, sold_kw = farm_bounds(feeder, known), unpack(known.sold_kw) if known.sold_kw else np.zeros(DAY)
+    everyone = np.ones(len(bounds.site_ids), bool)
+    return LiveLimits(bounds, sold_kw, bounds.charging_kw(everyone, known.held_allowance()))
 
 
 class RoomTaken(NamedTuple):

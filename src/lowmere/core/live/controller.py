@@ -30,6 +30,10 @@ from lowmere.core.live.status import LiveStatus
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges, SumReading
 
 LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
+PAUSE_S = (
+    2 * 3600.0
+)  # after a lapse, if the allowances don't fit. By then a cut-off farm keeps its share (P4).
+SUM_LIFE_S = 1.2 * TICK_S
 EXCESS_LIFE_S = 30.0  # of a lone meter's word
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 
@@ -52,13 +56,13 @@ class FeederController:
         self.recipients: Bools = np.zeros(0, bool)  # Only these farms may be sent the last decision.
         self._feeder: Feeder | None = None
         self._merge_state = b""
-        self._cap_kw = self._sold_kw = [0.0] * DAY  # by slot
+        self._cap_kw = self._sold_kw = self._allowance_kw = [0.0] * DAY  # by slot
         self._battery_kw = np.zeros(0)
         self._ranges: dict[Quantity, Ranges] = {}
         self._meters, self._means, self._regulator = FeederMeters(), IntervalMeans(), Regulator()
         self._sums: FarmsSum | None = None
         self._ledger: Ledger | None = None  # from the first tick with this roster
-        self._sum: SumReading | None = None  # the last of draws
+        self._sum: SumReading | None = None  # the last, of either quantity
         self._excess = -math.inf, 0.0  # when a lone meter last answered, and its kW over the sum
         self._sent: _Sent | None = None
         self._has_new_reading = False
@@ -76,11 +80,12 @@ class FeederController:
             else:
                 self._merge_state = each.merge_state
         if news and (feeder := self._feeder) and was != (feeder, self._merge_state):
-            bounds, sold_kw = live_limits(feeder, self._merge_state)
+            bounds, sold_kw, allowance_kw = live_limits(feeder, self._merge_state)
             if tuple(bounds.site_ids) != self.site_ids or (bounds.battery_kw != self._battery_kw).any():
                 self.site_ids, self._battery_kw = tuple(bounds.site_ids), bounds.battery_kw
                 self._ledger = self._sum = None
-            self._sums, self._sold_kw = FarmsSum(feeder, bounds), sold_kw.tolist()
+            self._sums = FarmsSum(feeder, bounds)
+            self._sold_kw, self._allowance_kw = sold_kw.tolist(), allowance_kw.tolist()
             self._ranges = {
                 Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw),
                 Quantity.BATTERY: Ranges.of_batteries(bounds.battery_kw),
@@ -116,10 +121,10 @@ class FeederController:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
         if not self._sums or reading.quantity != self.quantity or len(reading.age) != len(self.site_ids):
             return
+        self._sum = reading
         if self.is_metered:
             self._meters.gain_check.note_sum(now_s, reading, self._battery_kw, self._cap_kw[_slot(now_s)])
         else:
-            self._sum = reading
             self._note_draw(now_s, *self._sums.draw_kw(reading))
 
     def read_excess(self, now_s: float, kw: float) -> None:
@@ -193,21 +198,26 @@ class FeederController:
             figures = draw_kw, draw_kw - reading.kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
             seen, reserves_kw = Measurement(oldest_s, *figures), dict[str, float]()
             releases_awards = reading.meters >= METERS_NEEDED and check.found_s == math.inf
+            charging_kw = summed.total_kw if (summed := self._fresh_sum(now_s)) else 0.0
+            pause_s = PAUSE_S * (draw_kw - charging_kw + self._allowance_kw[_slot(now_s)] > cap_kw)
         elif not self.is_metered and self._sums and (summed := self._fresh_sum(now_s)):
             excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
             seen, reserves_kw = self._sums.measure(summed, _slot(now_s), ledger, response_s, excess_kw)
             self.recipients = reached & ~summed.absent
-            oldest_s, releases_awards = summed.taken_s - LATE_TICKS * TICK_S, True
+            # A farm that loses the signal is reserved for with its allowance, so it need not pause.
+            oldest_s, pause_s, releases_awards = summed.taken_s - LATE_TICKS * TICK_S, 0.0, True
         else:
             return None
         parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[_slot(now_s)], response_s)
-        decision = Decision(*parts, now_s - oldest_s, response_s, releases_awards)
+        decision = Decision(*parts, now_s - oldest_s, response_s, pause_s, releases_awards)
         ledger.note(now_s, decision.increment, self.recipients)
         self._sent = _Sent(now_s, decision, seen, reserves_kw)
         return decision
 
     def _fresh_sum(self, now_s: float) -> SumReading | None:
-        return self._sum if self._sum and 0 <= now_s - self._sum.taken_s <= 1.2 * TICK_S else None
+        last = self._sum
+        is_fresh = last and last.quantity == self.quantity and 0 <= now_s - last.taken_s <= SUM_LIFE_S
+        return last if is_fresh else None
 
     # What it reports.
 

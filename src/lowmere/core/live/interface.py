@@ -44,4 +44,5 @@ class Decision(NamedTuple):
     discharge: float  # the part of its kW that it must discharge besides; or under 0, that it may give up
     reading_age_s: float  # of the oldest figure that the decision rests on
     response_s: float  # after which the owner takes an increment to show in readings
+    pause_s: float  # for which a farm that loses the signal must not climb to its fallback allowance
     releases_awards: bool  # If not, grants can only keep farms under their fallback allowances.

@@ -5,7 +5,7 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import MAX_RESPONSE_S
-from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, SumReading
+from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
 
 GRANT_LIFE_S = 30.0  # from a signal's issue, until no command rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
@@ -18,7 +18,7 @@ class Ledger:
 
     def __init__(self, now_s: float, battery_kw: Floats) -> None:
         """`battery_kw` is by farm."""
-        self._battery_kw, self._total_kw = battery_kw, float(battery_kw.sum())
+        self._battery_kw, self._total_kw = np.ascontiguousarray(battery_kw), float(battery_kw.sum())
         self._increments = np.full((_KEPT, 2), -np.inf)  # a ring: when each was issued, and its size
         self._increments[0], self._count = (now_s + OVERLAP_S, 1.0), 1
         self._signalled_s = np.full(len(battery_kw), now_s + OVERLAP_S)
@@ -72,3 +72,10 @@ def _account(shown_s, age, least_kw, battery_kw, room_kw, signalled_s, increment
             carried_least_kw += least_kw[farm]
             carried_kw += battery_kw[farm]
     return unseen_kw, present_kw, granted_kw, carried_least_kw, carried_kw
+
+
+def warm_up_ledger() -> None:
+    """Compile its loops, or load them from the cache, so that the first signal does not wait for that."""
+    ledger, none = Ledger(0.0, np.zeros(1)), np.zeros(1)
+    ledger.unseen_kw(0.0, 0.0)
+    ledger.account(SumReading(Quantity.DRAW, 0, 0.0, 0.0, 0.0, np.zeros(1, np.uint8), none, none), 0.0, none)

@@ -38,6 +38,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         discharge=math.ceil(decision.discharge * WHOLE),
         reading_age_s=math.ceil(decision.reading_age_s),
         response_s=math.floor(decision.response_s),
+        pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
     )
 
@@ -134,5 +135,6 @@ class SignalReceiver:
             signal.discharge / WHOLE,
             float(signal.reading_age_s),
             float(signal.response_s),
+            float(signal.pause_s),
             signal.releases_awards,
         )

@@ -10,7 +10,7 @@ STEPS_PER_S = 64  # of a signal's time
 WHOLE = 2**16 - 1  # a part of 1
 
 Part = Annotated[int, Meta(ge=0, le=WHOLE)]
-Seconds = Annotated[int, Meta(ge=0, le=3600)]
+Seconds = Annotated[int, Meta(ge=0, le=86_400)]
 
 
 class Signal(Message, frozen=True, tag="S"):
@@ -26,5 +26,6 @@ class Signal(Message, frozen=True, tag="S"):
     discharge: Annotated[int, Meta(ge=-WHOLE, le=WHOLE)]
     reading_age_s: Seconds
     response_s: Seconds
+    pause_s: Seconds
     releases_awards: bool
     signature: bytes = b""
