@@ -34,7 +34,9 @@ class Farm(StandaloneFarm):
         if not math.isfinite(demand_kw + solar_kw + stored_kwh):
             return 0.0
         sample = ControlSample(*map(float, (interval * 900, demand_kw, solar_kw, 0, 0, stored_kwh)))
-        return step(_with_no_signal(), sample, inputs, NO_SIGNAL)
+        state = _with_no_signal()
+        state["grant_kw"] = inputs.battery.kw  # to which a lapsed grant has long since climbed
+        return step(state, sample, inputs)
 
 
 def dispatch(machine, moment, interval, reading):

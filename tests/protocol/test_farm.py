@@ -6,8 +6,8 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.messages import MaskedShare, Query, Unmask
 from lowmere.core.protocol.outcome import sign
-from tests import one_farm
-from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
+from lowmere.core.protocol.records import Summed
+from tests.protocol.world import SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-03"
 
@@ -97,26 +97,31 @@ def test_a_keeper_answers_one_challenge_and_totals_one_set_for_an_attempt_even_a
     assert world.tell(keeper, another_set) is None
 
 
-def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
-    heard, deaf = World(), World()
-    for world, rounds in ((heard, (1, 2, 3)), (deaf, (1, 2))):
-        for round in rounds:
-            world.play(round)
-    reading = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
-    full, held = (one_farm.dispatch(world.farms[ONE], at(3), FIRST + 8, reading) for world in (heard, deaf))
-    assert (held.version, held.fallback) == (2, False)
-    assert held.battery_kw < 0.5 * full.battery_kw
+def bounds(world, moment):
+    battery, now = world.farms[ONE].battery, int(moment.now_s // 900)
+    battery.observe(now, SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0))
+    return battery.plan(moment, now).bounds
 
 
-def test_a_farm_that_an_outcome_lists_as_cut_off_keeps_to_its_fallback_until_a_sum_has_it_again():
-    world = World()
+def test_a_farm_keeps_its_award_while_a_round_is_open_and_only_its_version_once_it_has_missed_it():
+    world = World(import_kw=100, export_kw=0)
+    world.play(1)
+    world.run(2, until=Summed)
+    waiting, missed = (Clocks(at(2).now_s + late_s, at(2).uptime_s + late_s) for late_s in (899, 900))
+    assert bounds(world, waiting).award_kw > 30 > bounds(world, waiting).allowance_kw
+    assert bounds(world, missed).award_kw == bounds(world, missed).allowance_kw < 30
+    assert world.farms[ONE].limits.running_version(missed) == 1
+    assert not world.farms[ONE].limits.in_fallback(missed)
+
+
+def test_a_farm_whose_draw_never_reached_the_sum_has_no_award_until_a_sum_has_it_again():
+    world = World(import_kw=100, export_kw=0)
     linked, world.network = (
         world.network,
         lambda site, m: [] if site == ONE and isinstance(m, MaskedShare) else [m],
     )
-    for round in range(1, 5):
-        world.play(round)
-        assert world.farms[ONE].limits.active_limits(at(round)).has_missed_round == (round > 1)
+    world.play(1)
+    assert world.farms[ONE].trust.saved.bids[1] and bounds(world, at(1)).award_kw < 30
     world.network = linked
-    world.play(5)
-    assert not world.farms[ONE].limits.active_limits(at(5)).has_missed_round
+    world.play(2)
+    assert bounds(world, at(2)).award_kw > 30

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Open
 from lowmere.core.protocol.owner.round_config import RoundConfig
@@ -21,14 +20,11 @@ ONE, CAP_KW, FIRM_KW, DEEP_KW, SHALLOW_KW, LOAD_KW = "farm-03", 900.0, 700.0, 40
 
 @pytest.fixture(params=[False, True], ids=["no meter", "metered"])
 def world(request) -> World:
-    world = World()
+    world = World(import_kw=80, export_kw=0)
     feeder = replace(world.terms.feeder, cap_kw=CAP_KW, firm_cap_kw=FIRM_KW, metered=request.param)
     world.terms = RoundConfig.of(SETTINGS, feeder)
     world.take_over()
     world.play(1)
-    if request.param:  # Every bid is awarded.
-        trust = world.farms[ONE].trust
-        trust.outcome = replace(trust.outcome, limit=replace(trust.limit, cleared=pack(np.zeros(BID_SPAN))))
     return world
 
 
@@ -58,7 +54,7 @@ def test_it_does_not_charge_from_the_start_of_a_deep_cut(world, start):
 def test_under_a_cut_that_is_not_below_the_firm_cap_it_charges_by_its_fallback_allowance(world):
     before = bounds(world, 1)
     announce(world, SHALLOW_KW, 1, DAY)
-    assert LOAD_KW < bounds(world, 1).bold_kw == bounds(world, 1).firm_kw < before.bold_kw
+    assert LOAD_KW < bounds(world, 1).award_kw == bounds(world, 1).allowance_kw < before.award_kw
     assert may_charge(world, 16)
 
 

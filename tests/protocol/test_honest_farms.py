@@ -66,7 +66,7 @@ def test_a_farm_that_is_not_yet_upgraded_is_left_out_but_not_named(is_older):
 
     def shorter(site_id, message):
         if site_id == "farm-00" and isinstance(message, MaskedShare):
-            message = replace(message, masked=message.masked[:18_000])  # about 770 values
+            message = replace(message, masked=message.masked[:-400])
             return [from_farm(as_before(message)) if is_older else message]
         return [message]
 

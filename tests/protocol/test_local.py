@@ -7,8 +7,10 @@ from hypothesis import strategies as st
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY, Battery, Site, stored_after
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.bids import STEPS
 from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
+from lowmere.core.protocol.farm.local import ActiveLimits, bids_for
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from tests.one_farm import Farm, checked, flat_policy
@@ -24,7 +26,8 @@ def flat(value):
 
 
 def limit(allowance=OPEN, share_scale=1.0, required_discharge=0.0):
-    return SafetyLimits(NOW, flat(allowance), flat(allowance), flat(share_scale), flat(required_discharge))
+    found = SafetyLimits(NOW, 1000.0, 1000.0, flat(share_scale), flat(allowance), headroom=flat(allowance))
+    return msgspec.structs.replace(found, required_discharge=flat(required_discharge))
 
 
 def outlook(day=CHEAP_FIRST):
@@ -81,11 +84,6 @@ def test_the_lower_of_version_and_limit_binds():
     assert setpoint(limit(0.1), demand_kw=26) == pytest.approx(4)
 
 
-def test_the_firm_limit_falls_by_demand_that_is_far_above_the_usual():
-    assert setpoint(limit(0.3), demand_kw=26) == pytest.approx(24)
-    assert setpoint(limit(0.3), demand_kw=31) == pytest.approx(24 - 5 - 5)
-
-
 def test_no_charging_when_closed_or_without_a_reading_or_a_live_limit():
     assert setpoint(limit()) == 50
     assert setpoint(limit(CLOSED)) == 0
@@ -107,78 +105,64 @@ def test_relief_discharges_even_when_power_is_cheap():
     assert setpoint(limit(CLOSED, required_discharge=0.5), stored_kwh=50) == pytest.approx(-10)
 
 
-def baseline_of(demand_kw, solar_kw):
-    earlier_kw, later_kw = (np.roll(demand_kw, shift) - demand_kw for shift in (4, -4))
-    return (demand_kw - solar_kw).mean(0) + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(
-        0, 25
-    )
-
-
-def need_kwh(demand_kw, solar_kw, column):
-    six_days = slice(column, column + 6 * DAY)
-    return np.clip((0.55 * demand_kw.ravel() - solar_kw.ravel())[six_days].mean() * 24, 60, 100)
+def most_bid_kw(farm, headroom=0.05):
+    """Its bid at the ladder's ninth step, whose ceiling is one even share of the headroom."""
+    dear_later = outlook(np.where(np.arange(DAY) < 4, 0.01, 3.0))
+    active = ActiveLimits(STARTING_POLICY, limit(headroom), dear_later, False)
+    return unpack(bids_for(farm, STARTING_POLICY, NOW, 0.0, active).kw).reshape(STEPS, -1)[8, 0]
 
 
 @pytest.mark.parametrize(
     ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.0, 72), (20.0, 15.0, 60), (5.0, 0.0, 66)]
 )
 def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
-    farm = metered(demand_kw, solar_kw)
-    farm.history.observe(NOW, demand_kw, solar_kw)
-    power_kw = farm.setpoint(NOW, 0, flat_policy(0.1), limit(), outlook(), False)
-    assert power_kw == pytest.approx(0.1 * need)
+    assert most_bid_kw(metered(demand_kw, solar_kw)) == pytest.approx(0.05 * need)
 
 
 def test_any_open_slot_lets_a_farm_store_its_own_surplus():
     farm, flat_day = Farm.of(SITE), outlook(np.full(DAY, 0.3))
     farm.history.record(NOW - WEEK, np.full(WEEK, 20.0), np.tile(np.where(np.arange(DAY) < 2, 50.0, 0.0), 7))
     farm.history.observe(NOW, 20.0, 50.0)
-    assert farm.setpoint(NOW, 0, flat_policy(0.01), limit(), flat_day, False) == pytest.approx(30)
+    assert farm.setpoint(NOW, 0, flat_policy(0.0), limit(), flat_day, False) == pytest.approx(30)
     assert farm.setpoint(NOW, 0, flat_policy(CLOSED), limit(), flat_day, False) == 0
 
 
 @settings(deadline=None, max_examples=40)
-@given(st.integers(0, 2**32), st.floats(-0.2, 0.8), st.booleans())
+@given(st.integers(0, 2**32), st.floats(-0.25, 0.75, width=32), st.booleans())
 def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     rng = np.random.default_rng(seed)
     demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 26, WEEK + DAY)
-    baseline_kw = baseline_of(demand_kw[:WEEK].reshape(7, DAY), solar_kw[:WEEK].reshape(7, DAY))
+    usual_kw = demand_kw[:WEEK].reshape(7, DAY).mean(0)
     farm, ahead = metered(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
-    held, stored_kwh = flat_policy(allowance, 0, pack(rng.uniform(-1, 1, 6))), 50.0
+    held, stored_kwh = flat_policy(allowance, pack(rng.uniform(-1, 1, 6))), 50.0
     for slot in range(DAY):
         farm.history.observe(NOW + slot, demand_kw[WEEK + slot], solar_kw[WEEK + slot])
         net_kw = demand_kw[WEEK + slot] - solar_kw[WEEK + slot]
         power_kw = farm.setpoint(NOW + slot, stored_kwh, held, limit(), ahead, fallback)
-        room_kw = allowance * need_kwh(demand_kw, solar_kw, slot)
-        ceiling_kw = min(max(baseline_kw[slot] + room_kw, 0), 30 if fallback else np.inf)
+        ceiling_kw = max(min(net_kw, usual_kw[slot]), 0) + 100 * allowance if allowance >= 0 else -np.inf
+        ceiling_kw = min(ceiling_kw, 30 if fallback else np.inf)
         assert min(net_kw, 0) - 1e-4 <= net_kw + power_kw <= max(net_kw, ceiling_kw) + 1e-4
         stored_kwh += (power_kw * 0.95 if power_kw > 0 else power_kw / 0.95) / 4
         assert abs(power_kw) <= 50 + 1e-9
         assert -1e-6 <= stored_kwh <= 100 + 1e-6
 
 
-def test_the_worst_case_draw_is_as_documented():
+def test_a_farms_values_in_the_sum_are_as_documented():
     rng = np.random.default_rng(0)
     demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 26, (7, DAY))
     farm, now = Farm.of(SITE), NOW + 10
     farm.history.record(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
-    ahead = msgspec.structs.replace(outlook(), now=now)
-    found = checked(farm, [flat_policy(0.4, 0.2), flat_policy(CLOSED, 0.2)], ahead)
-    load_kw, high_kw = demand_kw - solar_kw, 1.2 * demand_kw
-    room_kw = 0.4 * np.array([need_kwh(demand_kw, solar_kw, column) for column in range(DAY)])
-    limit_kw = baseline_of(demand_kw, solar_kw) + room_kw
-    hungry_kw = np.maximum(load_kw, np.minimum(limit_kw, load_kw + 50)).mean(0)
-    assert found.draw_kw == pytest.approx(np.roll([hungry_kw, load_kw.mean(0)], 10, 1), abs=1e-4)
-    backed_off_kw = limit_kw - (demand_kw - 1.3 * demand_kw.mean(0)).clip(0)
-    event_kw = np.maximum(high_kw, np.minimum(backed_off_kw, high_kw + 50)).mean(0)
-    assert found.event_kw == pytest.approx(np.roll([event_kw], 10, 1), abs=1e-4)
+    found, load_kw = checked(farm, now), demand_kw - solar_kw
+    assert found.load_kw == pytest.approx(np.roll(load_kw.mean(0), 10))
+    assert found.days_kw == pytest.approx(np.roll(demand_kw, 10, 1).reshape(7, 16, 6).max(2))
+    assert found.bid_kw == pytest.approx(np.tile(load_kw.mean(0)[:6], (STEPS, 1)))
 
 
 def test_a_gap_is_never_zero_load():
     demand_kw = np.full((7, DAY), 20.0)
     demand_kw[2:, 5], demand_kw[:, 6], demand_kw[3, 7] = np.nan, np.nan, np.inf
     for farm in (metered(demand_kw.ravel()), Farm.of(SITE)):
-        assert checked(farm, [flat_policy(CLOSED)], outlook()).draw_kw.min() >= 20 - 1e-9
+        assert min(kw.min() for kw in checked(farm, NOW)) >= 20 - 1e-9
 
 
 def test_training_takes_a_bounded_step_and_repeats_exactly():
@@ -201,11 +185,18 @@ def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
     assert flaw(contribution) is None
     assert not unpack(contribution.step).any()
     farm.history.observe(NOW, 20.0, 0.0)
-    assert 0 <= farm.setpoint(NOW, 0, STARTING_POLICY, limit(0.1), ahead, False) <= 10
+    assert 0 <= farm.setpoint(NOW, 0, STARTING_POLICY, limit(0.1), ahead, False) <= 10 + 1e-6
 
 
 @pytest.mark.parametrize(
-    "change", [{"step": b"x"}, {"step": pack([np.nan] * 6)}, {"peaks": pack([1])}, {"reward": np.inf}]
+    "change",
+    [
+        {"step": b"x"},
+        {"step": pack([np.nan] * 6)},
+        {"peaks": pack([1])},
+        {"reward": np.inf},
+        {"highest_kw": np.nan},
+    ],
 )
 def test_a_malformed_contribution_has_a_flaw(change):
     good = LocalUpdate(pack(np.zeros(6)), 1.0, 0.0, b"")
@@ -214,11 +205,7 @@ def test_a_malformed_contribution_has_a_flaw(change):
 
 
 @pytest.mark.parametrize(("claim_kwh", "counted_kwh"), [(40, 40), (1e9, 100), (-5, 0), (np.nan, 0)])
-def test_any_claim_counts_the_same_at_the_check_and_at_dispatch_and_within_the_battery(
-    claim_kwh, counted_kwh
-):
-    farm, held = metered(), flat_policy(0.1)
+def test_any_claim_counts_only_within_the_battery(claim_kwh, counted_kwh):
+    farm = metered()
     farm.model.claim = lambda *_: np.full(DAY, claim_kwh)
-    farm.history.observe(NOW, 20.0, 0.0)
-    assert checked(farm, [held], outlook()).draw_kw[0, 0] == pytest.approx(20 + 0.1 * counted_kwh)
-    assert farm.setpoint(NOW, 0, held, limit(), outlook(), False) == pytest.approx(0.1 * counted_kwh)
+    assert most_bid_kw(farm) == pytest.approx(0.05 * counted_kwh)

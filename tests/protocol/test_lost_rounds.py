@@ -67,7 +67,7 @@ def test_a_round_that_may_have_been_lost_is_neither_finished_nor_opened_again():
 
 
 def test_the_reserve_covers_limits_that_were_lost():
-    world = World()
+    world = World(import_kw=100, export_kw=0)
     roomy = world.terms
     world.terms = type(roomy).of(roomy.settings, replace(roomy.feeder, cap_kw=3000))
     world.take_over()
@@ -81,10 +81,9 @@ def test_the_reserve_covers_limits_that_were_lost():
     world.network = lambda site_id, message: [message] if isinstance(message, Update) else []
     lose_after(world, 0, None, first_round=2)
     world.play(2)
-    assert (load_state(world.head.merge_state).recent_allowance() >= unpack(lost.allowance)).all()
     for round in range(3, 24):
         world.play(round)
-        covered = load_state(world.head.merge_state).any_allowance()
+        covered = load_state(world.head.merge_state).held_allowance()
         assert np.all(covered >= unpack(lost.fallback_allowance))
 
 

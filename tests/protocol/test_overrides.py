@@ -5,12 +5,10 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.scales import OPEN
-from lowmere.core.live.interface import RoundChecked
 from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.overrides import GoBack, Overrides
 from lowmere.core.protocol.records import Decided, Proposed
-from tests.one_farm import with_allowance
-from tests.protocol.world import World, of_type
+from tests.protocol.world import World
 
 
 def in_fallback(world: World) -> set[bool]:
@@ -71,28 +69,22 @@ def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it
     assert in_fallback(world) == {False}
 
 
-def test_an_earlier_policy_comes_back_once_under_a_new_number_even_in_a_pause():
-    world = World(import_kw=100, export_kw=50)  # Coarser levels close some slots, and none is lower.
-    first = world.play(1).policy
-    earlier = with_allowance(
-        replace(first, parameters=pack([0.7] * 6)), pack(unpack(first.allowances.firm) - 0.1)
-    )
+def test_earlier_parameters_come_back_once_under_a_new_number_even_in_a_pause():
+    world = World()
+    earlier = replace(world.play(1).policy, parameters=pack([0.7] * 6))
     world.play(2)
     world.run(3, until=Proposed)
     world.owner.set_overrides(Overrides(paused=True, go_back=GoBack(1, earlier, replaces=2)))
-    assert world.play().version is None  # Its candidates were made before the order.
+    assert world.play().version is None  # Its candidate was made before the order.
     back = world.play(4)
     assert back.version == 4
-    assert (back.policy.parameters, back.policy.allowances.firm) == (
-        earlier.parameters,
-        earlier.allowances.firm,
-    )
+    assert back.policy.parameters == earlier.parameters
     assert world.play(5).version is None
 
 
-def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_checked_waits():
+def test_an_earlier_policys_allowance_is_checked_afresh_and_waits_for_a_sum():
     world = World()
-    reckless = with_allowance(world.play(1).policy, pack(np.full(DAY, OPEN)))
+    reckless = replace(world.play(1).policy, allowance=pack(np.full(DAY, OPEN)))
     world.owner.set_overrides(Overrides(go_back=GoBack(1, reckless, replaces=1)))
     world.network = lambda site, message: [] if isinstance(message, MaskedShare) else [message]
     assert world.play(2).version is None
@@ -100,16 +92,6 @@ def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_che
     world.run(3, until=Decided)
     back = world.evidence[-1]
     assert back.version == 3
-    assert "cut" in back.verdict.reason
-    assert unpack(back.policy.allowances.firm).max() < OPEN
+    assert back.policy.allowance == back.limit.fallback_allowance
+    assert unpack(back.policy.allowance).max() < OPEN
     assert back.verdict.checked_peak_kw <= back.verdict.cap_kw
-
-
-def test_the_live_loop_is_warned_of_the_outcome_that_frees_farms_from_their_shares():
-    world = World()
-    world.play(1)
-    world.owner.set_overrides(Overrides(share_through=2))
-    for round in 2, 3, 4:
-        world.play(round)
-    checked = of_type(world.owner.news(), RoundChecked)
-    assert [each.ends_fallback for each in checked] == [False, False, True, False]

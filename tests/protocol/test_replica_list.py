@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
-from lowmere.core.limits.scales import OPEN
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.farm.machine import SiteReading
@@ -187,7 +186,7 @@ def test_the_checks_state_from_before_a_confirmation_counts_for_nothing():
         confirm_from(world, 2)
         limit, state = world.play(2).limit, load_state(world.head.merge_state)
         assert ONE not in state.peaks
-        assert state.recent_allowance().min() == OPEN  # A farm that is away may hold any of the thief's.
+        assert state.held_allowance().min() == 0.25  # A farm that is away may hold all of the firm cap.
         world.network = lambda site_id, message: [] if site_id == "farm-01" else [message]
         world.play(3)
         assert "farm-01" in load_state(world.head.merge_state).peaks  # From then on it is kept.
