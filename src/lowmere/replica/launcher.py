@@ -89,7 +89,6 @@ async def _once_compiled(body: Body) -> None:
     """A worker that loaded its compiled code in its first check would miss heartbeats, and be deposed."""
     survive_a_bad_cache()
     warm_up_live_sum()
-    warm_up_proofs()
     warm_up_ledger()
     await body()
 
