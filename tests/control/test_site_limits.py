@@ -48,6 +48,16 @@ def test_a_battery_that_is_all_backup_is_idle():
     assert setpoint(100, 60, fallback=True, site=replace(SITE, backup_kwh=100)) == 0
 
 
+@pytest.mark.parametrize("backup_kwh", [99.9, 100])
+def test_a_battery_that_is_all_backup_is_filled_at_any_price(backup_kwh):
+    site, stored_kwh = replace(SITE, backup_kwh=backup_kwh), 50.0
+    for _ in range(16):
+        stored_kwh = stored_after(
+            SITE.battery, stored_kwh, setpoint(stored_kwh, prices=DEAR_FIRST, site=site)
+        )
+    assert stored_kwh == approx(backup_kwh, abs=0.11)
+
+
 def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
     demand_kw, results = np.random.default_rng(0).uniform(5, 30, WEEK + DAY), []
     smaller = replace(TIGHT, battery=Battery(70, 50, 0.95, 0.03), backup_kwh=0)

@@ -63,6 +63,7 @@ class Rig:
         self.commands: list[tuple[float, float]] = []
         self.draws_kw: list[float] = []
         self.is_closed = False
+        self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
 
     def now_s(self) -> float:
         return self.time_s
@@ -76,6 +77,10 @@ class Rig:
         assert math.isfinite(battery_kw)
         self.commands.append((battery_kw, hold_s))
         self.battery_kw = battery_kw
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        self.reserve_kwh = backup_kwh if self.has_reserve else 0.0
+        return self.reserve_kwh
 
     async def close(self) -> None:
         self.is_closed = True
@@ -108,6 +113,9 @@ class Rig:
         """A new load starts just after a sample, which is the worst moment."""
         for _ in range(round(seconds / SAMPLE_S)):
             await self.program.loop.turn()
+            if self.reserve_kwh:
+                left_kw = (self.stored_kwh - self.reserve_kwh) * SITE.battery.efficiency * 3600 / SAMPLE_S
+                self.battery_kw = max(self.battery_kw, min(1e-6 - left_kw, 0.0))
             self.load_kw = self.load_kw if load_kw is None else load_kw
             self.draws_kw.append(self.load_kw + self.battery_kw)
             self.stored_kwh = stored_after(SITE.battery, self.stored_kwh, self.battery_kw * SAMPLE_S / 900)

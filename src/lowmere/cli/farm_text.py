@@ -64,6 +64,10 @@ def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  policy   {policy}" + (f"; in fallback, within {within_kw:g} kW" if live.fallback else "")
     connection = "NOT STATED" if live.import_kw == UNSTATED_KW else f"{live.import_kw:g} kW"
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
+    if live.reserve_kwh:
+        yield f"           the inverter confirms a reserve of {live.reserve_kwh:g} kWh"
+    if live.margin_kwh:
+        yield f"           {live.margin_kwh:.1f} kWh more are left unused: the inverter does not keep it"
     yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
     if hold := live.hold:
         part = f" and {hold.firm_part:.0%} of its firm charging at its usual load" if hold.firm_part else ""

@@ -8,17 +8,17 @@ from pathlib import Path
 
 from lowmere.client.connection import dialler
 from lowmere.client.renewal import expiry_trouble, keep_renewed
+from lowmere.core.control.dispatch import has_battery
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import prices
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.messages import HealthReport
-from lowmere.devices.batteries import Driver
+from lowmere.devices.batteries import ReservingDriver
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
-from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.health import FaultFilter
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
@@ -34,7 +34,9 @@ ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a rev
 class FarmApp:
     """All the tasks of one farm. `driver_for` opens the battery's driver for a site's figures."""
 
-    def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
+    def __init__(
+        self, config: FarmConfig, driver_for: Callable[[Site], ReservingDriver], clock: Clock
+    ) -> None:
         self._config, self._clock = config, clock
         self._started_s = clock.uptime_s()
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
@@ -44,8 +46,8 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        files = WithheldFile(Path(config.data_dir)), GaugeFile(Path(config.data_dir))
-        self.loop = ControlLoop(self.round_client, driver, self._writer, *files, clock, config.shadow)
+        withheld_file = WithheldFile(Path(config.data_dir))
+        self.loop = ControlLoop(self.round_client, driver, self._writer, withheld_file, clock, config.shadow)
 
     async def run(self) -> None:
         """Run the farm until cancelled, and then stop its battery."""
@@ -101,6 +103,8 @@ class FarmApp:
             within_kw=within_kw if active.fallback else None,
             import_kw=machine.site.import_kw,
             backup_kwh=machine.site.backup_kwh,
+            reserve_kwh=loop.backup.reserve_kwh,
+            margin_kwh=0.0 if self._config.shadow else loop.backup.margin_kwh(machine.site),
             troubles=self._troubles(),
             remark=loop.remark,
             load_kw=sample.grid_kw - sample.battery_kw if command.is_tracked else None,
@@ -119,7 +123,7 @@ class FarmApp:
         machine, moment = controller.machine, controller.moment()
         if controller.clock_is_wrong:
             return ImportLimit("firm", "its clock is wrong")
-        if not machine.site.usable_kwh:
+        if not has_battery(machine.site):
             return ImportLimit("firm", "it has no battery to steer")
         if not bounds:
             return ImportLimit("firm", "it can't steer the battery")

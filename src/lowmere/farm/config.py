@@ -18,7 +18,7 @@ from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Seconds
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key
-from lowmere.devices.batteries import Driver, DriverContext, open_driver
+from lowmere.devices.batteries import DriverContext, ReservingDriver, open_driver
 from lowmere.errors import UserError
 from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
@@ -166,7 +166,7 @@ def _check_site(table: dict[str, Any]) -> None:
             )
 
 
-def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> Driver:
+def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> ReservingDriver:
     """The driver that the config's [driver] table describes. `path` names the file in errors."""
     with naming(path):
         if config.driver is None:

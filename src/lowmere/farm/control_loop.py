@@ -8,12 +8,12 @@ import math
 from lowmere.core.control import tracking
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
-from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.database import IntervalRecord
-from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.round_client import RoundClient
-from lowmere.farm.withheld import WRITE_WAIT_S, Withheld, WithheldFile
+from lowmere.farm.withheld import Withheld, WithheldFile
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, Clock
 
 log = logging.getLogger(__name__)
@@ -29,10 +29,9 @@ class ControlLoop:
     def __init__(
         self,
         controller: RoundClient,
-        driver: Driver,
+        driver: ReservingDriver,
         writer: BufferedWriter,
         withheld_file: WithheldFile,
-        gauge_file: GaugeFile,
         clock: Clock,
         shadow: bool,
     ) -> None:
@@ -42,10 +41,11 @@ class ControlLoop:
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
+        self.backup = BackupGuard(driver)
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
-        self._withheld_file, self._gauge_file = withheld_file, gauge_file
+        self._withheld_file = withheld_file
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
         self._has_heard_outcome = False  # since it started
         self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
@@ -56,13 +56,6 @@ class ControlLoop:
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
         state["firm_part"] = withheld.firm_part
 
-        if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
-            count, floor_kwh = self._gauge_file.load()
-            self.battery.response.resume(self._clock.uptime_s(), self._gauge_file.load_unshown())
-            # In shadow mode something else runs the battery, so no floor holds.
-            bounds_kwh = (0.0, 0.0) if self._shadow else (floor_kwh, self._gauge_file.load_overstated_kwh())
-            self.battery.gauge.resume(self._clock.uptime_s(), count, *bounds_kwh)
-            await self._gauge_file.save(None, self.battery.gauge)
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if last := await self._writer.last_entry(int(interval)):
             if last.means.interval == interval and last.means.covered_s <= into_s:
@@ -104,24 +97,26 @@ class ControlLoop:
         except Exception as error:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
         await self._withheld_file.save(self._withheld())
-        if self.battery.site.backup_kwh:
-            gauge, unshown = self.battery.gauge, self.battery.response.unshown
-            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge, None, unshown)
 
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
+        if self._is_commanding:
+            await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site)
         sample = await self._read()
         await self._round_client.await_due_signal()
         await self._hold_if_unrecorded()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
-        self.command = command = self._round_client.turn(sample, self._round_client.open_wait_s)
+        cautious = sample
+        if self._is_commanding:
+            cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
+        self.command = command = self._round_client.turn(cautious, self._round_client.open_wait_s)
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
-        self.remark = "" if command.troubles else sample.trouble
-        if "battery" not in command.troubles:
-            await self._keep_floor(command.setpoint_kw)
+        self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | command.troubles
+        if self.backup.trouble:
+            troubles.setdefault("battery", self.backup.trouble)
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
         for part in {*troubles, *self.troubles}:
@@ -144,12 +139,13 @@ class ControlLoop:
         ):
             self.battery.note_while_idle(self._round_client.moment(), outcome, 0.0)
 
-    async def _keep_floor(self, setpoint_kw: float) -> None:
-        """Save the least charge that this command can leave. Only a discharge waits for the write."""
-        gauge, site = self.battery.gauge, self.battery.site
-        lasts_s = COMMAND_TIMEOUT_S + self.battery.response.assumed_s
-        if gauge.move_floor(self._clock.uptime_s(), setpoint_kw, lasts_s, site):
-            await self._gauge_file.save(None, gauge, WRITE_WAIT_S if setpoint_kw < 0 else 0.0)
+    @property
+    def _is_commanding(self) -> bool:
+        return self.battery.site.battery.kwh > 0 and not self._shadow
+
+    def _still_meter_remark(self) -> str:
+        is_waiting = self.battery.response.awaits_meter and self.command.setpoint_kw <= 0
+        return "the meter may be stuck, so slow charging waits for its figure to change" if is_waiting else ""
 
     async def _keep_withheld(self, is_clock_confirmed: bool) -> None:
         state, moment = self.battery.control_state, self._round_client.moment()
@@ -193,7 +189,7 @@ class ControlLoop:
 
     async def _send(self, command: BatteryCommand) -> dict[str, str]:
         """Send the setpoint to the battery. Returns the trouble by part; empty if it was taken."""
-        if self.battery.site.battery.kwh and not self._shadow:
+        if self._is_commanding:
             now_s = self._clock.uptime_s()
             hold_s = max(math.floor(min(COMMAND_TIMEOUT_S, command.ends_s - now_s)), 1)
             try:

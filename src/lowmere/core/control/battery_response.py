@@ -2,12 +2,10 @@
 
 import math
 from collections import deque
-from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.control.gauge import LONGEST_REPORT_S, spent_kwh
-from lowmere.core.control.meter_validator import IMPOSSIBLE, LAG_S
+from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
@@ -19,18 +17,7 @@ FADE = 0.9  # of earlier evidence, at each move
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
-PROBE_RESERVE_S = 300.0  # of full discharge: what a battery that shows none keeps above its backup for probes
-PROBE_PAUSE = 0.1  # of the time since the first probe, before the next
-
-
-class Unshown(NamedTuple):
-    """The battery's own figures, and the discharge that they don't show."""
-
-    battery_kw: float
-    stored_kwh: float
-    kwh: float
-    due_kwh: float = 0.0  # the part that ends when the gauge is due
-    is_lost: bool = False  # whether the rest dates from a crash, so that only a new gauge figure ends it
+TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a trickle of charging
 
 
 class BatteryResponse:
@@ -42,8 +29,8 @@ class BatteryResponse:
     A gateway that freezes both the battery's figure and the meter's may still pass commands on. So once
     neither has shown charging, or discharge, for longer than that time, it is withheld until one changes.
 
-    If only the battery's own figures show no discharge, it has stalled or they are frozen, so the discharge
-    is counted. Only a command can show that a stall is over, so the last of the count goes on small probes.
+    A trickle of charging is too small to show on a coarse meter, so it can't test whether the meter is stuck.
+    It stops once the meter has shown one figure for TRICKLE_S of it, and goes on when that changes.
     """
 
     def __init__(self) -> None:
@@ -56,13 +43,8 @@ class BatteryResponse:
         self._figures_kw = math.nan, math.nan  # the meter's and the battery's, in the last sample
         self._unshown_s = [0.0, 0.0]  # of discharge and of charging, asked for since they last changed
         self._withheld_kw = 0.0  # from the next command
-        self._sent = 0.0, -math.inf  # the last command's kW, and when it runs out
-        self._own_figures = math.nan, math.nan  # the battery's kW and kWh, in the last sample
-        self._unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
-        self._is_lost = False  # whether that includes the gauge's own count, which a crash lost
-        self._unreported: list[tuple[float, float]] = []  # earlier counts: when the gauge is due, and kWh
-        self._stalled_s = 0.0  # for which, meanwhile, it was told to discharge and seemed idle
-        self._probes_s: tuple[float, float] | None = None  # when the first and the latest began
+        self._command_ends_s = -math.inf
+        self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -76,48 +58,25 @@ class BatteryResponse:
         return self._measured_s or MAX_RESPONSE_S
 
     @property
-    def unshown_kwh(self) -> float:
-        """The discharge that was commanded, and that neither the battery's power nor its gauge has shown."""
-        return self._unshown_kwh + sum(kwh for _, kwh in self._unreported)
+    def awaits_meter(self) -> bool:
+        """Whether a trickle of charging must wait for the meter's figure to change."""
+        return self._charged_s >= TRICKLE_S
 
-    @property
-    def unshown(self) -> Unshown | None:
-        """What a restart must take up with `resume`, if anything."""
-        due_kwh = sum(kwh for due_s, kwh in self._unreported if due_s < math.inf)
-        is_lost = self._is_lost or any(due_s == math.inf for due_s, _ in self._unreported)
-        return Unshown(*self._own_figures, self.unshown_kwh, due_kwh, is_lost) if self.unshown_kwh else None
-
-    def resume(self, now_s: float, unshown: Unshown | None) -> None:
-        """Take up the count from before a restart. It ends as it would have with no restart."""
-        if unshown:
-            self._own_figures = unshown.battery_kw, unshown.stored_kwh
-            self._unshown_kwh, self._is_lost = unshown.kwh - unshown.due_kwh, unshown.is_lost
-            self._unreported = [(now_s + LONGEST_REPORT_S + LAG_S, unshown.due_kwh)]
-
-    def allowed_kw(self, now_s: float, wanted_kw: float, sample: DeviceSample, site: Site) -> float:
-        """The next setpoint: 0 or a probe, if nothing shows it running that way. The charge is as counted."""
-        allowed_kw, is_stalled = wanted_kw, self._stalled_s >= self.assumed_s + LAG_S
+    def allowed_kw(self, wanted_kw: float, site: Site) -> float:
+        """The next setpoint: `wanted_kw`, or 0 if no figure shows the battery running that way."""
         if self._is_unseen(is_charging=wanted_kw > 0):
-            allowed_kw = 0.0
-        elif wanted_kw < 0 and is_stalled and _is_in_reserve(sample.stored_kwh, site):
-            allowed_kw = max(wanted_kw, -2 * _tolerance_kw(site)) if self._is_probing(now_s) else 0.0
-        self._withheld_kw = wanted_kw - allowed_kw
-        return allowed_kw
-
-    def _is_probing(self, now_s: float) -> bool:
-        """A probe lasts long enough to show. The pauses grow, so the reserve outlasts a long stall."""
-        (first_s, latest_s), lasts_s = self._probes_s or (now_s, now_s), self.assumed_s + LAG_S
-        if now_s >= latest_s + lasts_s + PROBE_PAUSE * (latest_s - first_s):
-            latest_s = now_s
-        self._probes_s = first_s, latest_s
-        return now_s < latest_s + lasts_s
+            self._withheld_kw = wanted_kw
+            return 0.0
+        is_trickle = 0 < wanted_kw <= max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)
+        self._withheld_kw = 0.0
+        return 0.0 if is_trickle and self.awaits_meter else wanted_kw
 
     def _is_unseen(self, *, is_charging: bool) -> bool:
         return self._unshown_s[is_charging] >= self.assumed_s + LAG_S
 
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
         """The driver has taken a command. The battery is still judged by what was withheld from it."""
-        self._sent = setpoint_kw, now_s + hold_s
+        self._command_ends_s = now_s + hold_s
         setpoints, setpoint_kw, self._withheld_kw = self._setpoints, setpoint_kw + self._withheld_kw, 0.0
         if setpoints and setpoints[-1][0] > now_s:
             setpoints.pop()
@@ -133,21 +92,18 @@ class BatteryResponse:
             move_kw := max(LEAST_MOVE * site.battery.kw, LEAST_KW)
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
-        self._count_unshown(now_s, sample, site)
-        self._count_unshown_kwh(now_s, sample, site)
+        self._time_still_figures(now_s, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
-        is_much = self._unshown_kwh > NEAR_AN_END * site.battery.kwh + spent_kwh(site, PROBE_RESERVE_S)
-        if is_much and _is_in_reserve(sample.stored_kwh - self._unshown_kwh, site):
-            self.trouble = (
-                f"the battery's figures have not shown {self._unshown_kwh:.1f} kWh of discharge: it has "
-                "stalled or they are frozen, so it is taken to be near its backup until they change"
-            )
 
-    def _count_unshown(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def _time_still_figures(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
             return
         was_kw, self._figures_kw = self._figures_kw, (sample.grid_kw, sample.battery_kw)
+        if sample.grid_kw != was_kw[0]:
+            self._charged_s = 0.0
+        elif self._last and self._range_kw(self._last[0], now_s)[1] > 0:
+            self._charged_s += self._commanded_s(now_s)
         if not self._last or self._figures_kw != was_kw:
             self._unshown_s = [0.0, 0.0]
             return
@@ -157,35 +113,9 @@ class BatteryResponse:
             if kw > _tolerance_kw(site):
                 self._unshown_s[way] += self._commanded_s(now_s)
 
-    def _count_unshown_kwh(self, now_s: float, sample: DeviceSample, site: Site) -> None:
-        """The inverter's figures can freeze alone. The meter then shows its discharge only as less load.
-
-        A new figure for its power says nothing of what has gone, so the count awaits the gauge's next report.
-        If a crash lost the gauge's count, it awaits a new figure as that did: the gauge may be frozen alone.
-        """
-        was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
-        if self._own_figures != was and self._unshown_kwh:
-            due_s = math.inf if self._is_lost else now_s + LONGEST_REPORT_S + LAG_S
-            self._unreported.append((due_s, self._unshown_kwh))
-        has_reported = sample.stored_kwh != was[1]
-        self._unreported = [] if has_reported else [each for each in self._unreported if each[0] > now_s]
-        if self._own_figures != was:
-            self._unshown_kwh, self._stalled_s, self._probes_s, self._is_lost = 0.0, 0.0, None, False
-            return
-        if not is_possible(sample.battery_kw, site):  # The gauge counts the setpoint in its place.
-            return
-        if self._sent[0] > 0:  # The count falls, and what follows is a new attempt.
-            self._stalled_s, self._probes_s = 0.0, None
-        elif self._sent[0] + _tolerance_kw(site) < sample.battery_kw > -_tolerance_kw(site):
-            self._stalled_s += self._commanded_s(now_s)
-        efficiency = site.battery.efficiency
-        shown_kw = 0.0 if 0 < sample.battery_kw <= _tolerance_kw(site) else sample.battery_kw  # on standby
-        kwh = (shown_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
-        self._unshown_kwh = max(self._unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
-
     def _commanded_s(self, now_s: float) -> float:
         """For how much of the time since the last sample a command was in force."""
-        return max(min(now_s, self._sent[1]) - self._last[0], 0.0) if self._last else 0.0
+        return max(min(now_s, self._command_ends_s) - self._last[0], 0.0) if self._last else 0.0
 
     def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
         errors_kw = np.array(
@@ -240,15 +170,6 @@ class BatteryResponse:
             )
             if self._is_unseen(is_charging=direction > 0):
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
-
-
-def is_possible(battery_kw: float, site: Site) -> bool:
-    """Whether the site's battery could be running at this figure."""
-    return abs(battery_kw) <= IMPOSSIBLE * site.battery.kw
-
-
-def _is_in_reserve(stored_kwh: float, site: Site) -> bool:
-    return site.backup_kwh > 0 and stored_kwh < site.backup_kwh + spent_kwh(site, PROBE_RESERVE_S)
 
 
 def _tolerance_kw(site: Site) -> float:

@@ -17,8 +17,8 @@ class Forecast(NamedTuple):
 
 
 def has_battery(site: Site) -> bool:
-    """Whether the site has any battery to run above its backup."""
-    return site.installed and site.usable_kwh > 0 and site.battery.kw > 0
+    """Whether the site has a battery to run. One that is all backup must still be filled."""
+    return site.installed and site.battery.kwh > 0 and site.battery.kw > 0
 
 
 def above_backup_kwh(site: Site, stored_kwh: float) -> float:

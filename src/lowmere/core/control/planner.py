@@ -48,7 +48,8 @@ class BatteryParams(NamedTuple):
     def of(cls, site: Site) -> "BatteryParams":
         """The part of the site's battery that is above its backup, which is all that the planner sees."""
         battery = site.battery
-        return cls(*map(float, (site.usable_kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
+        usable_kwh = max(site.usable_kwh, 1e-6 * battery.kwh)  # The planner divides by its cells' size.
+        return cls(*map(float, (usable_kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
 
 
 class Plan(NamedTuple):

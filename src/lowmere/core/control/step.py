@@ -125,7 +125,7 @@ def step(state, sample, inputs, signal):  # type: ignore[no-untyped-def]
     load_kw, left = _load_range_kw(state)[1], _left(state)
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
     wanted_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left)
-    slack_kwh = REFILL_SLACK * (battery.kwh + bounds.backup_kwh)
+    slack_kwh = min(REFILL_SLACK * (battery.kwh + bounds.backup_kwh), battery.kwh)  # All backup can't cycle.
     short_kwh = bounds.backup_kwh - slack_kwh - max(sample.stored_kwh, 0.0)
     if short_kwh > 0:
         wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)

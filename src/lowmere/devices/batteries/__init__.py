@@ -15,7 +15,7 @@ from lowmere.core.grid.site import Site
 from lowmere.devices.config import DriverFactory, open_device
 from lowmere.runtime.clock import Clock
 
-__all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "open_driver"]
+__all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "ReservingDriver", "open_driver"]
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
 PATIENCE_S = 10.0
@@ -41,6 +41,13 @@ class Driver(Protocol):
         """Stop the battery, if it was commanded, and hang up."""
 
 
+class ReservingDriver(Driver, Protocol):
+    """A `Driver` whose device can keep a reserve. The method is optional: `open_driver` stands in for it."""
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
+
+
 class DriverContext(NamedTuple):
     """What a driver is told about its farm."""
 
@@ -50,7 +57,7 @@ class DriverContext(NamedTuple):
     clock: Clock
 
 
-def open_driver(table: dict[str, Any], farm: DriverContext) -> Driver:
+def open_driver(table: dict[str, Any], farm: DriverContext) -> ReservingDriver:
     """The driver that a [driver] table describes. Raises BadConfig, naming the key. It touches no device."""
     added = {each.name: each.value for each in entry_points(group=ENTRY_POINT_GROUP)}
     # A built-in name always wins, so installing a package can't change what runs a battery.
@@ -73,6 +80,12 @@ class _Guarded:
             raise ValueError(f"can't run a battery at {battery_kw} kW for {hold_s} s")
         if not self._shadow:
             await _in_time(self._driver.command(battery_kw, hold_s))
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        if self._shadow or not (set_reserve := getattr(self._driver, "set_reserve", None)):
+            return 0.0
+        reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
+        return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
 
     async def close(self) -> None:
         await _in_time(self._driver.close())

@@ -5,28 +5,35 @@ from collections.abc import Callable
 
 from lowmere.core.grid.site import Site
 from lowmere.core.protocol.farm.machine import FarmMachine
-from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.devices.batteries import DeviceSample, ReservingDriver
 
 
 class ReloadingDriver:
     """A `Driver` that opens its inner driver again whenever the farm's battery changes."""
 
-    def __init__(self, driver_for: Callable[[Site], Driver], machine: FarmMachine) -> None:
+    def __init__(self, driver_for: Callable[[Site], ReservingDriver], machine: FarmMachine) -> None:
         self._driver_for, self._machine = driver_for, machine
         self._battery, self._driver = machine.site.battery, driver_for(machine.site)
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
-        if (site := self._machine.site).battery != self._battery:
-            with contextlib.suppress(OSError):  # The battery then stops by itself.
-                await self._driver.close()
-            self._battery, self._driver = site.battery, self._driver_for(site)
-        return await self._driver.read()
+        return await (await self._current()).read()
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         await self._driver.command(battery_kw, hold_s)
 
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
+        return await (await self._current()).set_reserve(backup_kwh)
+
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""
         await self._driver.close()
+
+    async def _current(self) -> ReservingDriver:
+        if (site := self._machine.site).battery != self._battery:
+            with contextlib.suppress(OSError):  # The battery then stops by itself.
+                await self._driver.close()
+            self._battery, self._driver = site.battery, self._driver_for(site)
+        return self._driver

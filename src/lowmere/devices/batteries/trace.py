@@ -27,6 +27,7 @@ class TraceDriver:
         self._readings = _read_trace(farm.folder / config.path)
         self._battery, self._clock = farm.site.battery, farm.clock
         self._stored_kwh, self._battery_kw = self._battery.kwh / 2, 0.0
+        self._reserve_kwh = 0.0
         self._since_s = self._until_s = self._clock.uptime_s()
 
     async def read(self) -> DeviceSample:
@@ -43,15 +44,22 @@ class TraceDriver:
         self._catch_up()
         self._battery_kw, self._until_s = battery_kw, self._since_s + hold_s
 
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Never discharge below `backup_kwh`."""
+        self._catch_up()
+        self._reserve_kwh = backup_kwh
+        return backup_kwh
+
     async def close(self) -> None:
         """Do nothing, since nothing is open."""
 
     def _catch_up(self) -> None:
         now_s = self._clock.uptime_s()
         intervals = max(min(now_s, self._until_s) - self._since_s, 0) / INTERVAL_S
-        self._stored_kwh = stored_after(self._battery, self._stored_kwh, self._battery_kw * intervals)
-        self._since_s = now_s
-        end_kwh = self._battery.kwh if self._battery_kw > 0 else 0
+        least_kwh = min(self._reserve_kwh, self._stored_kwh)
+        after_kwh = stored_after(self._battery, self._stored_kwh, self._battery_kw * intervals)
+        self._stored_kwh, self._since_s = max(after_kwh, least_kwh), now_s
+        end_kwh = self._battery.kwh if self._battery_kw > 0 else least_kwh
         if now_s >= self._until_s or self._stored_kwh == end_kwh:
             self._battery_kw = 0.0
 

@@ -8,8 +8,7 @@ and then the compiled part of `turn` for each sample, which gives the same setpo
 import math
 from typing import NamedTuple
 
-from lowmere.core.control.battery_response import BatteryResponse, Unshown, is_possible
-from lowmere.core.control.gauge import Gauge
+from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.slow_start import PROMPT_S, SlowStart
 from lowmere.core.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, note_signal, turn
@@ -55,7 +54,6 @@ class BatteryController:
         self.slow_start = SlowStart()  # and this too
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
-        self.gauge = Gauge()
         self._uncommanded_kw = 0.0  # in shadow mode: the mean of its own discharge in this interval, negative
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
@@ -145,16 +143,8 @@ class BatteryController:
         if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
             troubles["battery"] = silent
         elif not state["is_shadow"]:
-            if lost_kwh := self.gauge.take_lost_kwh(sample, self.site):
-                lost = Unshown(sample.battery_kw, sample.stored_kwh, lost_kwh, is_lost=True)
-                self.response.resume(moment.uptime_s, lost)
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
-            # One impossible figure would count the battery empty, and an idle one's gauge never ends that.
-            is_sound = is_possible(sample.battery_kw, self.site)
-            gauged = sample if is_sound else sample._replace(battery_kw=float(state["setpoint_kw"]))
-            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, gauged, self.site, self.response.unshown_kwh)
-            sample = sample._replace(stored_kwh=stored_kwh)
         if troubles:
             state["setpoint_kw"] = 0.0
             return BatteryCommand(troubles)
@@ -183,7 +173,7 @@ class BatteryController:
             state["setpoint_kw"] *= started
             note_signal(state, float(moment.now_s), float(level), float(state["setpoint_kw"]))
         wanted_kw = float(state["setpoint_kw"])
-        state["setpoint_kw"] = self.response.allowed_kw(moment.uptime_s, wanted_kw, sample, self.site)
+        state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
         # A verdict of 0 is SOUND.
         if not verdict and not math.isnan(self.history.at(interval)[0]):
             ends_s = math.inf if math.isnan(level) else self.signal.commands_end_s
