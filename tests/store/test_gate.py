@@ -336,3 +336,8 @@ def test_among_four_a_replica_restarts_though_another_died_in_its_rejoin() -> No
         membership("abc", "d"), replica("a", 9), names=tuple("abcd"), others=others, blocked_s=1e6
     )
     assert step.action is not Action.WAIT
+
+
+def test_two_of_three_wait_for_the_third_after_a_power_cut():
+    """Either disk may be an old one, and the silent replica may hold the last write."""
+    assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == ""

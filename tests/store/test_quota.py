@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import os
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,8 @@ from msgspec.structs import replace
 from lowmere.replica.monitoring.health import _replica_faults
 from lowmere.replica.monitoring.monitor import _replica
 from lowmere.store.client import Put, StoreUnavailable
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.quota import make_room
 from tests.store.cluster import PATIENCE_S, Cluster, started_cluster
 
 pytestmark = pytest.mark.cluster
@@ -42,6 +46,25 @@ async def test_old_values_are_cleared_away_and_a_restarted_member_rejoins(tmp_pa
         await overfill(cluster)
         cluster.start(2)
         await cluster.check()
+
+
+async def test_the_database_folder_is_synced_before_the_store_takes_writes_again(tmp_path, monkeypatch):
+    """etcd before 3.5.37 renames the new database into place, and does not sync the folder."""
+    calls, sizes = [], iter([QUOTA_BYTES, 0])
+    disk = MemberDisk(Cluster(tmp_path, 1).configs[0])
+    (folder := disk.etcd_dir / "member/snap").mkdir(parents=True)
+    monkeypatch.setattr("lowmere.store.etcd.disk.sync_folder", calls.append)
+
+    async def call(path, request, *_):
+        calls.append(request.get("action", path))
+        return SimpleNamespace(alarms=[SimpleNamespace(alarm="NOSPACE", member_id=1)])
+
+    async def progress():
+        return SimpleNamespace(size_bytes=next(sizes), whole_store_s=1)
+
+    own = SimpleNamespace(client=SimpleNamespace(call=call), progress=progress, revision=AsyncMock())
+    assert await make_room(own, disk, QUOTA_BYTES)
+    assert calls == ["kv/compaction", "maintenance/defragment", folder, "GET", "DEACTIVATE"]
 
 
 async def test_a_store_that_is_really_full_says_so_and_heals_with_a_larger_quota(tmp_path: Path) -> None:

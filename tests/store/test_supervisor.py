@@ -65,7 +65,7 @@ async def test_etcd_is_restarted_and_dies_with_its_supervisor(tmp_path: Path) ->
         os.kill(before.etcd_pid, signal.SIGKILL)
         [after] = await cluster.until(lambda s: s.state == "voting" and s.etcd_pid != before.etcd_pid, 0)
         await cluster.check()
-        assert await member_id(cluster, 0) != old_id
+        assert await member_id(cluster, 0) == old_id
 
         cluster.replicas[0].process.kill()
         cluster.replicas[0].process.wait()

@@ -6,6 +6,7 @@ etcd/          the member's data; with a file `damage` in it, if that was found 
 previous/      the data before the last rejoin
 kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
 damaged-N/     data that failed its checks. It is never deleted either
+proof-holder   after a clean stop, the replica that can vouch that this disk is current
 signed.json    the last outcome that this replica signed for each feeder
 etcd.log
 db.copy        a database, while it is being checked
@@ -14,6 +15,7 @@ db.copy        a database, while it is being checked
 import contextlib
 import errno
 import shutil
+import time
 import zlib
 from pathlib import Path
 
@@ -61,9 +63,11 @@ class MemberDisk:
         self._snap_dir = self.etcd_dir / "member" / "snap"
         self._mark = self.root / "create"
         self._owner = self.root / "owner.json"
+        self.proof_holder = self.root / "proof-holder"
         self.scratch = self.root / "db.copy"
         self._verdict = self.etcd_dir / "damage"
         self.known_damage = ""  # as given to `mark_damaged`
+        self._synced_ns = 0
         self._logged: dict[tuple[int, tuple[str, ...]], list[bytes | None]] = {}
         self._cached: tuple[object, Contents] = (None, Contents())
 
@@ -152,6 +156,16 @@ class MemberDisk:
             return self._snap_dir / "db"
         check_database(received)
         return received
+
+    def sync_database_folder(self) -> None:
+        """Makes lasting any database that etcd has moved into place, by a snapshot or a defragmentation.
+
+        Before 3.5.37 etcd does not, so a power cut could bring the old file back, without the later writes.
+        """
+        if (changed_ns := self._snap_dir.stat().st_mtime_ns) != self._synced_ns:
+            sync_folder(self._snap_dir)
+            # File times are coarse, so a change in the same instant as the last would not show.
+            self._synced_ns = changed_ns if abs(time.time_ns() - changed_ns) > 10**9 else 0
 
     def forget_log(self) -> None:
         """Drops the cached contents. File times are too coarse to show a member's last writes."""

@@ -22,6 +22,7 @@ from lowmere.store.etcd.member_list import (
 )
 from lowmere.store.etcd.membership import Admin
 from lowmere.store.etcd.process import Etcd, find_etcd
+from lowmere.store.etcd.resume import leave_proof, log_digest
 from lowmere.store.etcd.server import ListedKeys
 from lowmere.store.etcd.status import MemberState, Status
 from lowmere.store.etcd.upkeep import Upkeep
@@ -40,6 +41,10 @@ class Learner:
     catch_up_index: int  # etcd alone would promote a learner that has only 90% of the log
     was_restarted: bool = False
     has_answered: bool = False
+
+
+def _holds(found: Contents, index: int) -> bool:
+    return not found.damage and (found.log.last_index if found.log else 0) >= index
 
 
 class OwnMember:
@@ -75,6 +80,8 @@ class OwnMember:
         self.failures = 0
         self.failure = ""
         self.retry_s = 0.0
+        self._has_voted = False  # since etcd was last started
+        self._killed_at: int | None = None  # the index that a voter had reached when a signal ended it
 
     async def follow_list(self) -> None:
         """Restarts etcd when the replica list has changed.
@@ -93,11 +100,31 @@ class OwnMember:
         if not etcd or not self.keys.is_listed():
             return
         found = await asyncio.to_thread(self.disk.contents, is_running=False)
-        if self.disk.known_damage or (
-            not found.damage and (found.log.last_index if found.log else 0) >= reached
-        ):
+        if self.disk.known_damage or _holds(found, reached):
             self.start(etcd.peer_urls, etcd.is_new and self.disk.is_new(found))
             self.learner, self.reached = learner, reached
+
+    async def resume(self, reached: int = 1) -> None:
+        """Starts etcd on a disk that is proved current, if it is sound and its log goes up to `reached`."""
+        found = await asyncio.to_thread(self.disk.contents, is_running=False)
+        if found.log and _holds(found, reached) and self.keys.is_listed():
+            self.say("Going on with this disk, which is just as etcd left it.")
+            self.start()
+            self.reached = found.log.last_index
+
+    async def stop_and_leave_proof(self) -> None:
+        """Stops etcd for good, and lets another replica vouch for its disk at the next start."""
+        self._reap()
+        has_voted = self.etcd and self._has_voted and not self.disk.known_damage
+        await self.stop(grace_s=1.0)
+        with contextlib.suppress(OSError):
+            if has_voted and (digest := await asyncio.to_thread(log_digest, self.disk)):
+                await leave_proof(self._config, self.disk, self.others, digest)
+
+    @property
+    def others(self) -> list[Peer]:
+        """The other listed replicas."""
+        return [peer for peer in self.member_list.peers if peer.name != self._config.name]
 
     def admin(self, name: str) -> Admin:
         """The calls to a replica's member."""
@@ -144,6 +171,10 @@ class OwnMember:
             return
         self._reap()
         try:
+            # Before it reports "waiting", which would let the others restart the store without counting it.
+            reached, self._killed_at = self._killed_at, None
+            if reached is not None and not self.etcd:
+                await self.resume(reached)
             found = await asyncio.to_thread(self.disk.contents, is_running=self.etcd is not None)
             is_new, recovery_epoch = self.disk.is_new(found), self.disk.recovery_epoch()
         except OSError as error:
@@ -182,6 +213,7 @@ class OwnMember:
     async def _confirm_voting(self, etcd: Etcd) -> bool:
         own = self.admin(self._config.name)
         with contextlib.suppress(OSError):
+            self.disk.sync_database_folder()
             etcd.trim_log()
         try:
             member_list = await own.member_list()  # A learner refuses this.
@@ -192,6 +224,7 @@ class OwnMember:
         if self.status.state != "voting":
             self.disk.unmark()
         self.failures, self.learner, self.reached = 0, None, progress.applied
+        self._has_voted = True
         self.status = replace(
             self.status,
             state="voting",
@@ -210,6 +243,8 @@ class OwnMember:
         if self.etcd is None or (code := self.etcd.exit_code()) is None:
             return
         sentence = f"etcd exited with code {code} and will be started again; see {self.etcd.log_path}."
+        if code < 0 and self._has_voted:
+            self._killed_at = self.reached
         self._forget_etcd()
         if code >= 0:  # A signal says nothing about the disk.
             self.count_failure(sentence)
@@ -237,13 +272,14 @@ class OwnMember:
 
     async def stop(self, grace_s: float = 0.0) -> None:
         """Stops etcd, if it runs."""
+        self._killed_at = None
         if self.etcd:
             await self.etcd.stop(grace_s)
             self._forget_etcd()
 
     def _forget_etcd(self) -> None:
         self.etcd = self.learner = self.private_port = None
-        self.reached = 0
+        self.reached, self._has_voted = 0, False
         self.upkeep.forget()
         # Not yet "waiting": until the disk is read, the others would take it for an empty one.
         self.status = replace(

@@ -5,6 +5,7 @@ import contextlib
 from msgspec import Struct, field
 
 from lowmere.store.client import StoreUnavailable
+from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.membership import Admin
 
 ROOMY = 0.9  # of the quota. With a larger file, the alarm would be back at once.
@@ -24,7 +25,7 @@ class _Alarms(Struct):
     alarms: list[_Alarm] = []
 
 
-async def make_room(own: Admin, quota_bytes: int) -> bool:
+async def make_room(own: Admin, disk: MemberDisk, quota_bytes: int) -> bool:
     """Shrinks this member's database, and clears the alarm if it then has room. Says whether it has.
 
     Every member's alarm is cleared, since one may be stopped or gone. One that is still full raises it again.
@@ -35,6 +36,7 @@ async def make_room(own: Admin, quota_bytes: int) -> bool:
             compaction = {"revision": await own.revision(), "physical": True}
             await client.call("kv/compaction", compaction, dict, progress.whole_store_s)
         await client.call("maintenance/defragment", {}, dict, progress.whole_store_s)
+        disk.sync_database_folder()  # The alarm still keeps every write out.
         if (await own.progress()).size_bytes > ROOMY * quota_bytes:
             return False
     for each in (await client.call("maintenance/alarm", {"action": "GET"}, _Alarms)).alarms:

@@ -13,6 +13,7 @@ from lowmere.store.client import StoreUnavailable
 from lowmere.store.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import MemberList, PushMemberList, read_member_list
+from lowmere.store.etcd.resume import HoldProof, SpendProof
 from lowmere.store.etcd.start_policy import is_ahead, rank
 from lowmere.store.etcd.status import Status, SupervisorClient
 
@@ -46,7 +47,7 @@ class Found(Struct, frozen=True, tag=True):
     recovery_epoch: int
 
 
-SupervisorCommand = Halt | Lead | Follow | Found | PushMemberList
+SupervisorCommand = Halt | Lead | Follow | Found | PushMemberList | HoldProof | SpendProof
 
 
 def mark_new_cluster(config: MemberConfig) -> None:

@@ -1,7 +1,7 @@
 """Whether and how this replica's etcd member may run. Observations in, one action and a sentence out.
 
 etcd can't tell a stale disk from a normal restart, and a stale voter can undo a confirmed write. So
-no disk is trusted, and a stopped member has only three ways in:
+a disk is trusted only with the proof of `resume.py`. Any other stopped member has three ways in:
 
 - The others have a quorum: leave, come back empty as a learner with a new id, catch up, be promoted.
 - Nobody has: once every replica answers, exactly a majority runs, the most advanced log among them.

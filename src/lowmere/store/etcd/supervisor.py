@@ -19,6 +19,7 @@ from lowmere.store.etcd.member_list import UNKNOWN, MemberList, PushMemberList, 
 from lowmere.store.etcd.membership import MEMBER_LIST_KEY, Admin, Membership
 from lowmere.store.etcd.own_member import Learner, OwnMember
 from lowmere.store.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, SupervisorCommand
+from lowmere.store.etcd.resume import HeldProofs, HoldProof, SpendProof, claim_proof, void_proofs
 from lowmere.store.etcd.server import serve
 from lowmere.store.etcd.slow_leader import pass_on_a_slow_lead
 from lowmere.store.etcd.start_policy import (
@@ -48,6 +49,7 @@ class Supervisor:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config, self._own = config, OwnMember(config)
         self._turn_lock = asyncio.Lock()
+        self._proofs = HeldProofs()
         self._swept = 0  # the last member list found to have no member of a removed replica
         self._blocker = ""
         self._blocked_since_s = 0.0
@@ -67,10 +69,12 @@ class Supervisor:
                 SupervisorClient(config.tls, config.deadline_s, own.keys.list_cache)
             )
             stack.push_async_callback(own.close_clients)
+            stack.push_async_callback(own.stop)
+            await self._resume_if_proved()
             await own.look()  # Others must never take "not read yet" for "empty".
             server = await serve(config, own.keys, lambda: own.status, self._take_order)
             stack.push_async_callback(server.cleanup)
-            stack.push_async_callback(own.stop, grace_s=1.0)
+            stack.push_async_callback(own.stop_and_leave_proof)
             stack.callback((upkeep := asyncio.create_task(own.upkeep.run(link))).cancel)
             stack.callback(asyncio.create_task(self._teach(link)).cancel)
             stack.callback(asyncio.create_task(pass_on_a_slow_lead(config, own.admin)).cancel)
@@ -81,6 +85,14 @@ class Supervisor:
                     pause_s = await self._turn(link)
                 await asyncio.sleep(pause_s)
             upkeep.result()
+
+    async def _resume_if_proved(self) -> None:
+        """It is tried once, before the others can see this replica wait and restart the store without it."""
+        own = self._own
+        if await claim_proof(self._config, own.disk, own.others):
+            with contextlib.suppress(OSError):  # The first turn reports it.
+                await own.follow_list()
+                await own.resume()
 
     async def _teach(self, link: SupervisorClient) -> None:
         """Keeps pushing the member list to any replica that has an older one.
@@ -216,6 +228,7 @@ class Supervisor:
         if step.action is Action.FOUND:
             own.start(is_new=True)
         elif step.action is Action.START and seen.me.log:
+            await void_proofs(link, self._config.name, own.others)
             own.start()
             own.reached = seen.me.log.last_index
         elif step.action is Action.COMMIT and seen.me.log:
@@ -234,6 +247,7 @@ class Supervisor:
             await own.admin(self._config.name).hand_over(step.member.id)
         elif step.action is Action.PROMOTE and step.member and seen.membership:
             if await own.upkeep.learner_may_vote(seen.membership, link):
+                own.disk.sync_database_folder()
                 await own.admin(own.sponsor).promote(step.member.id)
         elif step.action is Action.JOIN:
             await self._join(own.admin(own.sponsor), await link.ask(own.peer(own.sponsor)))
@@ -263,10 +277,13 @@ class Supervisor:
         self._own.learner = Learner(my_id, catch_up_index)
 
     async def _take_order(self, order: SupervisorCommand) -> None:
+        if isinstance(order, HoldProof | SpendProof):
+            self._proofs.obey(order)
+            return
         async with self._turn_lock:
             await self._obey(order)
 
-    async def _obey(self, order: SupervisorCommand) -> None:
+    async def _obey(self, order: Halt | Lead | Follow | Found | PushMemberList) -> None:
         own = self._own
         await own.follow_list()
         if isinstance(order, PushMemberList):
@@ -278,6 +295,7 @@ class Supervisor:
         if isinstance(order, Halt):
             own.failures = own.failures if own.has_failed() else 0
             await own.stop()
+            self._proofs.clear()
             self._halted_until_s = time.monotonic() + HALT_S
             await own.look()
             return

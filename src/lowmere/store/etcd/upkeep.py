@@ -48,7 +48,7 @@ class Upkeep:
             me = self._status()
             try:
                 if me.is_full and time.monotonic() >= next_try_s:
-                    if not await quota.make_room(self._admin(me.name), self._config.quota_bytes):
+                    if not await quota.make_room(self._admin(me.name), self._disk, self._config.quota_bytes):
                         next_try_s = time.monotonic() + quota.RETRY_S
                 elif me.state == "voting" and await self._is_due(me, link):
                     await self._compare(me, link)
