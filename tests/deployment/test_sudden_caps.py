@@ -112,13 +112,26 @@ async def test_after_a_total_loss_farms_keep_to_their_shares_since_their_cap_may
     assert await orders_of(empty) == replace(before, share_through=done.first_round - 1)
 
 
-async def test_a_restore_that_only_takes_a_cap_away_gives_no_order():
+async def test_a_restore_that_brings_back_no_cap_gives_no_order():
     await add_cap(in_round_1(call := await founded()), "feeder", NewTemporaryCap(500))
     backup = await backup_of(call)
     await add_cap(in_round_1(call), "feeder", NewTemporaryCap(400))
     before = await orders_of(call.client)
     await restore(call.client, backup, "me", NOW_S, force=False)
     assert await orders_of(call.client) == before
+
+
+@pytest.mark.parametrize("force", [False, True])
+@pytest.mark.parametrize("backed_up_kw", [[], [500]])
+async def test_a_restore_keeps_the_caps_that_were_set_since_the_backup(backed_up_kw, force):
+    call = await founded()
+    for cap_kw in backed_up_kw:
+        await add_cap(in_round_1(call), "feeder", NewTemporaryCap(cap_kw))
+    backup = await backup_of(call)
+    await add_cap(in_round_1(call), "feeder", NewTemporaryCap(400))
+    for _ in range(2):
+        await restore(call.client, backup, "me", NOW_S, force=force)
+        assert [cap.cap_kw for cap in await caps_of(call)] == [*backed_up_kw, 400]
 
 
 @pytest.mark.parametrize("is_capped", [True, False])

@@ -1,8 +1,6 @@
 """`lowmere backup`, `lowmere restore` and `lowmere recover`."""
 
 import asyncio
-import os
-import tempfile
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -11,7 +9,7 @@ import typer
 
 from lowmere.cli.remote import ApiClient, Json, ReplicaToml, show
 from lowmere.errors import Unavailable, UserError
-from lowmere.runtime.files import sync_folder, writing
+from lowmere.runtime.files import writing
 
 if TYPE_CHECKING:
     from lowmere.store.backup import Backup
@@ -24,14 +22,14 @@ Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 
 def backup(api: ApiClient, file: File) -> None:
     """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
-    from lowmere.store.backup import unpack
+    from lowmere.store.backup import save, unpack
 
     with writing(file):
         if file.exists() and not _is_a_backup(file):
             raise UserError(f"{file} is not a backup, so it was not replaced")
         data = api.ask("GET", "backup", into=bytes)
         taken = unpack(data)
-        _save(Path(os.path.realpath(file)), data)
+        save(file, taken)
     result = {
         "file": str(file),
         "cluster_id": taken.cluster_id,
@@ -61,9 +59,7 @@ def restore(
         raise UserError(f"can't read {file}: {error.strerror}") from None
     saved = unpack(data)
     if not yes:
-        typer.confirm(
-            "Temporary caps that were set since the backup will be gone. Go on?", abort=True, err=True
-        )
+        typer.confirm("Prices that were changed since the backup will go back. Go on?", abort=True, err=True)
     if replica:
         done = asyncio.run(_restore_here(replica, saved, force))
     else:
@@ -71,7 +67,7 @@ def restore(
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
-        else "Restored the tariffs and caps as of {}. Farms, logins and overrides stay as they were just now."
+        else "Restored the tariffs and caps as of {}. Later caps, farms, logins and overrides all stay."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
     resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
     api.show(done, f"{what}\n{resumes}")
@@ -130,15 +126,3 @@ def _is_a_backup(file: Path) -> bool:
         return False
     with file.open("rb") as old:
         return MAGIC.startswith(old.read(len(MAGIC)))
-
-
-def _save(file: Path, data: bytes) -> None:
-    """Writes a file that only its owner can read. A crash leaves the earlier backup or the new one."""
-    with tempfile.TemporaryDirectory(prefix=f".{file.name}.", dir=file.parent) as folder:
-        descriptor, draft = tempfile.mkstemp(dir=folder)
-        with os.fdopen(descriptor, "wb") as opened:
-            opened.write(data)
-            opened.flush()
-            os.fsync(descriptor)
-        Path(draft).replace(file)
-    sync_folder(file.parent)

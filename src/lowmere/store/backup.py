@@ -5,7 +5,10 @@ Every key is copied unless it is listed here, so a new kind of key is backed up 
 
 import asyncio
 import hashlib
+import os
+import tempfile
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 
 from msgspec import Struct
 
@@ -14,6 +17,7 @@ from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Settings
 from lowmere.errors import UserError
+from lowmere.runtime.files import sync_folder
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, under
 from lowmere.store.feeder_log import last_outcome
@@ -52,6 +56,19 @@ def pack(backup: Backup) -> bytes:
     """A backup as the bytes of its file."""
     body = encode(backup)
     return b"".join([MAGIC, hashlib.sha256(body).digest(), body])
+
+
+def save(file: Path, backup: Backup) -> None:
+    """Writes a file that only its owner can read. A crash leaves the earlier backup or the new one."""
+    file = file.resolve()
+    with tempfile.TemporaryDirectory(prefix=f".{file.name}.", dir=file.parent) as folder:
+        descriptor, draft = tempfile.mkstemp(dir=folder)
+        with os.fdopen(descriptor, "wb") as opened:
+            opened.write(pack(backup))
+            opened.flush()
+            os.fsync(descriptor)
+        Path(draft).replace(file)
+    sync_folder(file.parent)
 
 
 def unpack(data: bytes) -> Backup:

@@ -89,10 +89,10 @@ async def restore(
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
     last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
-    has_lost = not settings or _changes_only_in(backup.values, changes)
-    no_rises_until_s = lost_s + SHARE_RELEASE_S if has_lost else last.no_rises_until_s
+    is_behind = not settings or _changes_only_in(backup.values, changes)
+    no_rises_until_s = lost_s + SHARE_RELEASE_S if is_behind else last.no_rises_until_s
     # An interrupted restore may have put back all that was lost. The operator must still hear of the loss.
-    is_whole = bool(has_lost) or last.is_whole
+    is_whole = bool(is_behind) or last.is_whole
     hold = RecoveryMarker(
         layout.LAST,
         max(recovery_epoch, last.recovery_epoch),
@@ -105,7 +105,7 @@ async def restore(
     what = f"restore of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
     try:
         # Once the hold is stored no change is taken, and one that slips in before it must not be undone.
-        quiet = [unchanged(layout.NOTICE, notices)] if has_lost and not force else []
+        quiet = [unchanged(layout.NOTICE, notices)] if is_behind and not force else []
         begun = AuditEvent(f"{what}: begun", AuditKind.RESTORE_BEGUN)
         if not await change(client, who, begun, [*quiet, *conditions], hold.writes()):
             raise StoreChanged("the store was changed just now, so nothing was restored; run it again")
@@ -113,7 +113,7 @@ async def restore(
         first_round = first_unused_round(backup.settings, lost_s)
         saved = {**backup.values, **(orders := _to_shares(live, backup, first_round, now_s))}
         saved = dict.fromkeys(_left_unsigned(live, saved), layout.SIGNATURES_LOST) | saved
-        saved |= _with_later_prices(live, saved)
+        saved |= _with_later_prices(live, saved) | _with_later_caps(live, saved)
         writes = plan(live, saved, first=orders)
         for batch in _batches(writes):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
@@ -138,6 +138,16 @@ def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
     return days
 
 
+def _with_later_caps(live: Values, saved: Values) -> dict[str, bytes]:
+    """Each feeder's caps from both the backup and the store. A restore lifts none: the grid may need it."""
+    merged = {}
+    for key in (key for key in live if key.startswith(layout.CAPS)):
+        caps = _caps_in(saved.get(key, b""))
+        if later := [cap for cap in _caps_in(live[key]) if cap not in caps]:
+            merged[key] = encode([*caps, *later])
+    return merged
+
+
 def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> dict[str, bytes]:
     """The orders that keep farms to their shares, on feeders whose rounds may have had a higher cap.
 
@@ -146,7 +156,7 @@ def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> 
     saved, orders = backup.values, {}
     whole, checked_s = _is_behind(live, saved), backup.settings.timetable.checked_by(first_round)
     for keys in map(layout.FeederKeys, decode(saved[layout.FEEDERS], dict[str, int])):
-        new = _caps_in(saved.get(keys.caps, b"")) - _caps_in(live.get(keys.caps, b""))
+        new = set(_caps_in(saved.get(keys.caps, b""))) - set(_caps_in(live.get(keys.caps, b"")))
         if whole or any(cap.start * INTERVAL_S < checked_s and now_s < cap.end * INTERVAL_S for cap in new):
             stored = saved.get(keys.orders) if whole and keys.orders in saved else live.get(keys.orders)
             before = decode(stored, Overrides) if stored else Overrides()
@@ -167,12 +177,12 @@ def _left_unsigned(live: Values, saved: Values) -> Iterator[str]:
             yield keys.unsigned(outcome.version)
 
 
-def _caps_in(value: bytes) -> set[TemporaryCap]:
+def _caps_in(value: bytes) -> tuple[TemporaryCap, ...]:
     """The temporary caps in a value; none if it can't be read, since a restore is how that is mended."""
     try:
-        return set(decode(value, tuple[TemporaryCap, ...]))
+        return decode(value, tuple[TemporaryCap, ...])
     except Malformed:
-        return set()
+        return ()
 
 
 def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | Delete]:
@@ -224,6 +234,14 @@ def _has_an_older_head(keys: layout.FeederKeys, live: Values, saved: Values) -> 
     if has_gone_on and any(each.head == keys.head for each in awaiting_votes(saved)):
         return False
     return (ours.version, ours.round) < (theirs.version, theirs.round)
+
+
+def has_lost(live: Values, saved: Values) -> bool:
+    """Whether the store lacks a change or an outcome that the backup has."""
+    feeders = (layout.FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS))
+    return _is_behind(live, saved) or any(
+        keys.head not in live or _has_an_older_head(keys, live, saved) for keys in feeders
+    )
 
 
 def _is_behind(live: Values, saved: Values) -> bool:

@@ -37,6 +37,7 @@ from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, Req
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import WrongClock, check_clock
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
+from lowmere.replica.outside_copy import OutsideCopy
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
@@ -77,6 +78,9 @@ class Api:
         self._monitor = Monitor(config, clock)
         self._logins = Logins(self._client, self._monitor, Path(config.member.data_dir) / "operators")
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
+        self._copy = None
+        if config.outside_copy:
+            self._copy = OutsideCopy(Path(config.outside_copy), member.cluster_id, self._client, clock)
         self._farm_keys = LatestKeys(
             self._client, config.member.name, Path(config.member.data_dir) / "farm-keys"
         )
@@ -108,6 +112,8 @@ class Api:
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
+                if self._copy:
+                    tasks.create_task(self._copy.follow())
                 tasks.create_task(self._farm_keys.follow(self._is_on_hold))
         finally:
             await runner.cleanup()
@@ -158,6 +164,8 @@ class Api:
             raise
         if route.method == "GET":
             await self._who(route, request)
+        elif self._copy and route.role != "meter":
+            await self._copy.catch_up()
         return answer
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:

@@ -59,6 +59,10 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     api: ApiConfig
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
+    # A backup file on storage that outlives this machine's disk. With it, a change that this replica confirms
+    # survives the loss of every replica's disk, and a lone replica notices a rollback. Off by default, since
+    # only the operator knows such a place; set it on every real replica. See journal/an-outside-copy.md.
+    outside_copy: str | None = None
 
     def replica_list_cache(self) -> ReplicaListCache:
         """The highest replica list that this replica has seen, kept in its folder."""
@@ -81,6 +85,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
         signing_key=str(folder / config.signing_key),
         replica_list=str(folder / config.replica_list),
         founding=config.founding and str(folder / config.founding),
+        outside_copy=config.outside_copy and str(folder / config.outside_copy),
         farm_tls=config.farm_tls.within(folder),
         farm_authority_key=str(folder / config.farm_authority_key),
         api=api,

@@ -1,0 +1,80 @@
+"""With `outside_copy`, a confirmed change outlives a lone replica's rollback, and the loss of every disk."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from lowmere.store.backup import unpack
+from tests.deployment.coop import Coop, eventually
+
+pytestmark = pytest.mark.cluster
+
+
+@contextlib.contextmanager
+def coop_with_copies(folder: Path, replicas: int):
+    with contextlib.ExitStack() as stack:
+        coop = Coop(folder, stack, replicas)
+        (folder / "elsewhere").mkdir()
+        for number, config in enumerate(coop.configs):
+            config.write_text(f'outside_copy = "{folder}/elsewhere/{number}"\n{config.read_text()}')
+        coop.start_all()
+        coop.await_quorum()
+        yield coop
+
+
+def caps_kw(coop: Coop) -> list[float]:
+    return [cap["cap_kw"] for cap in coop.ask("caps", "list", "feeder")]
+
+
+def test_a_confirmed_change_survives_the_loss_of_every_disk(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        eventually(lambda: coop.request("GET", "/readyz")[0] == 200)
+        body = b'{"cap_kw": 500}'
+        eventually(lambda: coop.request("POST", "/api/v1/feeders/feeder/caps", coop.token, body)[0] == 200)
+        for replica in coop.replicas:
+            replica.kill()
+            replica.wipe()
+        coop.start_all()
+        eventually(lambda: coop.run("status", coop.configs[0]).stdout.count("usable log") == 3)
+        coop.ask("restore", "elsewhere/0", "--yes", "--replica", coop.configs[0])
+        assert 500 in caps_kw(coop)
+
+
+def test_a_lone_replica_never_answers_from_a_disk_that_was_rolled_back(tmp_path):
+    with coop_with_copies(tmp_path, 1) as coop:
+        (replica,), token = coop.replicas, coop.ask("operators", "add", "leaver")["token"]
+        replica.stop()
+        replica.copy_disk(1)
+        replica.start()
+        coop.await_quorum()
+        assert not [each for each in coop.ask("changes") if "restore" in each["kind"]]
+        coop.ask("caps", "add", "feeder", 500)
+        coop.ask("operators", "remove", "leaver")
+        replica.kill()
+        replica.roll_back(1)
+        replica.start()
+
+        def first_answer():
+            with contextlib.suppress(OSError):
+                status, _ = coop.request("GET", "/api/v1/changes", token)
+                return status != 503 and status
+
+        assert eventually(first_answer) == 401
+        assert caps_kw(coop) == [500]
+
+
+def test_a_change_is_not_confirmed_without_its_copy_and_no_other_file_is_overwritten(tmp_path):
+    with coop_with_copies(tmp_path, 1) as coop:
+        (tmp_path / "elsewhere").rename(tmp_path / "unmounted")
+        done = coop.run("caps", "add", "feeder", 500)
+        assert (done.returncode, "outside_copy" in done.stderr, caps_kw(coop)) == (3, True, [500])
+
+        (tmp_path / "unmounted/0").write_text("someone's notes")
+        (tmp_path / "unmounted").rename(tmp_path / "elsewhere")
+        coop.ask("caps", "add", "feeder", 400)
+        assert [each.read_text() for each in tmp_path.glob("elsewhere/0.kept-*")] == ["someone's notes"]
+        assert (
+            len([key for key in unpack((tmp_path / "elsewhere/0").read_bytes()).values if "/changes/" in key])
+            == 2
+        )
