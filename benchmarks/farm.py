@@ -30,10 +30,10 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
-from lowmere.provision.tables import time_of
 from lowmere.runtime.clock import INTERVAL_S, WallClock
 from lowmere.runtime.config import write_config
 from lowmere.runtime.files import raise_open_file_limit
+from lowmere.runtime.tables.cells import time_of
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.feeder_log import persist, read_evidence
 from tests.deployment.coop import store_of

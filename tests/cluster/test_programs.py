@@ -15,7 +15,7 @@ from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.settings import Timings
 from lowmere.farm.state_file import StateFile
-from lowmere.provision.tables import time_of
+from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import Coop, eventually, running_coop
 
 pytestmark = pytest.mark.cluster

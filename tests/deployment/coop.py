@@ -21,8 +21,8 @@ from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
 from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.provision.tables import time_of
 from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.runtime.tables.cells import time_of
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client
 from lowmere.store.credentials import new_operator

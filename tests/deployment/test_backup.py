@@ -47,7 +47,7 @@ def test_a_running_cluster_gets_its_caps_back_and_forgets_nothing_else(coop):
         watch = Watch(farms)
         watch.all_pass(0)
         token = coop.ask("operators", "add", "leaver")["token"]
-        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01")
+        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01T00:00Z")
         caps = coop.ask("caps", "list", "feeder")
         coop.ask("backup", "file")
         assert (coop.folder / "file").stat().st_mode & 0o077 == 0
@@ -98,7 +98,7 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
     with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
         watch = Watch(farms)
         watch.all_pass(0)
-        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01")
+        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01", "--timezone", "UTC")
         coop.ask("backup", "file")
         coop.ask("farms", "change", "farm-0", "--share-kw", 10)
         coop.ask("farms", "change", "farm-1", "--share-kw", 90)

@@ -29,10 +29,10 @@ from lowmere.farm.database import FarmDatabase
 from lowmere.farm.round_client import RoundClient
 from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import write_meter
-from lowmere.provision.tables import time_of
 from lowmere.replica.coordinator.signal_sender import LEASE_S
 from lowmere.runtime.clock import INTERVAL_S, WallClock
 from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
+from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import FEEDER, METER_IDS, running_coop, until
 from tests.deployment.farms import with_flat_history
 

@@ -79,14 +79,57 @@ def test_the_command_names_the_row_and_the_likely_cause(tmp_path, sent, file, wo
         [price / 1000 for price in DAY_AHEAD],
         [-0.5] * 24,
         [0.87] * 48,
-        ([0.3] * 16 + [17.5] * 5 + [0.3] * 3) * 7,
-        [4.0],
+        [0.2] * 10 + [0] * 6 + [0.2] * 8,
     ],
-    ids=["a sunny day", "the market's floor", "a crisis", "a spike each evening", "one corrected price"],
+    ids=["a sunny day", "the market's floor", "a crisis", "a free afternoon"],
 )
 def test_real_prices_load(tmp_path, sent, prices):
     load(ApiClient(), write(tmp_path, prices))
     assert {each["import_price"] for each in sent[0]} == set(prices)
+
+
+@pytest.mark.parametrize(
+    ("prices", "words"),
+    [
+        (([0.3] * 16 + [17.5] * 5 + [0.3] * 3) * 7, "row 18, column import_price: found 17.5 .* real spike"),
+        ([4.0], "row 2, column import_price: found 4 .* real spike"),
+        ([0.2] * 12 + [0] * 2, "row 14, column import_price: found 0 for 2 hours .* not out yet"),
+        ([0.2] + [0] * 24 + [0.2], "row 3, column import_price: found 0 for 24 hours"),
+    ],
+)
+def test_a_spike_or_a_run_of_zeros_loads_only_if_the_operator_insists(tmp_path, sent, prices, words):
+    with pytest.raises(UserError, match=words):
+        load(ApiClient(), write(tmp_path, prices))
+    load(ApiClient(), write(tmp_path, prices), insist=True)
+    assert [{each["import_price"] for each in body} for body in sent] == [set(prices)]
+
+
+def test_hourly_prices_may_turn_into_quarter_hourly_ones(tmp_path, sent):
+    hours = [*range(6), *(6 + quarter / 4 for quarter in range(8))]
+    load(ApiClient(), write(tmp_path, prices := [0.1 + row / 100 for row in range(14)], hours))
+    assert [each["import_price"] for each in sent[0]] == [
+        *(each for each in prices[:6] for _ in "1234"),
+        *prices[6:],
+    ]
+
+
+def test_local_times_need_their_zone_and_load_through_a_change_of_the_clocks(tmp_path, sent):
+    rows = (f"2100-10-31 {hour:02}:00,0.{row + 1},0.05" for row, hour in enumerate([0, 1, 1, 2]))
+    (file := tmp_path / "t.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+    with pytest.raises(UserError, match=r"row 2, column time: .* has no offset, so give --timezone"):
+        load(ApiClient(), file)
+    load(ApiClient(), file, timezone="Europe/Dublin")
+    hourly = [(each["time"].hour, each["import_price"]) for each in sent[0][::4]]
+    assert hourly == [(23, 0.1), (0, 0.2), (1, 0.3), (2, 0.4)]
+
+
+def test_one_members_tariff_does_not_replace_everyones_unasked(tmp_path, sent):
+    (file := tmp_path / "t.csv").write_text(
+        f"time,import_price,export_price,tariff_id\n{time_at(NOW)},0.3,0,night"
+    )
+    with pytest.raises(UserError, match="column tariff_id: found 'night', but all farms have one tariff"):
+        load(ApiClient(), file)
+    assert not sent
 
 
 def test_a_feed_in_tariff_and_old_prices_load_if_the_operator_insists(tmp_path, sent):
@@ -94,9 +137,11 @@ def test_a_feed_in_tariff_and_old_prices_load_if_the_operator_insists(tmp_path, 
     assert len(sent) == 1
 
 
-def test_a_date_in_another_format_is_named_with_the_one_expected(tmp_path):
+def test_a_date_that_can_be_read_two_ways_is_named(tmp_path):
     (tmp_path / "t.csv").write_text("time,import_price,export_price\n03/01/2027,0.3,0.05\n")
-    with pytest.raises(UserError, match="row 2, column time: '03/01/2027' is not a time like 2025-03-03"):
+    with pytest.raises(
+        UserError, match="row 2, column time: '03/01/2027' may have the day or the month first"
+    ):
         load(ApiClient(), tmp_path / "t.csv")
 
 
@@ -124,10 +169,12 @@ def test_the_api_refuses_the_same_and_has_the_same_ways_through(coop):
             post(*arguments)
     assert coop.ask("tariff", "show") == []
 
-    assert "spike" not in post(range(96), 0.2)
+    post(range(96), 0.2)
     with pytest.raises(UserError, match=r"the stored prices end at .* time zone"):
         post(range(100, 196), 0.2)
-    assert "Check that 4 per kWh" in post([96], 4)
+    with pytest.raises(UserError, match=r"found 4 per kWh .* insist=true"):
+        post([96], 4)
+    post([96], 4, "?insist=true")
 
     file = write(coop.folder, [31, 32, 33], [40, 41, 45])
     for options in ["--allow-gaps"], ["--usual-price=30"]:
@@ -139,5 +186,5 @@ def test_the_api_refuses_the_same_and_has_the_same_ways_through(coop):
 @pytest.mark.parametrize("when", ["0001-01-01T00:00+01:00", "9999-12-31T23:45-01:00"])
 def test_a_time_that_has_no_date_in_utc_is_named(tmp_path, when):
     (tmp_path / "t.csv").write_text(f"time,import_price,export_price\n{when},0.3,0.05\n")
-    with pytest.raises(UserError, match=r"row 2, column time: .* is not a time like"):
+    with pytest.raises(UserError, match=r"row 2, column time: .* is in the year"):
         load(ApiClient(), tmp_path / "t.csv", insist=True)

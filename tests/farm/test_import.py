@@ -1,5 +1,6 @@
 import contextlib
 import json
+import sqlite3
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -15,7 +16,6 @@ from lowmere.errors import UserError
 from lowmere.farm import database
 from lowmere.farm.database import FarmDatabase, IntervalRecord, SentMessage
 from tests.farm.rig import farm_toml
-from tests.open_bugs import still_open
 
 DUBLIN = ZoneInfo("Europe/Dublin")
 START = datetime(2024, 6, 1, tzinfo=UTC)
@@ -89,7 +89,6 @@ def test_imported_hours_are_not_taken_for_a_stuck_meter(load, minutes, equal_row
     assert week.demand_kw[:-1].max() < 25
 
 
-@still_open("a stuck hour beside a repeated reading looks like hourly rows")
 def test_a_meter_that_stuck_for_an_hour_after_two_equal_readings_is_not_believed(load):
     demand_kw = [14 + row * 7 % 11 for row in range(WEEK)]
     demand_kw[2:8] = [30, 30, 9, 9, 9, 9]
@@ -113,7 +112,7 @@ def test_another_countrys_file_stamped_at_the_end_and_newest_first(load):
 def test_a_change_of_the_clocks_loses_and_doubles_nothing(load, day, order, form):
     start = datetime(*day, tzinfo=UTC)
     lines = rows(range(16), start=start, stamp=lambda time: time.astimezone(DUBLIN).strftime(form))
-    load("\n".join(lines.splitlines()[::order]), "--timezone", "Europe/Dublin")
+    load("\n".join(lines.splitlines()[::order]), "--timezone", "Europe/Dublin", "--insist")
     assert load.demand_kw(int(start.timestamp() // 900)) == {index: index for index in range(16)}
 
 
@@ -143,15 +142,14 @@ GOOD = rows([1, 2, 3, 4]) + "\n"
     [
         (GOOD + "2024-06-01T01:00Z,lots", [], "row 6: 'lots' is not a number"),
         (GOOD + "tomorrow,1", [], "row 6: 'tomorrow' is not a time"),
-        (GOOD + "2024-06-01T01:00Z", [], "row 6 has 1 cells"),
-        (GOOD + "2024-06-01T01:00Z,1,5", [], "row 6 has 3 cells"),
+        (GOOD + "2024-06-01T01:00Z", [], "row 6, .* has 1 cells"),
+        (GOOD + "2024-06-01T01:00Z,1,5", [], "row 6, .* has 3 cells"),
         (GOOD + "2024-06-01T01:00Z,-3", [], "row 6: demand is below zero"),
         (GOOD + "2024-06-01T01:00Z,inf", [], "row 6: no farm has"),
         (GOOD + "2024-06-01T01:00,1", [], "row 6: .* give --timezone"),
         (GOOD + "2024-06-01T01:15+01:00,1", [], "rows 3 and 6 are both for"),
         (GOOD + "2024-06-01T00:50Z,1", [], "row 6 is 5 minutes after row 5"),
         (GOOD + "2024-03-31T01:30,1", ["--timezone", "Europe/Dublin"], "row 6: the clocks skipped"),
-        (rows([1] * 20) + "\n" + rows([1] * 12, 30, START + timedelta(1)), [], "row 23 is 30 minutes"),
         (rows([1, 2], 1440), [], "too coarse"),
         (GOOD, ["--timezone", "Mars"], "Mars is unknown"),
         (GOOD, ["--unit", "MW"], "--unit"),
@@ -184,11 +182,11 @@ def test_a_bad_file_is_refused_whole_and_the_row_is_named(load, text, options, c
     [
         ("time,demand_kw,solar_kw", rows(["20,-15", "21,0"]), "solar is mostly below zero"),
         ("time;demand_w", "2024-06-01T00:00Z;20,000\n2024-06-01T00:15Z;950", "row 2: .* thousands"),
-        ("time,demand_w,status", rows(["8,000,", "8,100,"]), "row 2 has 4 cells"),
+        ("time,demand_w,status", rows(["8,000,", "8,100,"]), "row 2, .* has 4 cells"),
         ("time,demand_w,status", rows(["8,000", "8,100"]), "mean demand is only 0.008 kW"),
-        ("time,demand_w,status", rows(["8,000", "950"]), "row 3 has 2 cells"),
+        ("time,demand_w,status", rows(["8,000", "950"]), "row 3, .* has 2 cells"),
         ("time,Usage w solar", GOOD, "mean demand is only"),
-        ("time,demand_kw,note", rows(["1,", "2,", '3,"est', "4,"]), "row 4 has a stray quote"),
+        ("time,demand_kw,note", rows(["1,", "2,", '3,"est', "4,"]), "row 4: has a stray quote"),
         *(
             (f"time,{name}", GOOD, "give the unit")
             for name in ("Usage (kW h)", "Usage kW-h", "Usage kW·h", "Usage w/o solar")
@@ -218,7 +216,6 @@ def test_a_regular_load_is_no_running_total(load, values, minutes):
     assert load(rows(values, minutes))["added"] == len(values) * minutes // 15
 
 
-@still_open("a sound file can have the same bytes")
 @pytest.mark.parametrize(
     ("header", "values"),
     [("time,demand_kw", range(5, 45, 2)), ("time,demand_kw,status", ["8,5", "7,2", "9,1"])],
@@ -284,3 +281,115 @@ def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
     load.logbook.write(entries, [SentMessage(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
     assert list(load.demand_kw()) == list(range(-9, 1))
     assert [sent.time_s for sent in load.logbook.messages(None)] == [6, 7, 8]
+
+
+def quarters(load, first: int = FIRST) -> list[tuple[float, float]]:
+    found = load.logbook.readings(0, 2**40)
+    assert list(found) == list(range(first, first + len(found)))
+    return [approx(each, abs=1e-4) for each in found.values()]
+
+
+@pytest.mark.parametrize("stamp", ["start", "end"])
+def test_a_meter_may_change_its_step(load, stamp):
+    late = timedelta(minutes=30 if stamp == "end" else 0)
+    halves = rows([5, 2, 6, 1, 4, 3], 30, START + late)
+    fourths = rows([2, 1, 3, 1, 2, 1], 15, START + timedelta(hours=3) + late / 2)
+    load(f"{halves}\n{fourths}", "--stamp", stamp, header="time,Usage (kWh)")
+    expected_kw = [10, 10, 4, 4, 12, 12, 2, 2, 8, 8, 6, 6, 8, 4, 12, 4, 8, 4]
+    assert quarters(load) == [(kw, 0) for kw in expected_kw]
+
+
+def test_a_few_alternate_missing_rows_are_gaps_and_not_a_longer_step(load):
+    lines = rows([1 + row * 7 % 5 for row in range(40)]).splitlines()
+    load("\n".join(lines[:10] + lines[10:30:2] + lines[30:]), header="time,Usage (kWh)")
+    assert load.demand_kw() == {
+        row: 4 + row * 7 % 5 * 4 for row in range(40) if not 10 < row < 30 or row % 2 == 0
+    }
+
+
+ESB_HEADER = "MPRN,Meter Serial Number,Read Value,Read Type,Read Date and End Time"
+
+
+def test_an_esb_download_needs_no_options_through_a_change_of_the_clocks(load):
+    ends = ["00:30", "01:00", "01:30", "01:00", "01:30", "02:00"]
+    lines = [
+        f"1,2,{kwh},Active {way} Interval (kWh),27-10-2024 {end}"
+        for end, *both in zip(ends, [3, 1, 4, 0, 5, 2], [0, 0, 0, 2, 0, 0], strict=True)
+        for way, kwh in zip(("Import", "Export"), both, strict=True)
+    ]
+    load("\n".join(reversed(lines)), header=ESB_HEADER)
+    first = int(datetime(2024, 10, 26, 23, tzinfo=UTC).timestamp() // 900)
+    assert quarters(load, first)[::2] == [(6, 0), (2, 0), (8, 0), (0, 4), (10, 0), (4, 0)]
+    with pytest.raises(UserError, match="--unit is kW, but the rows give another"):
+        load("\n".join(lines), "--unit", "kW", header=ESB_HEADER)
+
+
+def test_a_nem12_file_is_in_market_time_and_its_export_counts(load):
+    def channel(name, values):
+        return f"200,N1,E1B1,{name},{name},N1,7,KWH,30,\n300,20240601,{','.join(map(str, values))},A,,,,"
+
+    imports, exports = [1 + row * 7 % 5 for row in range(48)], [row * 5 % 3 for row in range(48)]
+    load(f"{channel('E1', imports)}\n{channel('B1', exports)}\n900", header="100,NEM12,202406020000,A,B")
+    assert quarters(load, FIRST - 40)[::2] == [(2 * a, 2 * b) for a, b in zip(imports, exports, strict=True)]
+
+
+def test_home_assistants_energy_download_leaves_the_battery_out(load):
+    sensors = (
+        "grid_consumption,kWh,9,0",
+        "grid_return,kWh,0,2",
+        "solar_production,kWh,1,8",
+        "battery_in,kWh,4,1",
+    )
+    text = "\n".join(f"sensor.x,{each}" for each in (*sensors, "gas_consumption,m3,70,70"))
+    load(text, header="entity_id,type,unit,2024-06-01T00:00:00.000Z,2024-06-01T01:00:00.000Z")
+    assert quarters(load)[::4] == [(6, 1), (5, 8)]
+
+
+@pytest.mark.parametrize(
+    ("header", "text", "options"),
+    [
+        ("DATE,START TIME,END TIME,USAGE (kWh)", "2024-06-01,0:00,0:14,2\n2024-06-01,0:15,0:29,1", []),
+        ("Interval end,Load kW", "2024-06-01 00:15,8\n2024-06-01 00:30,4", []),
+        ("Date;Consumption\n[dd.MM.yyyy];[Wh]", "01.06.2024 00:00;2000\n01.06.2024 00:15;1000", []),
+        ("time,Import kW,Export kW", "1 Jun 2024 12:00 AM,8,0\n1 Jun 2024 12:15 AM,4,", []),
+        ("time,demand_kw", "2024-06-01 00:00,8\n2024-06-01 00:15,4\n2024-06-01 00:00,8", []),
+        (
+            "time,Night kWh,Day kWh",
+            "2024-06-01 00:00,2,0\n2024-06-01 00:15,,1",
+            ["--demand-column", "Night kWh", "--demand-column", "Day kWh"],
+        ),
+    ],
+    ids=[
+        "date and time apart",
+        "end in the name",
+        "a row of units",
+        "two directions",
+        "a repeat",
+        "two rates",
+    ],
+)
+def test_a_suppliers_layout_is_worked_out_from_its_names(load, header, text, options):
+    load(text, "--timezone", "UTC", *options, header=header)
+    assert quarters(load) == [(8, 0), (4, 0)]
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "options", "complaint"),
+    [
+        ("time,Night kWh,Day kWh", ["2,0", "0,1"], ["--demand-column", "Day kWh"], "day and night rates"),
+        ("time,Value,Unit", ["2,kWh", "1,kWh"], ["--demand-column", "Value", "--unit", "kW"], "another unit"),
+        ("End time,demand_kw", [2, 1], ["--stamp", "start"], "the name `End time` gives the other"),
+    ],
+)
+def test_a_file_that_contradicts_the_options_is_refused(load, header, values, options, complaint):
+    with pytest.raises(UserError, match=complaint):
+        load(rows(values), *options, header=header)
+    assert not load.demand_kw()
+
+
+def test_hourly_imports_in_a_logbook_of_format_1_are_still_not_taken_for_stuck(load):
+    load(rows([5, 9, 7], 60))
+    expected = load.logbook.readings(0, 2**40)
+    with contextlib.closing(sqlite3.connect(load.logbook.path)) as old:
+        old.executescript("UPDATE imported SET demand_kw = round(demand_kw); PRAGMA user_version = 1")
+    assert load.logbook.readings(0, 2**40) == expected

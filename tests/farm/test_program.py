@@ -19,9 +19,9 @@ from lowmere.core.protocol.messages import Ping
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.lab.cluster.processes import LOWMERE
-from lowmere.provision.tables import time_of
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml

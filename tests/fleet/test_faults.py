@@ -11,7 +11,7 @@ import pytest
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, ReplicaEvent, SiteFaults, lie, read_faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.learning.update import LocalUpdate
-from lowmere.provision.tables import BadInput
+from lowmere.runtime.tables.cells import BadInput
 from tests.cluster.random_faults import random_faults
 
 FLEET = generate(sites=200, days=8)

@@ -11,7 +11,7 @@ import pytest
 from lowmere.lab.fleet import traces
 from lowmere.lab.fleet.folder import CapChange, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.provision.tables import BadInput
+from lowmere.runtime.tables.cells import BadInput
 
 START = datetime(2025, 4, 7, tzinfo=UTC)
 LENGTH = 8 * 96
@@ -77,10 +77,15 @@ def test_a_written_fleet_reads_back_the_same(folder):
     assert read_fleet(folder).caps == ()
 
 
-@pytest.mark.parametrize("ids", [["007", "1.0", "1e3", "NA"], [" a ", '"b",\n', "../c", "Bó 🐄"]])
+@pytest.mark.parametrize("ids", [["007", "1.0", "1e3", "NA"], ["! a", '"b",\nb', "../c", "Bó 🐄"]])
 def test_ids_are_any_strings(tmp_path, ids):
     write_fleet(renamed(ids), tmp_path)
     assert_same(read_fleet(tmp_path), renamed(ids))
+
+
+def test_spaces_around_an_id_are_dropped_in_every_file(tmp_path):
+    write_fleet(renamed([" a ", "b ", " c", "d"]), tmp_path)
+    assert_same(read_fleet(tmp_path), renamed(["a", "b", "c", "d"]))
 
 
 def test_whole_numbers_in_the_traces_match_ids(tmp_path):

@@ -2,6 +2,7 @@
 
 import csv
 import dataclasses
+import math
 
 import pytest
 from typer.testing import CliRunner
@@ -11,7 +12,7 @@ from lowmere.cli.main import app
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.provision.tables import time_of
+from lowmere.runtime.tables.cells import time_of
 
 FLEET = generate(8, 1, 8, 3)
 FEEDER = {"feeder_id": "north", "cap_kw": 450}
@@ -90,10 +91,29 @@ def test_a_column_of_the_users_own_is_only_warned_of(init):
     assert done.exit_code == 0 and "column site_name: this column is unknown, and is ignored" in done.stderr
 
 
-def test_semicolons_are_named(init):
-    assert "found semicolons between the columns; expected commas" in str(
-        init({}, {}, delimiter=";").exception
-    )
+@pytest.mark.parametrize(
+    ("feeder", "site", "words"),
+    [
+        ({}, {"reserve_kwh": 40}, "Is it backup_kwh?"),
+        ({}, {"has_controller": 0}, "Is it installed?"),
+        ({"feeder_id": "Total"}, {"feeder_id": "Total"}, "a spreadsheet's total"),
+    ],
+)
+def test_init_refuses_a_column_under_another_name_and_a_row_of_totals(init, feeder, site, words):
+    assert words in str(init(feeder, site).exception)
+
+
+@pytest.mark.parametrize(
+    ("column", "missing"), [("demand_kw", slice(None, None, 2)), ("solar_kw", slice(None))]
+)
+def test_half_hourly_traces_and_an_empty_solar_column_are_refused(tmp_path, column, missing):
+    values = getattr(FLEET, column).copy()
+    values[:, missing] = math.nan
+    write_fleet(dataclasses.replace(FLEET, **{column: values}), tmp_path)
+    with pytest.raises(
+        UserError, match=rf"traces.parquet, .* column {column}: \d+% of the readings are missing"
+    ):
+        reviewed_fleet(tmp_path, insist=False)
 
 
 def test_a_fleets_swapped_prices_and_cap_in_megawatts_are_refused(tmp_path):

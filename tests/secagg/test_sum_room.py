@@ -16,10 +16,10 @@ from lowmere.core.secagg.masks import MAX_VALUES
 from lowmere.core.secagg.ranges import GridConnection, ValueKind
 from lowmere.lab.checker.unmasking import TableLayout
 from lowmere.provision.rosters import SITE_COLUMNS, read_rosters
-from lowmere.provision.tables import BadInput
 from lowmere.replica.api.farms import _must_fit
 from lowmere.replica.api.routes import Conflict
 from lowmere.runtime.clock import WallClock
+from lowmere.runtime.tables.cells import BadInput
 from lowmere.store.credentials import Register
 from tests.secagg.test_masks import LENGTH, Farms
 

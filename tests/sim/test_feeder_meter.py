@@ -12,7 +12,7 @@ from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.plant.feeder_meter import STEP_S, SimulatedMeters
-from lowmere.provision.tables import BadInput
+from lowmere.runtime.tables.cells import BadInput
 
 FLEET = generate(8, days=8, meter=True)
 LOAD_KW = 100.0

@@ -14,7 +14,7 @@ from lowmere.core.secagg.masked_sum import OUT_OF_RANGE
 from lowmere.core.secagg.ranges import GridConnection
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent, read_faults
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.provision.tables import BadInput
+from lowmere.runtime.tables.cells import BadInput
 from tests.sim.test_study import study
 
 FARMS = 40  # A fifth of the cap is then beyond any one farm's connection.

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from lowmere.cli.inputs import Insist, Timezone
 from lowmere.cli.remote import Json, show
 from lowmere.errors import UserError
 
@@ -83,18 +84,23 @@ def rotate(
 @farm.command("import")
 def import_history(
     config: FarmToml,
-    csv: Annotated[Path, typer.Argument(help="The meter's history, with a first row of column names.")],
-    time_column: str = "time",
-    demand_column: Annotated[str, typer.Option(help="All that the farm used, sun included.")] = "demand_kw",
+    csv: Annotated[Path, typer.Argument(help="The meter's history: CSV with named columns, or NEM12.")],
+    time_column: Annotated[str | None, typer.Option(help="By default, the one named like a time.")] = None,
+    demand_column: Annotated[
+        list[str] | None, typer.Option(help="All that the farm used, sun included. Several are added up.")
+    ] = None,
     solar_column: Annotated[str | None, typer.Option(help="By default solar_kw, if there is one.")] = None,
     unit: Annotated[
         str | None, typer.Option(help="kW, kWh, W or Wh, if the columns' names don't say.")
     ] = None,
-    timezone: Annotated[
-        str | None, typer.Option(help="Of times with no offset: UTC, Europe/Dublin...")
-    ] = None,
+    timezone: Timezone = None,
     time_format: Annotated[str | None, typer.Option(help="If not ISO 8601: '%d/%m/%Y %H:%M'...")] = None,
-    stamp: Annotated[Literal["start", "end"], typer.Option(help="Which end of a row its time is.")] = "start",
+    stamp: Annotated[
+        Literal["start", "end"] | None,
+        typer.Option(
+            help="Which end of a row its time is. By default the column's name says, or else start."
+        ),
+    ] = None,
     peak_kw: Annotated[
         float | None,
         typer.Option(
@@ -102,6 +108,7 @@ def import_history(
         ),
     ] = None,
     replace: Annotated[bool, typer.Option("--replace", help="Overwrite an earlier import.")] = False,
+    insist: Insist = False,
     json: Json = False,
 ) -> None:
     """Load a meter's history, all or nothing. Measured readings stay. A running controller picks it up."""
@@ -110,14 +117,16 @@ def import_history(
     from lowmere.cli.farm_text import moment
     from lowmere.farm.config import read_farm_config
     from lowmere.farm.database import FarmDatabase
-    from lowmere.farm.meter_file import FileLayout, read_meter_file
+    from lowmere.farm.meter_files.means import read_meter_file
+    from lowmere.farm.meter_files.rows import ImportOptions
     from lowmere.runtime.clock import INTERVAL_S
 
     settings = read_farm_config(config)
     database, site = FarmDatabase(Path(settings.data_dir)), settings.site
     peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
-    layout = FileLayout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
-    found, now = read_meter_file(csv, layout, peak_kw), time.time() // INTERVAL_S
+    columns, at_end = (time_column, tuple(demand_column or ()), solar_column), stamp and stamp == "end"
+    options = ImportOptions(*columns, unit, timezone, time_format, at_end, insist)
+    found, now = read_meter_file(csv, options, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")
     try:
@@ -132,7 +141,8 @@ def import_history(
         counts | span | {"mean_demand_kw": mean_kw, "has_solar": found.has_solar},
         json,
         f"{moment(first * INTERVAL_S)} to {moment(end * INTERVAL_S)}, a row every {found.step_s / 60:g} "
-        f"minutes, mean demand {mean_kw:.1f} kW, {'with' if found.has_solar else 'no'} solar.\n"
+        f"minutes, dated by its {'end' if found.stamped_at_end else 'start'}. Mean demand {mean_kw:.1f} kW, "
+        f"{'with' if found.has_solar else 'no'} solar.\n"
         "Quarter-hours: "
         + ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.items() if count),
     )

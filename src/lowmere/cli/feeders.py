@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from lowmere.cli.inputs import Insist
+from lowmere.cli.inputs import Insist, Timezone
 from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.errors import UserError
 
@@ -117,10 +117,11 @@ def add_cap(
     kw: float,
     start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
     end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
+    timezone: Timezone = None,
     insist: Insist = False,
 ) -> None:
-    """Lower a feeder's cap, now or later. Shares scale with it. Times without an offset are UTC."""
-    cap = {"cap_kw": kw, "start": _time(start, "--start"), "end": _time(end, "--end")}
+    """Lower a feeder's cap, now or later. Shares scale with it."""
+    cap = {"cap_kw": kw, "start": _time(start, "--start", timezone), "end": _time(end, "--end", timezone)}
     api.change("POST", f"{feeder_path(feeder)}/caps", cap, insist)
 
 
@@ -141,14 +142,16 @@ def cancel(api: ApiClient, feeder: str, id: str) -> None:
     api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
 
 
-def _time(text: str | None, option: str) -> datetime | None:
+def _time(text: str | None, option: str, timezone: str | None) -> datetime | None:
     if text is None:
         return None
+    from lowmere.runtime.tables.cells import unix_s
+    from lowmere.runtime.tables.times import zone_named
+
     try:
-        time = datetime.fromisoformat(text)
-    except ValueError:
-        raise UserError(f"{option}: {text!r} is not a time such as 2027-06-01T17:00Z") from None
-    return time.replace(tzinfo=time.tzinfo or UTC)
+        return datetime.fromtimestamp(unix_s(text, zone=zone_named(timezone)), UTC)
+    except ValueError as error:
+        raise UserError(f"{option}: {error}") from None
 
 
 @meters.command("add")

@@ -12,6 +12,7 @@ if TYPE_CHECKING:
 Insist = Annotated[
     bool, typer.Option("--insist", help="Accept figures or columns that were refused as likely mistakes.")
 ]
+Timezone = Annotated[str | None, typer.Option(help="Of times with no offset: UTC, Europe/Dublin...")]
 
 
 def conclude(review: "InputReview", insist: bool) -> None:

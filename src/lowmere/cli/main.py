@@ -46,7 +46,7 @@ for panel, commands in PANELS.items():
         else:
             app.command(rich_help_panel=panel)(with_api_options(command))
 
-EXTRAS = {"prometheus_client": "server"} | dict.fromkeys(
+EXTRAS = {"prometheus_client": "server", "nemreader": "nem12"} | dict.fromkeys(
     ("highspy", "matplotlib", "psutil", "pyarrow"), "sim"
 )
 

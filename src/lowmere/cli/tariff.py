@@ -2,22 +2,21 @@
 
 import math
 import time
-from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlencode
 
 import typer
 
-from lowmere.cli.inputs import Insist, conclude
+from lowmere.cli.inputs import Insist, Timezone, conclude
 from lowmere.cli.remote import ApiClient
 from lowmere.core.grid.plausibility import (
     COLUMNS,
     USUAL_PRICE,
-    find_all_past,
+    Doubt,
     find_gap,
-    find_swap,
     find_wrong_unit,
+    likely_mistakes,
 )
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
@@ -40,25 +39,27 @@ def load(
         ),
     ] = USUAL_PRICE,
     allow_gaps: Annotated[bool, typer.Option("--allow-gaps", help="Load prices that leave a gap.")] = False,
+    timezone: Timezone = None,
     insist: Insist = False,
 ) -> None:
-    """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart, in UTC or with an offset."""
+    """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart."""
     from lowmere.provision.review import KNOWN_TARIFF_COLUMNS, InputReview
-    from lowmere.provision.tariff_file import read_tariff
+    from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
+    from lowmere.runtime.tables.times import zone_named
 
     if not 0 < usual_price < math.inf:
         raise UserError(f"--usual-price is {usual_price:g}, but must be a number above 0")
-    if not (given := sorted(read_tariff(file).rows.values())):
+    if not (rows := (found := read_tariff(file, zone_named(timezone))).by_interval()):
         raise UserError(f"{file} holds no prices")
-    step = min((b.interval - a.interval for a, b in pairwise(given)), default=1)
-    length = step if step in (2, 4) else 1
-    rows = [row._replace(interval=row.interval + n) for row in given for n in range(length)]
     gap = None if allow_gaps else find_gap(rows, "use --allow-gaps")
     if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with --usual-price"):
         raise UserError(f"{file}, row {problem.row}, column {problem.column}: {problem.sentence}")
     review = InputReview()
-    review.columns(file, KNOWN_TARIFF_COLUMNS)
-    review.add_prices(file, find_swap(rows), find_all_past(rows, int(time.time() // INTERVAL_S)))
+    review.columns(file, TARIFF_COLUMNS, KNOWN_TARIFF_COLUMNS)
+    review.add_prices(file, *likely_mistakes(rows, usual_price, int(time.time() // INTERVAL_S)))
+    if found.tariff_id:
+        sentence = f"found {found.tariff_id!r}, but all farms have one tariff, which this would replace."
+        review.add(str(file), [Doubt("tariff_id", sentence)])
     conclude(review, insist)
     prices = [{"time": time_at(row.interval)} | {key: getattr(row, key) for key in COLUMNS} for row in rows]
     query = urlencode({"usual_price": usual_price, "allow_gaps": allow_gaps, "insist": insist}).lower()

@@ -21,7 +21,7 @@ from lowmere.errors import UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.files import write_atomically
 
-FORMAT = 1
+FORMAT = 2
 ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading
 # Old rows are dropped by their count, not by their age, so that a wrong clock deletes nothing.
 KEPT_READINGS = 5 * 366 * DAY
@@ -150,7 +150,7 @@ class FarmDatabase:
             measured, earlier = _measured(database, *span), _imported(database, *span)
             new = {interval: kw for interval, kw in readings.items() if interval not in measured}
             again = new.keys() & earlier.keys()
-            differing = sum(math.dist(new[interval], earlier[interval]) > 1e-6 for interval in again)
+            differing = sum(math.dist(new[interval], earlier[interval]) > 3 * EQUAL_KW for interval in again)
             if differing and not replace:
                 raise UserError(
                     f"{differing} quarter-hours differ from an earlier import, so nothing was imported; "
@@ -164,7 +164,7 @@ class FarmDatabase:
     def readings(self, first: int, end: int) -> Readings:
         """Demand and solar kW from interval `first` until before `end`: as measured, or else imported."""
         with self._open() as database:
-            return _hours_told_apart(_imported(database, first, end)) | _measured(database, first, end)
+            return _imported(database, first, end) | _measured(database, first, end)
 
     def mark_of_imports(self) -> bytes:
         """Bytes that change when the imported readings do."""
@@ -224,6 +224,8 @@ class FarmDatabase:
                 (found,) = database.execute("PRAGMA user_version").fetchone()
                 if found == 0:
                     database.executescript(_SCHEMA)
+                elif found == 1:
+                    _migrate_from_1(database)
                 elif found != FORMAT:
                     raise OSError(f"{self.path} has format {found}; this program reads format {FORMAT}")
                 database.execute("BEGIN IMMEDIATE" if write else "BEGIN")
@@ -259,21 +261,23 @@ def _imported(database: sqlite3.Connection, first: int, end: int) -> Readings:
     return {interval: (demand_kw, solar_kw) for interval, demand_kw, solar_kw in _numbers(rows)}
 
 
-def _hours_told_apart(imported: Readings) -> Readings:
-    """The readings, with those that hourly rows made equal a hair apart, or they would pass for stuck.
+def _migrate_from_1(database: sqlite3.Connection) -> None:
+    """Moves apart by a hair the imports that hourly rows made equal, as an import now does.
 
-    A meter is stuck once it repeats STUCK rows, so a run of that many hours is left as it is. So is one
-    between single readings, since its rows were quarter-hours.
+    Format 1 did not keep the rows' step. A run between single readings is taken for a stuck meter's.
     """
-    apart = dict(imported)
+    database.execute("BEGIN IMMEDIATE")
+    imported = _imported(database, 0, 2**40)
     groups = itertools.groupby(sorted(imported), lambda interval: imported[interval][0])
     runs = [[], *(list(group) for _, group in groups), []]
     for before, run, after in zip(runs, runs[1:], runs[2:], strict=False):
         demand_kw = imported[run[0]][0]
         hours, rest = divmod(len(run), INTERVALS_PER_HOUR)
         if demand_kw > 0 and hours < STUCK and not rest and max(len(before), len(after)) > 1:
-            apart |= {interval: (demand_kw + 2 * EQUAL_KW, imported[interval][1]) for interval in run[1::2]}
-    return apart
+            moved = ((demand_kw + 2 * EQUAL_KW, interval) for interval in run[1::2])
+            database.executemany("UPDATE imported SET demand_kw = ? WHERE interval = ?", moved)
+    database.execute(f"PRAGMA user_version = {FORMAT}")
+    database.execute("COMMIT")
 
 
 def _numbers(rows: Iterable[Any]) -> list[Any]:

@@ -19,7 +19,6 @@ from lowmere.core.grid.plausibility import (
     temporary_cap_doubts,
 )
 from lowmere.core.grid.site import Feeder
-from lowmere.provision import tables
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,
     FEEDER_COLUMNS,
@@ -29,8 +28,10 @@ from lowmere.provision.rosters import (
     SITE_COLUMNS,
     read_rosters,
 )
-from lowmere.provision.tables import BadInput, read_header, read_rows
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
+from lowmere.runtime.tables import cells
+from lowmere.runtime.tables.cells import BadInput, read_rows, read_table
+from lowmere.runtime.tables.table import column_key, shortened
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS)
@@ -40,6 +41,15 @@ CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 
 NEAR_MISS = 0.75  # difflib's likeness, which `backup` just has to `backup_kwh`
 SHOWN_DOUBTS = 5
+# Words by which people name the optional columns whose absence is not safe.
+OTHER_WORDS = {
+    "backup_kwh": {"backup", "reserve", "reserved", "min", "minimum"},
+    INSTALLED: {"controller", "install", "installed", "fitted", "live", "active", "enrolled", "joined"},
+    "import_kw": {"connection", "fuse", "mic", "import"},
+    "export_kw": {"mec", "export"},
+    "metered": {"meter", "metering"},
+}
+TOTALS = {"total", "totals", "subtotal", "grand_total", "sum", "summe", "gesamt", "totaal"}
 
 
 @dataclass
@@ -67,19 +77,20 @@ class InputReview:
         for each in filter(None, problems):
             self.add(f"{path}, row {each.row}", [Doubt(each.column, each.sentence)])
 
-    def columns(self, path: Path, known: Sequence[str]) -> None:
-        """Warns of unknown columns, and doubts those that resemble a known one which the file lacks."""
-        header, place = read_header(path), f"{path}, row 1"
+    def columns(self, path: Path, needed: Sequence[str], known: Sequence[str]) -> None:
+        """Doubts an unknown column that may hold a known one which the file lacks, and warns of any other."""
+        table = read_table(path, needed)
+        header, place = list(map(column_key, table.header)), f"{path}, row {table.header_row}"
         lacking = [name for name in known if name not in header]
-        for number, name in enumerate(header):
+        for number, (name, written) in enumerate(zip(header, map(shortened, table.header), strict=True)):
             if name in known:
                 if name in header[:number]:
-                    self.add(place, [Doubt(name, "it appears twice, and only the last would count.")])
-            elif near := get_close_matches(name.lower(), lacking, 2, NEAR_MISS):
+                    self.add(place, [Doubt(written, "it appears twice, and only the last would count.")])
+            elif near := get_close_matches(name[:50], lacking, 2, NEAR_MISS) or _same_meaning(name, lacking):
                 sentence = f"this column is unknown, and would be ignored. Is it {' or '.join(near)}?"
-                self.add(place, [Doubt(name, sentence)])
+                self.add(place, [Doubt(written, sentence)])
             elif name:
-                self.warnings.append(f"{place}, column {name}: this column is unknown, and is ignored.")
+                self.warnings.append(f"{place}, column {written}: this column is unknown, and is ignored.")
 
     def rosters(
         self,
@@ -90,33 +101,45 @@ class InputReview:
     ) -> None:
         """Reviews feeders.csv and sites.csv. `peaks_kw` has each site's highest reading, if any."""
         _, feeders = read_rosters(feeders_path, sites_path)  # as they are written, with nothing filled in
-        self.columns(feeders_path, KNOWN_FEEDER_COLUMNS)
-        self.columns(sites_path, KNOWN_SITE_COLUMNS)
+        self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
+        self.columns(sites_path, SITE_COLUMNS, KNOWN_SITE_COLUMNS)
         feeder_rows, site_rows = _row_numbers(feeders_path, "feeder_id"), _row_numbers(sites_path, "site_id")
         for feeder in feeders:
             place = f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}"
             self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder)])
+            self.add(place, _total_doubts("feeder_id", feeder.feeder_id))
             for site in feeder.sites:
                 peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
                 doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)
-                self.add(f"{sites_path}, row {site_rows[site.site_id]}", doubts)
+                place = f"{sites_path}, row {site_rows[site.site_id]}"
+                self.add(place, [*doubts, *_total_doubts("site_id", site.site_id)])
 
     def tariff(self, path: Path) -> float:
         """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
-        self.columns(path, KNOWN_TARIFF_COLUMNS)
-        rows, usual_price, _ = read_tariff(path)
+        self.columns(path, TARIFF_COLUMNS, KNOWN_TARIFF_COLUMNS)
+        rows, usual_price, *_ = read_tariff(path)
         self.add_prices(path, find_swap(list(rows.values())))
         return usual_price
 
     def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
         """Reviews caps.csv against the feeders' usual caps."""
-        self.columns(path, CAP_COLUMNS)
+        self.columns(path, CAP_COLUMNS, CAP_COLUMNS)
         usual_kw = {feeder.feeder_id: feeder.cap_kw for feeder in feeders}
         for row in read_rows(path, CAP_COLUMNS):
             if (feeder_id := row.cells["feeder_id"]) in usual_kw:
-                doubts = temporary_cap_doubts(row.get("cap_kw", tables.finite), usual_kw[feeder_id])
+                doubts = temporary_cap_doubts(row.get("cap_kw", cells.finite), usual_kw[feeder_id])
                 self.add(f"{path}, row {row.number}", doubts)
+
+
+def _total_doubts(column: str, name: str) -> list[Doubt]:
+    sentence = f"found {name!r}. If this row is a spreadsheet's total, delete it."
+    return [Doubt(column, sentence)] if column_key(name) in TOTALS else []
 
 
 def _row_numbers(path: Path, id_column: str) -> dict[str, int]:
     return {row.cells[id_column]: row.number for row in read_rows(path, (id_column,))}
+
+
+def _same_meaning(name: str, lacking: Sequence[str]) -> list[str]:
+    """The lacking columns that this one may stand for, by a word in its name."""
+    return [column for column in lacking if OTHER_WORDS.get(column, set()).intersection(name.split("_"))]

@@ -1,5 +1,6 @@
 """feeders.csv and sites.csv. A server's install can read them, so nothing here needs pyarrow."""
 
+import re
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -20,8 +21,8 @@ from lowmere.core.grid.site import (
     Site,
 )
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
-from lowmere.provision import tables
-from lowmere.provision.tables import BadInput, bad_cell, read_rows
+from lowmere.runtime.tables import cells
+from lowmere.runtime.tables.cells import BadInput, bad_cell, read_rows
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
@@ -29,11 +30,12 @@ CHECK_COLUMNS = ("safety", "design_rise", "design_shift_h", "firm_cap_kw", "unin
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 INSTALLED = "installed"  # likewise
-_amount = tables.between(0, MAX_AMOUNT)
+_FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
+_amount = cells.between(0, MAX_AMOUNT)
 
 
 def read_rosters(
-    feeders: Path, sites: Path, parse_id: Callable[[str], str] = tables.identifier, *, is_real: bool = False
+    feeders: Path, sites: Path, parse_id: Callable[[str], str] = cells.identifier, *, is_real: bool = False
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong.
 
@@ -50,19 +52,19 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
     feeders: dict[str, Feeder] = {}
     parsers: dict[str, Any] = {
         "metered": _flag,
-        "response_s": tables.between(0, MAX_RESPONSE_S),
+        "response_s": cells.between(0, MAX_RESPONSE_S),
         "meters": _meters,
-        "safety": tables.between(*SAFETY_RANGE),
-        "design_rise": tables.between(0, MAX_DESIGN_RISE),
+        "safety": cells.between(*SAFETY_RANGE),
+        "design_rise": cells.between(0, MAX_DESIGN_RISE),
         "design_shift_h": _design_shift_h,
         "firm_cap_kw": _amount,
         "uninstalled_peak_kw": _amount,
     }
     for row in read_rows(path, FEEDER_COLUMNS):
-        feeder_id = row.get("feeder_id", parse_id)
+        feeder_id = row.text("feeder_id", parse_id)
         if feeder_id in feeders:
             raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
-        cap_kw = row.get("cap_kw", tables.positive)
+        cap_kw = row.get("cap_kw", cells.positive)
         given = {name: row.get(name, parse) for name, parse in parsers.items() if row.cells.get(name)}
         if given.get("firm_cap_kw", 0) > cap_kw:
             raise row.bad(
@@ -99,11 +101,11 @@ def _read_sites(
     )
 
 
-def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Site:
+def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site:
     battery = Battery(
         kwh=row.get("battery_kwh", _amount),
         kw=row.get("battery_kw", _amount),
-        efficiency=row.get("efficiency", tables.efficiency),
+        efficiency=row.get("efficiency", cells.efficiency),
         wear_per_kwh=row.get("wear_per_kwh", _amount),
     )
     given = {column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)}
@@ -118,14 +120,14 @@ def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Sit
         given.pop("backup_kwh", None)
     installed = row.get(INSTALLED, _flag) if row.cells.get(INSTALLED) else True
     site = Site(
-        row.get("site_id", parse_id), row.get("share_kw", _amount), battery, installed=installed, **given
+        row.text("site_id", parse_id), row.get("share_kw", _amount), battery, installed=installed, **given
     )
     if site.backup_kwh > battery.kwh:
         raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")
     return site
 
 
-def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
+def known_feeder(row: cells.Row, caps_kw: Mapping[str, float]) -> str:
     """The row's feeder_id, which must be one of those in `caps_kw`."""
     feeder_id = row.cells["feeder_id"]
     if feeder_id not in caps_kw:
@@ -134,18 +136,18 @@ def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
 
 
 def _flag(text: str) -> bool:
-    if text.strip() not in ("0", "1", "0.0", "1.0"):
+    if (flag := _FLAGS.get(re.sub(r"\.0*$", "", text.lower()))) is None:
         raise ValueError(f"found {text!r}; expected 0 or 1")
-    return float(text) == 1
+    return flag
 
 
 def _design_shift_h(text: str) -> float:
-    if (value := tables.between(0, MAX_DESIGN_SHIFT_H)(text)) * INTERVALS_PER_HOUR % 1:
+    if (value := cells.between(0, MAX_DESIGN_SHIFT_H)(text)) * INTERVALS_PER_HOUR % 1:
         raise ValueError(f"found {text}; expected whole quarters of an hour, such as 0.75")
     return value
 
 
 def _meters(text: str) -> int:
-    if (value := tables.finite(text)) not in range(1, MAX_METERS + 1):
+    if (value := cells.finite(text)) not in range(1, MAX_METERS + 1):
         raise ValueError(f"found {text}; expected a whole number from 1 to {MAX_METERS}")
     return int(value)

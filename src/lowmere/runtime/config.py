@@ -22,7 +22,7 @@ class BadConfig(UserError):
 def read_config(path: Path, kind: type[T]) -> T:
     """A TOML file, decoded as `kind`. Raises BadConfig."""
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=kind)
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=kind)
     except PermissionError as error:
         raise BadConfig(f"{path}: {error.strerror}; run this as the file's owner (sudo -u USER)") from None
     except msgspec.ValidationError as error:

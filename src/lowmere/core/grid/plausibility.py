@@ -6,7 +6,7 @@ differs from a wrong unit in how long it lasts. A user who knows better can insi
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, UNSTATED_KW, Feeder, Site
@@ -25,6 +25,7 @@ USUAL_PRICE = 0.25  # suits euros, pounds, dollars and francs
 # In usual prices, of either sign. Wholesale markets cap their prices at 4 to 21 a kWh in those currencies.
 SPIKE, HIGHEST = 8, 100
 LONGEST_SPIKE_H = 12  # in any 24
+LONGEST_FREE_AT_END_H = 1  # of prices of exactly 0 that end a file
 COLUMNS = ("import_price", "export_price")
 
 _WATTS = "Is it in W, not kW?"
@@ -208,14 +209,33 @@ def find_all_past(rows: Sequence[PriceRow], now: int) -> TariffProblem | None:
     return TariffProblem(last.row, "time", sentence)
 
 
-def spike_warning(rows: Sequence[PriceRow], usual_price: float) -> str:
-    """A sentence on the largest price if it is a spike: a few hours in a wrong unit look the same."""
-    price, interval = max(
-        ((getattr(row, column), row.interval) for row in rows for column in COLUMNS), key=lambda p: abs(p[0])
-    )
-    if abs(price) <= SPIKE * usual_price:
-        return ""
-    return f"Check that {price:g} per kWh at {when(interval)} is a real spike, and not in another unit."
+def find_spike(rows: Sequence[PriceRow], usual_price: float) -> TariffProblem | None:
+    """The largest price, if it is a spike. A few hours in a wrong unit look the same."""
+    row, column = max(((row, column) for row in rows for column in COLUMNS), key=lambda at: abs(getattr(*at)))
+    if abs(price := getattr(row, column)) <= SPIKE * usual_price:
+        return None
+    sentence = f"found {price:g} per kWh at {when(row.interval)}. Is it a real spike, or in another unit?"
+    return TariffProblem(row.row, column, sentence)
+
+
+def find_placeholders(rows: Sequence[PriceRow]) -> TariffProblem | None:
+    """The first row of a long run of free power. Some sources write 0 for prices that are not out yet."""
+    for is_free, run in groupby(rows, lambda row: row.import_price == 0):
+        first, *rest = run
+        hours = (1 + len(rest)) / INTERVALS_PER_HOUR
+        if is_free and hours > (LONGEST_FREE_AT_END_H if rest[-1:] == [rows[-1]] else LONGEST_SPIKE_H):
+            sentence = (
+                f"found 0 for {hours:g} hours from {when(first.interval)}. Is power free then, or are these "
+                "prices not out yet? If they are not, delete their rows."
+            )
+            return TariffProblem(first.row, "import_price", sentence)
+    return None
+
+
+def likely_mistakes(rows: Sequence[PriceRow], usual_price: float, now: int) -> list[TariffProblem]:
+    """What must be insisted on in prices that are loaded in interval `now`. `rows` is as for `find_gap`."""
+    found = find_swap(rows), find_all_past(rows, now), find_placeholders(rows), find_spike(rows, usual_price)
+    return [each for each in found if each]
 
 
 def _likely_unit(high: list[float], usual_price: float) -> str:

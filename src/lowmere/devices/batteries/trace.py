@@ -1,8 +1,7 @@
 """A simulated battery, behind a meter that plays back a CSV file of time, demand_kw and solar_kw."""
 
-import csv
 import math
-from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -12,6 +11,7 @@ from lowmere.core.grid.site import stored_after
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.tables import cells
 
 
 class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -66,18 +66,21 @@ class TraceDriver:
 
 def _read_trace(path: Path) -> dict[int, tuple[float, float]]:
     try:
-        rows = list(csv.DictReader(path.read_text().splitlines()))
-    except (OSError, ValueError, csv.Error) as error:
+        table = cells.read_table(path, ("time", "demand_kw", "solar_kw"))
+        read = cells.time_reader(table, "time")
+        return {
+            int(row.text("time", partial(cells.unix_s, read=read)) // INTERVAL_S): (
+                row.get("demand_kw", _reading),
+                row.get("solar_kw", _reading),
+            )
+            for row in cells.rows_of(table)
+        }
+    except cells.BadInput as error:
         raise BadConfig(f"`driver.path`: {error}") from None
-    readings = {}
-    for number, row in enumerate(rows, start=2):
-        try:
-            time = datetime.fromisoformat(row["time"])
-            interval = int(time.replace(tzinfo=time.tzinfo or UTC).timestamp() // INTERVAL_S)
-            readings[interval] = (float(row["demand_kw"] or "nan"), float(row["solar_kw"] or "nan"))
-        except (KeyError, TypeError, ValueError) as error:
-            raise BadConfig(f"{path}, row {number}: {error!r}") from None
-    return readings
+
+
+def _reading(text: str) -> float:
+    return float(text or "nan")
 
 
 KIND = DriverFactory(TraceConfig, TraceDriver)

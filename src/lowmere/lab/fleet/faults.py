@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.learning.update import LocalUpdate
-from lowmere.provision.tables import BadInput, read_text
+from lowmere.runtime.tables.table import BadInput, read_text
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]

@@ -6,7 +6,7 @@ import hashlib
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -14,11 +14,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.plausibility import find_wrong_unit, load_doubts
+from lowmere.core.grid.plausibility import Doubt, find_wrong_unit, load_doubts
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
 from lowmere.core.protocol.codec import encode
 from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
-from lowmere.provision import tables
 from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,
@@ -30,12 +29,14 @@ from lowmere.provision.rosters import (
     known_feeder,
     read_rosters,
 )
-from lowmere.provision.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.tables import cells
+from lowmere.runtime.tables.cells import BadInput, bad_cell, time_of
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
+MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 
 
 class CapChange(Struct, frozen=True):
@@ -138,10 +139,27 @@ def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
         usual_kw = sum(float(np.median(np.nan_to_num(row))) for row in rows)
         place = f"{folder / 'traces.parquet'}, feeder {feeder.feeder_id}"
         review.add(place, load_doubts(usual_kw, feeder.cap_kw))
+        _review_gaps(review, place, fleet, feeder)
     review.rosters(folder / "feeders.csv", folder / "sites.csv", usual_price, peaks_kw)
     if (folder / "caps.csv").exists():
         review.temporary_caps(folder / "caps.csv", fleet.feeders)
     return review
+
+
+def _review_gaps(review: InputReview, place: str, fleet: Fleet, feeder: Feeder) -> None:
+    """A farm doesn't charge in an interval with a missing reading, so many of those hide the saving."""
+    rows = [fleet.row(site.site_id) for site in feeder.sites]
+    for column, values, cause in (
+        ("demand_kw", fleet.demand_kw, "Are the rows 30 or 60 minutes apart? Each quarter-hour needs one."),
+        ("solar_kw", fleet.solar_kw, "Write 0 where there are no panels or no sun."),
+    ):
+        missing = np.array([np.isnan(values[row]).mean() for row in rows])
+        if missing.mean() > MOST_MISSING:
+            review.add(place, [Doubt(column, f"{missing.mean():.0%} of the readings are missing. {cause}")])
+            return
+        if sparse := [site.site_id for site, part in zip(feeder.sites, missing, strict=True) if part >= 0.5]:
+            found = f"half or more of the readings are missing at {len(sparse)} sites, such as {sparse[0]}"
+            review.warnings.append(f"{place}, column {column}: {found}. {cause}")
 
 
 def with_connections(fleet: Fleet) -> Fleet:
@@ -206,14 +224,16 @@ def _peaks_kw(fleet: Fleet) -> list[Floats]:
 
 def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
     changes = []
-    for row in read_rows(path, CAP_COLUMNS):
+    table = cells.read_table(path, CAP_COLUMNS)
+    read = cells.time_reader(table, "start", "end", "announced")
+    for row in cells.rows_of(table):
         change = CapChange(
             feeder_id=known_feeder(row, caps_kw),
-            start=row.get("start", tables.interval),
-            end=row.get("end", tables.interval),
-            cap_kw=row.get("cap_kw", tables.between(0)),
+            start=row.text("start", partial(cells.interval, read=read)),
+            end=row.text("end", partial(cells.interval, read=read)),
+            cap_kw=row.get("cap_kw", cells.between(0)),
             # Rounded up, so that nothing is known before it was announced.
-            announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
+            announced=math.ceil(row.text("announced", partial(cells.unix_s, read=read)) / INTERVAL_S),
         )
         if change.end <= change.start:
             raise row.bad("end", f"found {row.cells['end']}; expected a time after {row.cells['start']}")
@@ -223,7 +243,8 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
 
 def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Floats], str]:
     """The import and export prices from `first` on, and their currency."""
-    prices, usual_price, currency = read_tariff(path)
+    found = read_tariff(path)
+    prices, usual_price = {row.interval: row for row in found.by_interval()}, found.usual_price
     end = first.interval
     while end in prices:
         end += 1
@@ -231,7 +252,7 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Flo
         problem = (
             f"there is no row for {time_of(end)}, but traces.parquet runs from {time_of(first.interval)} "
             f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row}). "
-            "Every quarter-hour needs a row, even where the price is hourly or doesn't change."
+            "Rows must be 15, 30 or 60 minutes apart, even where the price doesn't change."
         )
         raise bad_cell(path, prices[end - 1].row + 1 if end - 1 in prices else 2, "time", problem)
     rows = [prices[each] for each in range(first.interval, end)]
@@ -240,7 +261,7 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Flo
     return (
         np.array([row.import_price for row in rows]),
         np.array([row.export_price for row in rows]),
-    ), currency
+    ), found.currency
 
 
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:

@@ -12,9 +12,9 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder, Sit
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.lab.fleet import dairy, switched_loads
 from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
-from lowmere.provision import tables
+from lowmere.runtime.tables import cells
 
-FIRST_INTERVAL = tables.interval("2025-04-07")
+FIRST_INTERVAL = cells.interval("2025-04-07")
 HISTORY_DAYS = HISTORY // DAY
 SHARE_KW = 50.0  # 900 farms on 45 MW.
 PEAK_DEMAND_OF_CAP = 0.72

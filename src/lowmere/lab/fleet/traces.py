@@ -12,14 +12,14 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.provision import tables
-from lowmere.provision.tables import BadInput, bad_cell
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.tables import cells
+from lowmere.runtime.tables.cells import BadInput, bad_cell
 
 COLUMNS = ["site_id", "time", "demand_kw", "solar_kw"]
 BATCH_ROWS = 1 << 20
 _TICKS_PER_S = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
-_LAST_INTERVAL = tables.interval("9999-01-01")
+_LAST_INTERVAL = cells.interval("9998-12-31T23:45")
 
 
 @dataclass(frozen=True, order=True)
@@ -48,11 +48,11 @@ def read_traces(path: Path, site_ids: Sequence[str], span: range) -> tuple[Float
     demand_kw, solar_kw = (np.full((len(site_ids), len(span)), np.nan) for _ in range(2))
     seen = np.zeros(demand_kw.size, bool)
     for batch in _batches(path, COLUMNS):
-        cells = batch.places(places) * len(span) + (batch.intervals() - span.start)
-        batch.reject(seen[cells] | _repeats(cells), "time", "the site already has a row for this time")
-        seen[cells] = True
-        demand_kw.reshape(-1)[cells] = batch.readings("demand_kw")
-        solar_kw.reshape(-1)[cells] = batch.readings("solar_kw")
+        offsets = batch.places(places) * len(span) + (batch.intervals() - span.start)
+        batch.reject(seen[offsets] | _repeats(offsets), "time", "the site already has a row for this time")
+        seen[offsets] = True
+        demand_kw.reshape(-1)[offsets] = batch.readings("demand_kw")
+        solar_kw.reshape(-1)[offsets] = batch.readings("solar_kw")
     return demand_kw, solar_kw
 
 
@@ -90,7 +90,7 @@ class _Batch:
 
     def places(self, places: Mapping[str, int]) -> NDArray[np.int64]:
         def place(site_id: str) -> int:
-            if site_id not in places:
+            if (site_id := site_id.strip()) not in places:
                 raise ValueError(f"{site_id!r} is not in sites.csv")
             return places[site_id]
 
@@ -103,7 +103,7 @@ class _Batch:
             intervals, rest = np.divmod(ticks, INTERVAL_S * _TICKS_PER_S[column.type.unit])
             self.reject(rest != 0, "time", "the time is not the start of a 15-minute interval")
         else:
-            intervals = self._parse("time", tables.interval)
+            intervals = self._parse("time", cells.interval)
         self.reject((intervals < 0) | (intervals > _LAST_INTERVAL), "time", "the year is not 1970 to 9998")
         return np.asarray(intervals, np.int64)
 
@@ -136,7 +136,7 @@ def _batches(path: Path, columns: list[str]) -> Iterator[_Batch]:
     first_row = 1
     try:
         with pq.ParquetFile(path, pre_buffer=False) as file:
-            tables.require_columns(str(path), file.schema_arrow.names, COLUMNS)
+            cells.require_columns(str(path), file.schema_arrow.names, COLUMNS)
             for batch in file.iter_batches(BATCH_ROWS, columns=columns):
                 yield _Batch(path, first_row, batch)
                 first_row += len(batch)
@@ -145,12 +145,12 @@ def _batches(path: Path, columns: list[str]) -> Iterator[_Batch]:
 
 
 def _reading(text: str) -> float:
-    return math.nan if text.lower() in ("", "nan") else tables.finite(text)
+    return math.nan if text.lower() in ("", "nan") else cells.finite(text)
 
 
-def _repeats(cells: NDArray[np.int64]) -> NDArray[np.bool_]:
+def _repeats(values: NDArray[np.int64]) -> NDArray[np.bool_]:
     """Which values have come before."""
-    order = np.argsort(cells, kind="stable")
-    repeats = np.zeros(len(cells), bool)
-    repeats[order[1:][np.diff(cells[order]) == 0]] = True
+    order = np.argsort(values, kind="stable")
+    repeats = np.zeros(len(values), bool)
+    repeats[order[1:][np.diff(values[order]) == 0]] = True
     return repeats

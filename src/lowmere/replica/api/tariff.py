@@ -11,11 +11,9 @@ from lowmere.core.grid.arrays import Floats, pack
 from lowmere.core.grid.plausibility import (
     USUAL_PRICE,
     PriceRow,
-    find_all_past,
     find_gap,
-    find_swap,
     find_wrong_unit,
-    spike_warning,
+    likely_mistakes,
     when,
 )
 from lowmere.core.grid.site import DAY
@@ -26,6 +24,7 @@ from lowmere.errors import UserError
 from lowmere.replica.api.routes import HOW_TO_INSIST, Done, RequestContext, Routes
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Item, Put
@@ -70,7 +69,8 @@ async def load_tariff(
 
     Prices far beyond `usual_price`, which is roughly what a kWh costs in the co-op's currency, are refused.
     So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
-    So are prices that are all over a day old, or mostly higher for export than for import, unless `insist`.
+    So are a spike, hours of zeros, and prices that are all over a day old or mostly higher for export than
+    for import, unless `insist`.
     """
     await refuse_if_outvoted(call.client)
     days = _by_day(body)
@@ -81,8 +81,8 @@ async def load_tariff(
     gap = None if allow_gaps else find_gap(rows, "pass allow_gaps=true")
     if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with usual_price"):
         raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence}")
-    if not insist and (
-        problem := find_swap(rows) or find_all_past(rows, int(call.clock.now_s() // INTERVAL_S))
+    for problem in (
+        () if insist else likely_mistakes(rows, usual_price, int(call.clock.now_s() // INTERVAL_S))
     ):
         raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence} {HOW_TO_INSIST}")
     if not allow_gaps:
@@ -93,8 +93,7 @@ async def load_tariff(
     stored = zip(keys, days, await call.read(*keys), strict=True)
     writes = [Put(key, encode(_over(day, days[day], items))) for key, day, items in stored]
     await call.commit(AuditEvent(what, AuditKind.TARIFF), *writes)
-    done = f"{what[0].upper()}{what[1:]}. Farms get them now."
-    return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
+    return Done(f"{what[0].upper()}{what[1:]}. Farms get them now.")
 
 
 async def _must_follow_on(call: RequestContext, first: int) -> None:
@@ -119,8 +118,8 @@ def _by_day(prices: list[Price]) -> dict[int, Floats]:
     for price in prices:
         interval, rest_s = divmod(price.time.timestamp(), INTERVAL_S)
         day, slot = divmod(int(interval), DAY)
-        if rest_s or interval < 0:
-            raise UserError(f"{price.time.isoformat()} is not the start of a quarter of an hour")
+        if rest_s or interval < 0 or price.time.year not in YEARS:
+            raise UserError(f"{price.time.isoformat()} is not the start of a quarter-hour from 1970 to 9998")
         if np.isfinite(days[day][0, slot]):
             raise UserError(f"{price.time.isoformat()} has two prices")
         days[day][:, slot] = price.import_price, price.export_price

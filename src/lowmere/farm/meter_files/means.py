@@ -1,0 +1,189 @@
+"""A meter's rows as quarter-hour means, with the checks that catch a wrong unit or a running total."""
+
+from itertools import groupby
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.errors import UserError
+from lowmere.farm.database import ENOUGH_S, Readings
+from lowmere.farm.meter_files.columns import likeness, read_columns
+from lowmere.farm.meter_files.rows import BadMeterFile, ImportOptions, MeterRows
+from lowmere.farm.meter_files.suppliers import reader_for
+from lowmere.runtime.tables.table import BadInput, Table
+from lowmere.runtime.tables.times import by_row_order, steps_s
+
+HOUR_S = LONGEST_STEP_S = 3600
+JITTER_S = 5  # a time this near to a whole minute is meant for it
+# Real use falls about as often as it rises. A total falls only when it is reset: daily, or every hour.
+RISES_PER_RESET = 4
+LEAST_RISES = 8  # in a total. A morning's real use can rise a few times in a row.
+HOURLY_RESET_ROWS = 24  # fewer are too few to show a reset in every hour
+LEAST_MEAN = 1e-4  # of the highest likely demand. A mean below it has lost a factor of a thousand.
+STANDBY_KW = 1.0  # that a solar inverter may draw at night
+_INSIST = "If the file is right, add --insist"
+
+
+class MeterFile(NamedTuple):
+    """A file's quarter-hour means, and how its rows were read."""
+
+    readings: Readings
+    step_s: float  # the usual time between rows
+    has_solar: bool
+    stamped_at_end: bool
+
+
+class _Series(NamedTuple):
+    """Rows in order of time, with no time twice."""
+
+    numbers: Floats
+    times_s: Floats
+    values: Floats  # demand and solar x row
+
+
+def read_meter_file(path: Path, options: ImportOptions, peak_kw: float) -> MeterFile:
+    """The readings in a file. Raises UserError for anything doubtful, such as a row above `peak_kw`."""
+    try:
+        rows = _read_rows(path, options)
+        series = _in_order(rows)
+        lengths_s = _lengths_s(series, rows.stamped_at_end)
+        for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
+            _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
+        kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
+        readings = _means(series.times_s - lengths_s * rows.stamped_at_end, lengths_s, kw)
+        _refuse_unlikely(readings, peak_kw)
+        if rows.doubt and not options.insist:
+            raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
+    except BadMeterFile as error:
+        raise UserError(f"{path}: {error}; nothing was imported") from None
+    except BadInput as error:
+        raise UserError(f"{error}; nothing was imported") from None
+    return MeterFile(readings, float(np.nanmedian(lengths_s)), rows.has_solar, rows.stamped_at_end)
+
+
+def _read_rows(path: Path, options: ImportOptions) -> MeterRows:
+    table = Table.read(path, lambda names: 100 if reader_for(names) else likeness(names, options))
+    return (reader_for(table.header) or read_columns)(table, options)
+
+
+def _in_order(rows: MeterRows) -> _Series:
+    """A row that comes twice with the same figures counts once, since downloads overlap."""
+    numbers, first_s, last_s, *_ = columns = np.frombuffer(rows.values).reshape(-1, 5).T
+    times_s = by_row_order(first_s, last_s)
+    if len(times_s) > 1 and np.median(np.diff(np.unique(times_s), append=np.inf)) >= 60 - JITTER_S:
+        whole_s = (times_s / 60).round() * 60
+        times_s = np.where(np.abs(whole_s - times_s) <= JITTER_S, whole_s, times_s)
+    order = np.argsort(times_s, kind="stable")
+    numbers, times_s, values = numbers[order], times_s[order], columns[3:, order]
+    is_repeat = np.diff(times_s, prepend=np.nan) == 0
+    for row in np.flatnonzero(is_repeat):
+        if not np.array_equal(values[:, row], values[:, row - 1], equal_nan=True):
+            early, late = numbers[row - 1 : row + 1].astype(int)
+            raise BadMeterFile(f"rows {early} and {late} are both for one time, with different figures")
+    if (~is_repeat).sum() < 2:
+        raise BadMeterFile("it needs at least two rows of readings")
+    return _Series(numbers[~is_repeat], times_s[~is_repeat], values[:, ~is_repeat])
+
+
+def _lengths_s(series: _Series, stamped_at_end: bool) -> Floats:
+    """How long each row lasts; NaN where that can't be told."""
+    lengths_s = steps_s(-series.times_s[::-1])[::-1] if stamped_at_end else steps_s(series.times_s)
+    gaps_s, across_s = np.diff(series.times_s), lengths_s[1:] if stamped_at_end else lengths_s[:-1]
+    for row in np.flatnonzero(gaps_s < across_s)[:1]:
+        raise BadMeterFile(
+            f"row {series.numbers[row + 1]:.0f} is {gaps_s[row] / 60:g} minutes after row "
+            f"{series.numbers[row]:.0f}, but those around it are {across_s[row] / 60:g} apart"
+        )
+    if (longest_s := np.nanmax(lengths_s)) > LONGEST_STEP_S:
+        raise BadMeterFile(f"its rows are {longest_s / 60:g} minutes apart, and more than 60 is too coarse")
+    return lengths_s
+
+
+def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:
+    rises, gaps_s = np.diff(values), np.diff(times_s)
+    is_total = (rises > 0).sum() >= max(LEAST_RISES, RISES_PER_RESET * (rises < 0).sum())
+    if len(rises) >= HOURLY_RESET_ROWS:
+        # A column may have fewer values than rows. That many short gaps are enough to tell its step.
+        step_s = min(np.median(gaps_s), np.sort(gaps_s)[HOURLY_RESET_ROWS - 1])
+        falls_s, across_s = times_s[1:][rises < 0], gaps_s[rises < 0]
+        if step_s < HOUR_S and 2 * len(falls_s) > len(rises) * step_s / HOUR_S:
+            # A fall across a gap may have come at any minute in it.
+            resets_s = np.unique(falls_s % HOUR_S)
+            is_total |= any(((falls_s - reset_s) % HOUR_S < across_s).all() for reset_s in resets_s)
+    if is_total:
+        raise BadMeterFile(
+            f"{name} falls seldom or only once an hour, like a meter's running total; "
+            f"give each row's own use. {_INSIST}"
+        )
+
+
+def _checked_kw(series: _Series, lengths_s: Floats, units: tuple[str, str], peak_kw: float) -> Floats:
+    """Demand and solar in kW. A row with no demand is a gap, and one with no solar had no sun."""
+    kw = series.values * [[1 if unit[0] == "k" else 1e-3] for unit in units]
+    kw[[unit[-1] == "h" for unit in units]] *= HOUR_S / lengths_s
+    kw[1, np.isnan(kw[1])] = 0.0
+    most_kw = np.where(np.isnan(kw[0]), 0.0, np.abs(kw).max(0))
+    for is_wrong, problem in (
+        (kw[0] < 0, "demand is below zero; it must be all that the farm used, sun included"),
+        (most_kw > MAX_READING_KW, "no farm has {:g} kW; is the unit right?"),
+        (
+            most_kw > peak_kw,
+            "{:g} kW is far beyond this farm's share and battery; is the unit right? "
+            f"If the farm does pass {peak_kw:g} kW, give --peak-kw",
+        ),
+    ):
+        for row in np.flatnonzero(is_wrong)[:1]:
+            raise BadMeterFile(f"row {series.numbers[row]:.0f}: {problem.format(most_kw[row])}")
+    return kw
+
+
+def _means(starts_s: Floats, lengths_s: Floats, kw: Floats) -> Readings:
+    """The mean of each quarter-hour that the rows cover enough of."""
+    is_read = ~np.isnan(kw[0] + lengths_s)
+    starts_s, lengths_s, kw = starts_s[is_read], lengths_s[is_read], kw[:, is_read]
+    firsts, laters = (starts_s // INTERVAL_S).astype(np.int64), np.arange(LONGEST_STEP_S // INTERVAL_S + 1)
+    intervals = np.unique(np.unique(firsts)[:, None] + laters)
+    sums = np.zeros((4, len(intervals)))
+    for each in (firsts + later for later in laters):
+        ends_s = np.minimum(starts_s + lengths_s, (each + 1) * INTERVAL_S)
+        seconds = (ends_s - np.maximum(starts_s, each * INTERVAL_S)).clip(0)
+        places = np.searchsorted(intervals, each)
+        for total, values in zip(sums, (1.0, *kw, lengths_s), strict=True):
+            total += np.bincount(places, seconds * values, len(intervals))
+    is_covered = sums[0] >= ENOUGH_S
+    demand_kw, solar_kw, step_s = sums[1:, is_covered] / sums[0, is_covered]
+    _tell_apart(demand_kw, step_s)
+    pairs = zip(demand_kw.tolist(), solar_kw.tolist(), strict=True)
+    return dict(zip(intervals[is_covered].tolist(), pairs, strict=True))
+
+
+def _tell_apart(demand_kw: Floats, step_s: Floats) -> None:
+    """Moves apart by a hair the quarter-hours that long rows made equal, or they would pass for stuck.
+
+    A meter is stuck once it repeats STUCK rows, so those are left as they are.
+    """
+    first = 0
+    for kw, run in groupby(demand_kw.tolist()):
+        count = len(list(run))
+        if kw > 0 and STUCK <= count < STUCK * step_s[first] / INTERVAL_S:
+            demand_kw[first + 1 : first + count : 2] += 2 * EQUAL_KW
+        first += count
+
+
+def _refuse_unlikely(readings: Readings, peak_kw: float) -> None:
+    if not readings:
+        return
+    demand_kw, solar_kw = np.array(list(readings.values())).T
+    if not demand_kw.any():
+        raise BadMeterFile("demand is zero throughout; is it the right column?")
+    if demand_kw.mean() < LEAST_MEAN * peak_kw:
+        raise BadMeterFile(
+            f"the mean demand is only {demand_kw.mean():.2g} kW. Are the unit and the commas right? If the "
+            "farm does use so little, give its highest demand with --peak-kw"
+        )
+    if solar_kw.sum() < 0 and solar_kw.min() < -STANDBY_KW:
+        raise BadMeterFile("solar is mostly below zero; the panels' output must be positive")

@@ -1,0 +1,125 @@
+"""Layouts that need no options: ESB Networks' download, Australia's NEM12, and Home Assistant's energy."""
+
+import csv
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from datetime import datetime, timedelta, timezone
+
+from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions, MeterRows, net_of_grid, reading
+from lowmere.runtime.tables.table import Table, column_key, shortened
+from lowmere.runtime.tables.times import TimeReader, zone_named
+
+ESB_COLUMNS = ("mprn", "read_value", "read_type", "read_date_and_end_time")
+_ESB_READ_TYPE = re.compile(r"active (import|export) interval \((kwh?)\)")
+NEM_TIME = timezone(timedelta(hours=10))  # The market's, in every state and season.
+HOME_ASSISTANT_TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
+
+Reader = Callable[[Table, ImportOptions], MeterRows]
+
+
+def reader_for(names: Sequence[str]) -> Reader | None:
+    """The reader of the layout that begins with this line, if it is one of these."""
+    keys = [column_key(name) for name in names[:10]]
+    if set(ESB_COLUMNS) <= set(keys):
+        return _read_esb
+    if keys[:2] == ["100", "nem12"]:
+        return _read_nem12
+    return _read_home_assistant if keys[:3] == ["entity_id", "type", "unit"] else None
+
+
+def _one_unit(found: set[str], options: ImportOptions) -> tuple[str, str]:
+    if len(found) != 1 or (unit := min(found)) not in UNITS:
+        raise BadMeterFile(f"its rows are in {' and '.join(sorted(found)) or 'no unit'}; expected kW or kWh")
+    if options.unit and options.unit.lower() != unit:
+        raise BadMeterFile(f"--unit is {options.unit}, but the rows give another; drop it")
+    return unit, unit
+
+
+def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
+    """Each half-hour has an import row and perhaps an export row, in Irish time."""
+    columns = [list(map(column_key, table.header)).index(name) for name in ESB_COLUMNS]
+    time_of = TimeReader(form=options.time_format, is_day_first=True)
+    meters, units = set[str](), set[str]()
+    seen = Counter[tuple[str, datetime]]()  # The hour before the clocks go back comes twice.
+    found: dict[tuple[datetime, int], dict[str, float]] = {}
+    try:
+        for number, cells in table.rows():
+            mprn, text, read_type, stamp = (cells[column] for column in columns)
+            if len(meters := meters | {mprn}) > 1:
+                raise ValueError(f"it is for MPRN {shortened(mprn)}, but earlier rows are for another")
+            if not (kind := _ESB_READ_TYPE.fullmatch(read_type.lower())):
+                raise ValueError(
+                    f"the Read Type is {shortened(read_type)!r}, not an Active Import or Export Interval; "
+                    "download the 30-minute readings, not the daily ones"
+                )
+            units.add(kind[2])
+            seen[kind[1], time := time_of(stamp)] += 1
+            values = found.setdefault((time, seen[kind[1], time]), {"row": number})
+            values[kind[1]] = reading(table, text, kind[2])
+        has_export = any(direction == "export" for direction, _ in seen)
+        zone = zone_named(options.timezone or "Europe/Dublin")
+        rows = MeterRows(_one_unit(units, options), has_export, True, zone)
+        for (time, _), values in found.items():
+            number = int(values["row"])
+            rows.add(
+                number, time, *net_of_grid(values.get("import", math.nan), values.get("export", 0), None)
+            )
+    except ValueError as error:
+        raise BadMeterFile(f"row {number}: {error}") from None
+    return rows
+
+
+def _read_nem12(table: Table, options: ImportOptions) -> MeterRows:
+    """Channels E1, E2... are imports, and B1... exports. A row of the file is a day, so none is named."""
+    from nemreader.nem_reader import parse_nem12_rows
+
+    lines = csv.reader(table.text.splitlines()[table.header_row :], delimiter=table.delimiter)
+    try:
+        meters = parse_nem12_rows(filter(any, lines)).readings
+    except Exception as error:  # It raises whatever a bad row leads to.
+        raise BadMeterFile(f"it is not valid NEM12 ({shortened(str(error))})") from None
+    if len(meters) != 1:
+        raise BadMeterFile(f"it has the readings of {len(meters)} NMIs; expected one")
+    units, lengths = set[str](), defaultdict(set)
+    found: dict[datetime, dict[str, float]] = defaultdict(dict)
+    for channel, readings in next(iter(meters.values())).items():
+        for each in readings if channel[:1] in ("E", "B") else ():
+            units.add(each.uom.lower())
+            lengths[each.t_start.date()].add(each.t_end - each.t_start)
+            is_null = each.read_value is None or (each.quality_method or "").startswith("N")
+            found[each.t_start][channel] = math.nan if is_null else each.read_value
+    if mixed := [day for day, steps in lengths.items() if len(steps) > 1]:
+        raise BadMeterFile(f"its channels have intervals of different lengths on {mixed[0]}")
+    has_export = any(channel[0] == "B" for values in found.values() for channel in values)
+    rows = MeterRows(_one_unit(units, options), has_export, False, NEM_TIME)
+    for number, (time, values) in enumerate(sorted(found.items()), 1):
+        imports, exports = ([kwh for name, kwh in values.items() if name[0] == way] for way in "EB")
+        rows.add(number, time, *net_of_grid(sum(imports or [math.nan]), sum(exports), None))
+    return rows
+
+
+def _read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
+    """Each sensor has a row, and each hour a column, which messages call a row."""
+    sensors = [cells for _, cells in table.rows() if cells[1] in HOME_ASSISTANT_TYPES]
+    types = {cells[1] for cells in sensors}
+    if "grid_consumption" not in types:
+        raise BadMeterFile("it has no row of the type grid_consumption")
+    units = _one_unit({cells[2].lower() for cells in sensors}, options)
+    rows = MeterRows(
+        units, bool(types & {"grid_return", "solar_production"}), False, zone_named(options.timezone)
+    )
+    time_of = TimeReader(lambda: table.header[3:], options.time_format)
+    for column, stamp in enumerate(table.header[3:], 3):
+        kwh = dict.fromkeys(HOME_ASSISTANT_TYPES, 0.0)
+        try:
+            for cells in sensors:
+                value = reading(table, cells[column], units[0])
+                kwh[cells[1]] += value if value == value or cells[1] == "grid_consumption" else 0.0
+            load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
+            solar = max(kwh["solar_production"], -load)
+            rows.add(column + 1, time_of(stamp), load + solar, solar)
+        except ValueError as error:
+            raise BadMeterFile(f"column {column + 1}: {error}") from None
+    return rows

@@ -1,0 +1,136 @@
+"""A CSV file's header and rows, with errors that say where the trouble is. Every CSV input is read here."""
+
+import csv
+import re
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import islice
+from pathlib import Path
+
+from lowmere.errors import UserError
+from lowmere.runtime.tables.numbers import Ambiguous, decimal_mark_of, plain_number
+
+MAX_BYTES = 64 * 10**6  # three years of minutes, and what a farm's computer has memory for
+MAX_COLUMNS = 50_000  # Home Assistant's download has one for each hour.
+LONGEST_PREAMBLE = 30  # lines before the columns' names
+DELIMITERS = ",;\t|"
+LONGEST_QUOTE = 80
+_LINE = re.compile(r"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
+
+
+class BadInput(UserError):
+    """A file that can't be used. The message is all that its author needs to see."""
+
+
+def bad_cell(path: Path, row: int, column: str, problem: object) -> BadInput:
+    """The error for one cell, which names its file, row and column."""
+    return BadInput(f"{path}, row {row}, column {shortened(column)}: {problem}")
+
+
+def shortened(text: str) -> str:
+    """As much of a user's text as a message should quote."""
+    return text if len(text) <= LONGEST_QUOTE else f"{text[:LONGEST_QUOTE]}..."
+
+
+def column_key(name: str) -> str:
+    """A column's name without its case and punctuation, so that `Cap (kW)` is `cap_kw`."""
+    return "_".join(re.findall(r"[^\W_]+", name.lower()))
+
+
+def read_text(path: Path) -> str:
+    """The text of a file in UTF-8, UTF-16 or Windows-1252. Raises BadInput."""
+    from bs4 import UnicodeDammit
+
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_BYTES + 1)
+    except OSError as error:
+        raise BadInput(f"{path}: can't be read ({error.strerror})") from None
+    if len(data) > MAX_BYTES:
+        raise BadInput(f"{path}: is over {MAX_BYTES // 10**6} MB; split it, or export fewer rows")
+    text = UnicodeDammit(data, user_encodings=["utf-8", "windows-1252"]).unicode_markup if data else ""
+    if text is None or "\0" in text:
+        raise BadInput(f"{path}: is not plain text; save it as CSV in UTF-8")
+    return text
+
+
+@dataclass(frozen=True)
+class Table:
+    """A CSV file whose header has been found. Its rows are read as they are needed."""
+
+    path: Path
+    text: str
+    delimiter: str
+    header: list[str]  # as written, without the spaces around each name
+    header_row: int  # As an editor counts lines, from 1.
+
+    @staticmethod
+    def read(path: Path, likeness: Callable[[Sequence[str]], int]) -> "Table":
+        """The table whose header is the first early line that `likeness` scores highest."""
+        text = read_text(path)
+        found = [
+            Table(path, text, delimiter, _names(line[0], delimiter), number)
+            for number, line in enumerate(islice(_LINE.finditer(text), LONGEST_PREAMBLE), 1)
+            for delimiter in sorted(DELIMITERS, key=line[0].count, reverse=True)[:2]
+        ]
+        if any(len(each.header) > MAX_COLUMNS for each in found):
+            raise BadInput(f"{path}: has over {MAX_COLUMNS:,} columns")
+        named = [each for each in found if any(each.header)] or [Table(path, text, ",", [], 1)]
+        return max(named, key=lambda each: likeness(each.header))
+
+    def rows(self) -> Iterator[tuple[int, list[str]]]:
+        """Each row's number and its stripped cells, one for each column. Raises BadInput.
+
+        Empty rows, lines of comment and repeats of the header are passed over.
+        """
+        lines = (line[0] for line in islice(_LINE.finditer(self.text), self.header_row, None))
+        reader = csv.reader(lines, delimiter=self.delimiter, strict=True, skipinitialspace=True)
+        width, end = len(self.header), self.header_row
+        try:
+            for raw in reader:
+                number, end = end + 1, self.header_row + reader.line_num
+                # A cell may have several lines, but a stray quote would swallow the rows after it.
+                if end > number and "".join(raw).count(self.delimiter) >= width - 1:
+                    raise csv.Error("it runs on into the next row")
+                cells = [cell.strip() for cell in raw]
+                if not any(cells) or cells == self.header or (cells[0][:1] == "#" and len(cells) != width):
+                    continue
+                yield number, cells if len(cells) == width else self._widened(number, cells)
+        except csv.Error as error:
+            row = end + 1 if reader.line_num + self.header_row > end else number
+            raise BadInput(f"{self.path}, row {row}: has a stray quote, or is not CSV ({error})") from None
+
+    def number(self, text: str, *, else_decimal: bool = False) -> str:
+        """A number as `float` reads it, and any other text as it is. Raises ValueError.
+
+        `1,500` and `1.500` go by the file's other numbers. If none tells, `else_decimal` makes them 1.5.
+        """
+        try:
+            return plain_number(text, None)
+        except Ambiguous:
+            mark = self._decimal_mark or ("." if self.delimiter == "," and "." in text else None)
+            if not mark and else_decimal and (self.delimiter == ";" or "." in text):
+                mark = "," if "," in text else "."
+            return plain_number(text, mark)
+
+    @cached_property
+    def _decimal_mark(self) -> str | None:
+        marks = {decimal_mark_of(cell) for _, cells in islice(self.rows(), 10_000) for cell in cells} - {None}
+        return marks.pop() if len(marks) == 1 else None
+
+    def _widened(self, number: int, cells: list[str]) -> list[str]:
+        """Between commas a cell may be the rest of a number, which only the count of cells can show."""
+        width = len(self.header)
+        if self.delimiter == "," or any(cells[width:]):
+            problem = f"the row has {len(cells)} cells, but the header has {width}"
+            raise bad_cell(self.path, number, self.header[min(len(cells), width - 1)], problem)
+        return (cells + [""] * width)[:width]
+
+
+def _names(line: str, delimiter: str) -> list[str]:
+    try:
+        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+    except csv.Error:
+        return []
+    return [cell.strip() for cell in cells]

@@ -1,0 +1,84 @@
+"""One roster, saved in many ways, reads the same; and what could be read two ways is refused."""
+
+import csv
+import io
+import random
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from lowmere.runtime.tables import cells, table
+from lowmere.runtime.tables.table import BadInput
+
+COLUMNS = ("site_id", "share_kw", "time")
+FORMS = "%Y-%m-%dT%H:%MZ", "%d/%m/%Y %H:%M", "%m/%d/%Y %I:%M %p", "%d.%m.%Y %H:%M:%S", "%d %B %Y %H:%M UTC"
+
+
+def read(path):
+    found = cells.read_table(path, COLUMNS)
+    read_time = cells.time_reader(found, "time")
+    return [
+        (
+            row.text("site_id", cells.identifier),
+            row.get("share_kw", cells.finite),
+            row.text("time", lambda text: cells.unix_s(text, read_time)),
+        )
+        for row in cells.rows_of(found)
+    ]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_any_spelling_gives_the_same_rows(tmp_path, seed):
+    rng = random.Random(seed)
+    start = datetime(2026, rng.randint(1, 12), rng.randint(1, 28), 21, tzinfo=UTC)
+    names = "Cúil Mhór", "O'Neill, Ash", "007", "1,500"
+    rows = [
+        (name, rng.randint(1, 400_000) / 100, start + timedelta(hours=row)) for row, name in enumerate(names)
+    ]
+    delimiter, form, pad = rng.choice(",;\t|"), rng.choice(FORMS), rng.choice(["", " "])
+    marks = str.maketrans(*rng.choice([(",.", ",."), (",.", ".,"), (",.", " ,")]))
+    lines = [[f"{name}{pad}", f"{kw:,.2f}".translate(marks), f"{time:{form}}"] for name, kw, time in rows]
+    lines.insert(rng.randrange(5), rng.choice([[], ["", "", ""], ["# checked"]]))
+    lines.insert(0, rng.choice([COLUMNS, ("Site ID", "Share (kW)", "TIME")]))
+    lines[:0] = rng.choice([[], [["Members, by share_kw"], []], [[f"sep={delimiter}"]]])
+    csv.writer(
+        text := io.StringIO(), delimiter=delimiter, lineterminator=rng.choice(["\n", "\r\n", "\r"])
+    ).writerows(lines)
+    encoding = rng.choice(["utf-8", "utf-8-sig", "utf-16", "cp1252"])
+    (path := tmp_path / "sites.csv").write_bytes(text.getvalue().encode(encoding))
+    assert read(path) == [(name, kw, time.timestamp()) for name, kw, time in rows]
+
+
+@pytest.mark.parametrize(
+    ("rows", "words"),
+    [
+        ("a;1,500;2026-01-01", "row 2, column share_kw: '1,500' may be thousands or a decimal"),
+        ("a;1.500;2026-01-01", "row 2, column share_kw: '1.500' may be thousands or a decimal"),
+        ("a;1,50,0;2026-01-01", "row 2, column share_kw: '1,50,0' is not a finite number"),
+        ("a;1;03/04/2026 10:00", "row 2, column time: .* may have the day or the month first"),
+        ("a;1;13/04/2026\nb;1;04/13/2026\nc;1;05/04/2026", "row 4, column time: .* day or the month first"),
+        ("a;1;25/10/26", "row 2, column time: '25/10/26' is not a time"),
+        ('"a;1;2026-01-01\n"b;1;2026-01-01', "row 2: has a stray quote"),
+        ('a;1;"\nb;1;"', "row 2: has a stray quote"),
+        (f"a;{'9x' * 5000};2026-01-01", r"row 2, column share_kw: '(9x){40}\.\.\.' is not a finite number$"),
+    ],
+)
+def test_what_could_be_misread_is_refused_with_its_place(tmp_path, rows, words):
+    (path := tmp_path / "sites.csv").write_text(f"site_id;share_kw;time\n{rows}")
+    with pytest.raises(BadInput, match=words):
+        read(path)
+
+
+@pytest.mark.parametrize(("other", "expected"), [("2,5", 1.5), ("2.5", 1500)])
+def test_the_files_other_numbers_tell_a_decimal_from_thousands(tmp_path, other, expected):
+    (path := tmp_path / "sites.csv").write_text(
+        f"site_id;share_kw;time\na;1,500;2026-01-01\nb;{other};2026-01-01"
+    )
+    assert [kw for _, kw, _ in read(path)] == [expected, 2.5]
+
+
+def test_a_file_over_the_limit_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "MAX_BYTES", 10**6)
+    (path := tmp_path / "sites.csv").write_text("\n" * (10**6 + 1))
+    with pytest.raises(BadInput, match="is over 1 MB"):
+        read(path)
