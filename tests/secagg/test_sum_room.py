@@ -8,10 +8,10 @@ import pytest
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.secagg.ranges import GridConnection, ValueKind
 from lowmere.provision.rosters import SITE_COLUMNS, read_rosters
-from lowmere.provision.tables import BadInput
 from lowmere.replica.api.farms import _must_fit
 from lowmere.replica.api.routes import Conflict
 from lowmere.runtime.clock import WallClock
+from lowmere.runtime.tables.cells import BadInput
 from lowmere.store.credentials import Register
 from tests.secagg.test_masks import LENGTH, Farms
 

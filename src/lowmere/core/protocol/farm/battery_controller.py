@@ -8,8 +8,7 @@ and then the compiled part of `turn` for each sample, which gives the same setpo
 import math
 from typing import NamedTuple
 
-from lowmere.core.control.battery_response import BatteryResponse, Unshown, is_possible
-from lowmere.core.control.gauge import Gauge
+from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
@@ -54,7 +53,6 @@ class BatteryController:
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
-        self.gauge = Gauge()
         self._uncommanded_kw = 0.0  # in shadow mode: the mean of its own discharge in this interval, negative
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
@@ -131,16 +129,8 @@ class BatteryController:
         if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
             troubles["battery"] = silent
         elif not state["is_shadow"]:
-            if lost_kwh := self.gauge.take_lost_kwh(sample, self.site):
-                lost = Unshown(sample.battery_kw, sample.stored_kwh, lost_kwh, is_lost=True)
-                self.response.resume(moment.uptime_s, lost)
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
-            # One impossible figure would count the battery empty, and an idle one's gauge never ends that.
-            is_sound = is_possible(sample.battery_kw, self.site)
-            gauged = sample if is_sound else sample._replace(battery_kw=float(state["setpoint_kw"]))
-            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, gauged, self.site, self.response.unshown_kwh)
-            sample = sample._replace(stored_kwh=stored_kwh)
         if troubles:
             state["setpoint_kw"] = 0.0
             return BatteryCommand(troubles)
@@ -163,7 +153,7 @@ class BatteryController:
             inputs = self.plan(moment, interval)
         verdict = turn(state, *given, inputs, self.signal.held)
         wanted_kw = float(state["setpoint_kw"])
-        state["setpoint_kw"] = self.response.allowed_kw(moment.uptime_s, wanted_kw, sample, self.site)
+        state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
         # A verdict of 0 is SOUND.
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
         if is_sound or verdict == HUGE_IMPORT:  # Load beyond a listing must be told.
