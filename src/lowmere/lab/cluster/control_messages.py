@@ -14,9 +14,9 @@ from msgspec import Struct
 
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch
-from lowmere.core.protocol.messages import Signal
 from lowmere.core.protocol.settings import Settings
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.provision.folders import Server
@@ -35,7 +35,7 @@ class SetTime(ControlMessage, frozen=True):
 
     now_s: float
     runs_timers: bool = False
-    wants_answer: bool = False
+    load_steps_kw: dict[str, float] = {}  # by feeder: what its live sum sees beyond the farms' own meters
 
 
 class Exchange(ControlMessage, frozen=True):
@@ -62,6 +62,8 @@ class HostedFarm(Struct, frozen=True):
     first_interval: int
     demand_kw: bytes
     solar_kw: bytes
+    lag_s: int  # after which its battery obeys
+    cap_kw: float  # its feeder's, by which a false report is sized
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
 
 
@@ -187,21 +189,28 @@ class Release(ControlMessage, frozen=True):
     """Lets an owner go on from a `Breakpoint`."""
 
 
+class AskStatus(ControlMessage, frozen=True):
+    """Asks a worker for the state of each of its feeders' live loops, at this time."""
+
+    now_s: float
+
+
 class Ownership(Struct, frozen=True, array_like=True):
     """A worker's ownership of one feeder."""
 
     fence: int
     address: str  # at which farms reach the worker
     has_lease: bool  # without which it sends no signal
-    signal: Signal | None  # from its last tick
+    wants_readings: bool  # from the feeder's meters; if not, it steers by the live sum
 
 
 class Owned(ControlMessage, frozen=True):
-    """A worker's answer to `SetTime` and to `Exchange`."""
+    """A worker's answer to `AskStatus` and to `Exchange`."""
 
     feeders: dict[str, Ownership]
     sent: dict[str, int] = {}  # since its last answer to an `Exchange`, as there
     next_timer_s: float = math.inf
+    statuses: dict[str, LiveStatus] = {}  # by feeder, after `AskStatus`
 
 
 # Between the runner and a node. It is all data: a node writes its own configs.
@@ -270,7 +279,7 @@ class End(ControlMessage, frozen=True):
 
 ForHost = Assign | Begin | SetTime | RunStep | Exchange | AwaitInputs | EndHour
 HostAnswer = Done | RanStep | RanHour
-_WithWorker = WorkerHello | Tick | BreakpointHit | Release | Owned
+_WithWorker = WorkerHello | Tick | BreakpointHit | Release | AskStatus | Owned
 _WithNode = NodeHello | StartNode | NodeRefusal | Chunk | End
 AnyControlMessage = HostHello | FarmStanding | ForHost | HostAnswer | _WithWorker | _WithNode
 

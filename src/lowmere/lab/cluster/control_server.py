@@ -110,14 +110,16 @@ class ControlServer:
         """Note the time, for a worker that starts in mid-hour."""
         self._tick = replace(self._tick, now_s=now_s)
 
-    def tell_worker(self, worker: WorkerProcess, message: control.SetTime | control.Exchange) -> None:
+    def tell_worker(
+        self, worker: WorkerProcess, message: control.SetTime | control.Exchange | control.AskStatus
+    ) -> None:
         """Send a message, and note if it asks for an answer. One that owes an answer only gets the time.
 
         So a paused worker is waited for only once, and its clock runs on as a real one would.
         """
         if worker.owes_answer or worker not in self.workers:
             worker.answer, message = _NO_ANSWER, control.SetTime(message.now_s)
-        elif isinstance(message, control.Exchange) or message.wants_answer:
+        elif not isinstance(message, control.SetTime):
             worker.owes_answer, worker.answer = True, _NO_ANSWER
             self._awaited.append(worker)
         worker.now_s = message.now_s

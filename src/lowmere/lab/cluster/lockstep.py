@@ -26,9 +26,8 @@ from typing import NamedTuple
 from lowmere.client.meter_session import MeterSession
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.protocol.messages import Signal
+from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.settings import Timings
-from lowmere.core.protocol.signal import LIFE_S
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
@@ -36,9 +35,11 @@ from lowmere.lab.cluster.fault_injector import FaultInjector
 from lowmere.lab.cluster.local import LocalCluster, Replica
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SimulatedMeters, meter_names, simulated_meters
+from lowmere.lab.plant.feeder_load import STEP_S, FeederLoad, feeder_loads
+from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
+from lowmere.lab.plant.signal_log import signal_row
 from lowmere.lab.run.folder import NODES, RunFolder
-from lowmere.lab.run.history import History, OwnerSeen
+from lowmere.lab.run.history import History, MetersRead, OwnerSeen
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import write_meter
@@ -47,6 +48,7 @@ from lowmere.provision.keys import CoopKeys
 STANDBY_STEP_S = 60  # simulated; while all is well, a process that owns no feeder needs no more
 TROUBLED_SPEED = 20  # simulated seconds in a real one, while a feeder has no sound owner
 MOST_EXCHANGES = 20  # at one moment; far more than any protocol needs
+_NOT_OWNED = control.Ownership(0, "", has_lease=False, wants_readings=False)
 
 
 class Patience(NamedTuple):
@@ -59,25 +61,20 @@ class Patience(NamedTuple):
 @dataclass(eq=False)
 class _Feeder:
     feeder_id: str
-    meters: SimulatedMeters | None = None
+    load: FeederLoad
+    meters: SimulatedMeters
     sessions: dict[str, MeterSession] = field(default_factory=dict)  # by meter id
     worker: WorkerProcess | None = None  # the owner with the newest fence, if any gave the last answer
     owner: Replica | None = None  # that worker's
-    address: str = ""
+    ownership: control.Ownership = _NOT_OWNED
     fence: int | None = None  # of the last such owner
-    has_lease: bool = False
-    held: Signal | None = None  # the last that any owner sent
-    levels: list[float] = field(default_factory=list)  # at each step of the interval so far
     troubled_s: float | None = None  # real time; since when its live loop has not worked
+    statuses: list[LiveStatus] = field(default_factory=list)  # in the interval so far
+    readings: list[tuple[str, float, float]] = field(default_factory=list)  # likewise
 
     @property
     def has_sound_owner(self) -> bool:
         return self.owner is not None and not self.owner.faults
-
-    def level_at(self, now_s: float) -> float:
-        """The level at a farm that has heard every signal; NaN if that has lapsed or was withdrawn."""
-        held = self.held
-        return held.level if held and held.level is not None and now_s < held.issued_s + LIFE_S else math.nan
 
 
 def meter_ids(fleet: Fleet) -> dict[str, tuple[str, ...]]:
@@ -97,11 +94,16 @@ class Lockstep:
         cluster: LocalCluster,
         injector: FaultInjector,
     ) -> None:
-        self._run, self._faults, self._timings, self._injector = run, faults, timings, injector
+        self._run, self._timings, self._injector = run, timings, injector
         self._server, self._cluster = server, cluster
         # The meters'. It moves with the workers', and never after: a reading is dated by both.
         self.clock = SimulatedClock(server.now_s)
-        self._feeders = {feeder.feeder_id: _Feeder(feeder.feeder_id) for feeder in run.fleet.feeders}
+        loads = feeder_loads(run.fleet, faults)
+        self._feeders = {
+            each.feeder_id: _Feeder(each.feeder_id, load, SimulatedMeters(each, faults, load))
+            for each in run.fleet.feeders
+            for load in [loads[each.feeder_id]]
+        }
         self._history = History(None, None)
         self._host_of = {site_id: host for host, site_ids in enumerate(server.hosts) for site_id in site_ids}
         self._feeder_of = {each: self._feeders[run.fleet.feeder_of(each).feeder_id] for each in self._host_of}
@@ -111,9 +113,8 @@ class Lockstep:
     async def connected(self, keys: CoopKeys, history_folder: str | None) -> AsyncIterator[None]:
         """Make each meter's folder, and keep its real session to the cluster going."""
         numbers = itertools.count()
-        for feeder, meters in simulated_meters(self._run.fleet, self._faults):
+        for feeder in self._run.fleet.feeders:
             feeder_id, sessions = feeder.feeder_id, self._feeders[feeder.feeder_id].sessions
-            self._feeders[feeder_id].meters = meters
             for meter_id in meter_names(feeder):
                 folder = self._run.path / NODES / f"meter-{next(numbers)}"
                 path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
@@ -142,7 +143,6 @@ class Lockstep:
         start_s = first_interval_of(self._run.fleet, round) * INTERVAL_S
         feeders, given_up = self._feeders.values(), set()
         for feeder in feeders:
-            feeder.held = None  # A signal counts only in its own round.
             feeder.troubled_s = None if patience.is_worthwhile() else time.monotonic()
         await self._ask_farms(start_s, {host: {} for host in range(len(self._server.hosts))})
         await self._exchange(start_s, list(self._server.workers))  # what the round has left on its way
@@ -171,9 +171,11 @@ class Lockstep:
         """`mid_step` is called whenever the owners have just sent something, and at the step's end."""
         feeders, now_s = self._feeders.values(), float(start_s)
         workers = self._set_time(now_s)
+        metered = [feeder for feeder in feeders if feeder.sessions]
+        for worker in {feeder.worker for feeder in metered if feeder.worker}:
+            self._server.tell_worker(worker, control.AskStatus(now_s))  # A reading must not precede its time.
         battery_kw = await self._step_farms(now_s)
         await self._server.await_workers(self._wait_s())
-        metered = [feeder for feeder in feeders if feeder.sessions]
         sending = (self._send_readings(each, now_s, battery_kw[each.feeder_id], patience) for each in metered)
         is_taken = dict(zip(metered, await asyncio.gather(*sending), strict=True))
         await self._exchange(now_s, workers, mid_step)
@@ -181,9 +183,12 @@ class Lockstep:
             self._server.tell_hosts(control.SetTime(now_s := timer_s))
             await self._exchange(now_s, workers, mid_step)
         await mid_step()
+        for worker in workers:
+            self._server.tell_worker(worker, control.AskStatus(now_s))
+        await self._server.await_workers(self._wait_s())
         for feeder in feeders:
-            self._file_level(feeder, start_s)
-            if feeder.has_sound_owner and feeder.has_lease and is_taken.get(feeder, True):
+            self._file(feeder, start_s)
+            if feeder.has_sound_owner and feeder.ownership.has_lease and is_taken.get(feeder, True):
                 feeder.troubled_s = None
             elif feeder.troubled_s is None:
                 feeder.troubled_s = time.monotonic()
@@ -194,11 +199,11 @@ class Lockstep:
         self.clock.set(now_s)
         server.set_time(now_s)
         owners = {feeder.worker for feeder in feeders}
-        has_meters = {feeder.worker for feeder in feeders if feeder.sessions}
+        load_steps_kw = {feeder.feeder_id: feeder.load.step_kw(now_s) for feeder in feeders}
         workers = [worker for worker in server.workers if worker in owners or not self._is_well]
         for worker in server.workers:
             if worker in workers:
-                server.tell_worker(worker, control.SetTime(now_s, wants_answer=worker in has_meters))
+                server.tell_worker(worker, control.SetTime(now_s, load_steps_kw=load_steps_kw))
             elif now_s >= worker.now_s + STANDBY_STEP_S:
                 server.tell_worker(worker, control.SetTime(now_s, runs_timers=True))
         return workers
@@ -209,7 +214,9 @@ class Lockstep:
 
     async def _step_farms(self, now_s: float) -> dict[str, float]:
         """Returns each feeder's battery power."""
-        owners = {each.feeder_id: each.address for each in self._feeders.values() if each.has_sound_owner}
+        owners = {
+            each.feeder_id: each.ownership.address for each in self._feeders.values() if each.has_sound_owner
+        }
         battery_kw = dict.fromkeys(self._feeders, 0.0)
         for answer in self._take(await self._server.ask_hosts(lambda _: control.RunStep(now_s, owners))):
             for feeder_id, kw in answer.battery_kw.items():
@@ -269,10 +276,13 @@ class Lockstep:
         self, feeder: _Feeder, now_s: float, battery_kw: float, patience: Patience
     ) -> bool:
         """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
-        assert feeder.meters
         is_taken: dict[str, bool] = {}
         for meter_id, measured_s, kw in feeder.meters.read(now_s, battery_kw):
             session = feeder.sessions[meter_id]
+            feeder.readings.append((meter_id, measured_s, kw))
+            if feeder.owner and not feeder.ownership.wants_readings:
+                session.send(measured_s, kw)  # It keeps this to itself, to compare with the next sum.
+                continue
             if feeder.troubled_s is None and all(is_taken.values()):
                 wait_s = self._timings.grace_s
             else:
@@ -280,14 +290,15 @@ class Lockstep:
             is_taken[meter_id] = await session.deliver(measured_s, kw, wait_s) or bool(session.refusal)
         return all(is_taken.values())
 
-    def _file_level(self, feeder: _Feeder, now_s: float) -> None:
-        feeder.levels.append(feeder.level_at(now_s))
-        if len(feeder.levels) == STEPS:
-            if feeder.meters:
-                self._run.add_signal(
-                    feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meters.row(feeder.levels)
-                )
-            feeder.levels = []
+    def _file(self, feeder: _Feeder, now_s: float) -> None:
+        """Note the owner's status after a step, and file the interval if that was its last."""
+        if feeder.worker and (status := feeder.worker.answer.statuses.get(feeder.feeder_id)):
+            feeder.statuses.append(status)
+        if (now_s + STEP_S) % INTERVAL_S == 0:
+            self._run.add_signal(feeder.feeder_id, int(now_s // INTERVAL_S), signal_row(feeder.statuses))
+            if feeder.readings:
+                self._history.add(MetersRead("", time.time(), feeder.feeder_id, feeder.readings))
+            feeder.statuses, feeder.readings = [], []
 
     def _find_owners(self, workers: Collection[WorkerProcess]) -> None:
         """From these workers' last answers. An old owner may still think that it owns the feeder."""
@@ -296,12 +307,11 @@ class Lockstep:
                 (owned, each) for each in workers if (owned := each.answer.feeders.get(feeder.feeder_id))
             ]
             if not claims:
-                feeder.worker, feeder.owner, feeder.has_lease = None, None, False
+                feeder.worker, feeder.owner, feeder.ownership = None, None, _NOT_OWNED
                 continue
             newest, worker = max(claims, key=lambda claim: claim[0].fence)
             feeder.worker, feeder.owner = worker, self._cluster.replicas[worker.replica]
-            feeder.address, feeder.has_lease = newest.address, newest.has_lease
-            feeder.held = newest.signal or feeder.held
+            feeder.ownership = newest
             if newest.fence != feeder.fence:
                 feeder.fence = newest.fence
                 self._history.add(OwnerSeen("", time.time(), feeder.feeder_id, newest.fence))
@@ -313,7 +323,7 @@ class Lockstep:
 
     def _is_awaited(self, feeder: _Feeder, patience: Patience) -> bool:
         """Whether time is slowed for it. An owner that is cut off still signals, until its lease ends."""
-        return (patience.is_worthwhile() or feeder.has_lease) and not _is_overdue(feeder, patience)
+        return (patience.is_worthwhile() or feeder.ownership.has_lease) and not _is_overdue(feeder, patience)
 
     def _wait_s(self) -> float:
         """For a process that should answer at once: long, unless a fault may be the reason."""

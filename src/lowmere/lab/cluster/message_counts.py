@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
-LOOP_TURNS = 3  # in which a handler's work reaches the task that sends it, and that task runs
+LOOP_TURNS = 6  # of the event loop, in which a task that was woken has run, and has set its next timer
 
 
 class CountedConnection(Protocol):

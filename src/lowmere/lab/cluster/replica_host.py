@@ -9,9 +9,11 @@ from collections import ChainMap
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
+from weakref import WeakSet
 
 from lowmere.compile_cache import log_late_compiling
 from lowmere.core.protocol.records import Accepted, Decided, Entry, Sealed, Summed
+from lowmere.core.secagg.live.values import Quantity, SumReading
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
 from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
@@ -42,6 +44,8 @@ class PacedProcess:
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
         self.address = ""  # the worker's
         self._runner, self._released = runner, asyncio.Event()
+        self._load_steps_kw: dict[str, float] = {}
+        self._seen: WeakSet[Owner] = WeakSet()
         self._counts = MessageCounts(self._connections)
         self._obey(tick)
 
@@ -62,8 +66,12 @@ class PacedProcess:
                 self.clock.set_without_waking(message.now_s)
                 if message.runs_timers:
                     self.clock.wake_sleepers()
-                if message.wants_answer:
-                    self._runner.send(control.Owned(self._owned()))
+                self._load_steps_kw = message.load_steps_kw
+            elif isinstance(message, control.AskStatus):
+                statuses = {
+                    each.feeder_id: each.feedback.status(self.clock.now_s()) for each in self._owners()
+                }
+                self._runner.send(control.Owned(self._owned(), statuses=statuses))
             elif isinstance(message, control.Exchange):
                 self.clock.set_without_waking(message.now_s)
                 await self._counts.catch_up(message.sent, message.wait_s)
@@ -72,22 +80,32 @@ class PacedProcess:
                 self._runner.send(control.Owned(self._owned(), sent, self.clock.next_timer_s()))
 
     def _owners(self) -> list[Owner]:
-        return self.worker.owners() if self.worker else []
+        """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""
+        owners = [owner for owner in self.worker.owners() if owner.machine] if self.worker else []
+        for owner in owners:
+            if owner not in self._seen:
+                self._seen.add(owner)
+                owner.live_sum.on_reading = partial(
+                    self._add_step, owner.feeder_id, owner.live_sum.on_reading
+                )
+        return owners
+
+    def _add_step(self, feeder_id: str, steer: Callable[[SumReading], None], reading: SumReading) -> None:
+        step_kw = self._load_steps_kw.get(feeder_id, 0.0) * (reading.quantity == Quantity.DRAW)
+        steer(reading._replace(total_kw=reading.total_kw + step_kw))
 
     def _connections(self) -> Mapping[str, CountedConnection]:
         each = [owner.connections for owner in self._owners()]
         return each[0] if len(each) == 1 else ChainMap[str, PeerSocket](*each)
 
     def _owned(self) -> dict[str, control.Ownership]:
-        feeders = {}
-        for owner in self._owners():
-            if owner.machine and (signals := owner.signals):
-                # The operator may have said that the feeder has no meter, and then no lease is needed.
-                has_lease = signals.has_lease or not owner.machine.config.feeder.metered
-                feeders[owner.feeder_id] = control.Ownership(
-                    owner.fence, self.address, has_lease, signals.last
-                )
-        return feeders
+        return {
+            owner.feeder_id: control.Ownership(
+                owner.fence, self.address, signals.has_lease, owner.live_sum.wants_readings
+            )
+            for owner in self._owners()
+            if (signals := owner.signals)
+        }
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
         """The owner's `FaultHook`: wait for the runner if this log entry is at or past the breakpoint."""

@@ -1,14 +1,18 @@
 """A real farm controller, with a simulated meter and battery, and faults in its link and disk."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
+from importlib.metadata import version
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.messages import HealthReport
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
@@ -17,13 +21,17 @@ from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
 from lowmere.lab.plant.feeder_load import STEP_S
-from lowmere.lab.plant.site import POWER, STORED, SimulatedSite
+from lowmere.lab.plant.site import DEMAND, POWER, SOLAR, STORED, SimulatedSite
 from lowmere.lab.run.history import History, HistoryRecorder
 from lowmere.runtime.clock import INTERVAL_S, Clock
+
+_SOFTWARE = version("lowmere")
 
 
 class SimulatedFarm:
     """One farm of a farm host. `on_standing` hears whenever its connection or its last round has changed."""
+
+    _health: HealthReport
 
     def __init__(
         self,
@@ -37,11 +45,11 @@ class SimulatedFarm:
         self.site_id, self.feeder_id = config.site.site_id, config.feeder_id
         self._config, self._clock, self._on_standing = config, clock, on_standing
         traces_kw = np.frombuffer(hosted.demand_kw), np.frombuffer(hosted.solar_kw)
-        self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw)
+        self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw, hosted.lag_s)
         if hosted.resume:
             self._plant.resume(*hosted.resume)
         self._adoptions: list[control.Adoption] = []
-        self._version = 0
+        self._version, self._cap_kw, self._stepped_s = 0, hosted.cap_kw, -math.inf
         self._recorder = HistoryRecorder(history, config, clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
         self.link = FaultyLink(config, dial, clock, fault_seed, self._report)
@@ -73,7 +81,10 @@ class SimulatedFarm:
         interval, into_s = divmod(int(now_s), INTERVAL_S)
         stored_kwh = float(plant.row[STORED]) if into_s else plant.reading(interval).stored_kwh
         plant.step(machine, now_s, self.round_client.turn)
-        power_kw = float(plant.row[POWER])
+        power_kw, self._stepped_s = float(plant.row[POWER]), now_s
+        if (response_s := machine.battery.response.reported_s) != self._health.response_s:
+            self._health = replace(self._health, response_s=response_s)
+            self.round_client.link.report(self._health)
         if self._config.site.battery.kwh:
             self._recorder.stepped(now_s, stored_kwh, power_kw)
         if into_s + STEP_S == INTERVAL_S:
@@ -99,8 +110,25 @@ class SimulatedFarm:
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self.link.dial)
         self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
-        self.link.spoiler.attach(self.round_client.machine)
-        self._plant.give_history(self.round_client.machine.battery.history)
+        self._health = HealthReport(_SOFTWARE, ())
+        self.round_client.link.report(self._health)
+        machine, spoiler = self.round_client.machine, self.link.spoiler
+        spoiler.attach(machine)
+        machine.live.read_kw = self._live_kw
+        machine.live.kw_hook = lambda _, kw: spoiler.live_kw(kw, self._config.site, self._cap_kw)
+        self._plant.give_history(machine.battery.history)
+
+    def _live_kw(self, uptime_s: float) -> tuple[float, float] | None:
+        """What it reports to a poll: the step's sample, or late in the step a fresh one.
+
+        A real farm samples every few seconds, and the controller lets no older sample into the sum.
+        """
+        battery, row = self.round_client.machine.battery, self._plant.row
+        if sampled_kw := battery.live_kw(uptime_s):
+            return sampled_kw
+        if uptime_s > self._stepped_s + STEP_S or not battery.live_kw(self._stepped_s):
+            return None
+        return float(row[DEMAND] - row[SOLAR] + row[POWER]), float(row[POWER])
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""

@@ -34,6 +34,8 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.lab.cluster.runner import LOOK_S, Pace, Runner
 from lowmere.lab.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.plant.feeder_load import STEP_S
+from lowmere.lab.plant.site import battery_lag_s
 from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.lab.run.history import HISTORY_FOLDER
 from lowmere.lab.run.scenario import check_request, first_interval_of
@@ -162,7 +164,7 @@ class Simulation:
 
     def for_host(self, index: int) -> control.Assign:
         """The farms of one host, as they stand now: on separate machines, a host may restart in mid-run."""
-        now_s, hours = self._bootstrap.settings.epoch_s - 1, None
+        now_s, hours = self._bootstrap.settings.epoch_s - STEP_S, None
         if self._runner and self._runner.has_started:
             hours = self._runner.hours_run
             now_s = first_interval_of(self._fleet, hours + 1) * INTERVAL_S
@@ -193,7 +195,7 @@ class Simulation:
         assert task
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
         pace, answer_s = (remote.pace, remote.pace.longest_s) if remote else (None, None)
-        server = ControlServer(self, self._bootstrap.settings.epoch_s - 1, history, answer_s)
+        server = ControlServer(self, self._bootstrap.settings.epoch_s - STEP_S, history, answer_s)
         async with contextlib.AsyncExitStack() as stack:
             address = await self._listen(stack, server)
             if remote:
@@ -272,12 +274,14 @@ class Simulation:
         return control.StartFarms(self._bootstrap.settings, self._options.seed, first, end, farms)
 
     def _hosted_farm(self, site_id: str, hours: int | None) -> control.HostedFarm:
-        fleet, row = self._fleet, self._fleet.row(site_id)
+        fleet, row, feeder = self._fleet, self._fleet.row(site_id), self._fleet.feeder_of(site_id)
         return control.HostedFarm(
             str(farm_folder(Path() if self._remote else self._nodes, row) / "farm.toml"),
             fleet.first_interval,
             fleet.demand_kw[row].tobytes(),
             fleet.solar_kw[row].tobytes(),
+            battery_lag_s(feeder, self._faults),
+            feeder.cap_kw,
             None
             if hours is None
             else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
