@@ -63,7 +63,7 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> 
         "design_shift_h": _design_shift_h,
         "firm_cap_kw": _amount,
         "uninstalled_peak_kw": _amount,
-        "losses": tables.between(0, MAX_LOSSES),
+        "losses": cells.between(0, MAX_LOSSES),
         "guard": _guard,
     }
     for row in read_rows(path, FEEDER_COLUMNS):
