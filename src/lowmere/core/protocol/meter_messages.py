@@ -63,7 +63,13 @@ class Compare(Message, frozen=True):
 
     def __post_init__(self) -> None:
         if not math.isfinite(self.allowed_kw + self.cap_kw):
-            raise ValueError(f"`allowed_kw` is {self.allowed_kw} and `cap_kw` is {self.cap_kw}; both must be finite")
+            raise ValueError(
+                f"`allowed_kw` is {self.allowed_kw} and `cap_kw` is {self.cap_kw}; both must be finite"
+            )
+
+    def over_sum_kw(self, steps: int, sum_kw: float) -> float:
+        """By how much a meter that answers with so many steps may read more than the sum; 0 with none."""
+        return self.allowed_kw + steps * EXCESS_STEP * self.cap_kw - sum_kw if steps else 0.0
 
 
 class MeterReceipt(Message, frozen=True):

@@ -4,7 +4,7 @@ At every step:
 
     farms    take a sample and the last signal that they heard, and set their batteries
     sum      adds up those samples, with the real ranges, rounding, carrying and noise, but with no pads
-    meters   read the draw
+    meters   read the draw; a lone one says only by how much it reads more than the owner allows for
     owner    decides the next signal, which its recipients hear unless they are deaf or away
 """
 
@@ -20,8 +20,9 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.messages import Pong
+from lowmere.core.protocol.meter_messages import Compare, excess_steps
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
-from lowmere.core.secagg.live.values import PlainSum, Quantity
+from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
 from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.plant.farm_faults import Spoiler
 from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad, seeded
@@ -74,8 +75,8 @@ class LiveFeeder:
         controller, is_linked = self.controller, self._is_linked[step]
         is_draw = controller.quantity == Quantity.DRAW
         battery_kw, reports_kw = step_sites(self.states, rows, self._heard, now_s, is_linked, is_draw)
-        self._take_sum(now_s, reports_kw)
-        for meter_id, measured_s, kw in self._meters.read(now_s, battery_kw):
+        summed, readings = self._take_sum(now_s, reports_kw), self._meters.read(now_s, battery_kw)
+        for meter_id, measured_s, kw in readings:
             controller.read(now_s, meter_id, measured_s, kw)
         is_due = is_draw or controller.is_due(now_s)
         if is_due and (decision := controller.tick(now_s, is_linked)):
@@ -83,9 +84,13 @@ class LiveFeeder:
             if self._receiver.needs_sync(now_s):
                 self._receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[controller.recipients & self._can_hear[step]] = self._receiver.held
+        if is_draw and summed and readings and (allowed := controller.allowed_for(now_s)):
+            compare = Compare(*allowed)
+            steps = excess_steps(readings[-1][2], compare)
+            controller.read_excess(now_s, compare.over_sum_kw(steps, summed.total_kw))
         return controller.status(now_s)
 
-    def _take_sum(self, now_s: float, reports_kw: Floats) -> None:
+    def _take_sum(self, now_s: float, reports_kw: Floats) -> SumReading | None:
         ranges = self.controller.ranges
         assert ranges
         self._sum = self._sum or PlainSum(ranges, self._noise_kw, self._rng)
@@ -94,4 +99,6 @@ class LiveFeeder:
             reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
         if reading := self._sum.tick(int(now_s) // STEP_S, now_s, reports_kw):
             step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
-            self.controller.read_sum(now_s, reading._replace(total_kw=reading.total_kw + step_kw))
+            reading = reading._replace(total_kw=reading.total_kw + step_kw)
+            self.controller.read_sum(now_s, reading)
+        return reading

@@ -14,7 +14,7 @@ from lowmere.core.live.controller import FeederController
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.protocol.meter_messages import EXCESS_STEP, Compare, Excess
+from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
@@ -100,8 +100,7 @@ class LiveSum:
         if not (self.signals and self._compared):
             return False
         compare, total_kw = self._compared
-        meter_kw = compare.allowed_kw + excess.steps * EXCESS_STEP * compare.cap_kw
-        self.signals.read_excess(meter_kw - total_kw if excess.steps else 0.0)
+        self.signals.read_excess(compare.over_sum_kw(excess.steps, total_kw))
         return True
 
     def left(self, site_id: str) -> None:
