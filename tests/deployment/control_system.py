@@ -19,14 +19,14 @@ class Posting:
 
 
 @contextlib.contextmanager
-def posting_readings(coop: Coop, kw: float) -> Iterator[Posting]:
-    """Adds a meter, and posts twice a second. Each reading is under 0.4 kW above `kw`, so none is stuck."""
-    added = coop.ask("meters", "add", FEEDER.feeder_id, "scada", "--api")
+def posting_readings(coop: Coop, kw: float, meter_ids=("scada", "spare")) -> Iterator[Posting]:
+    """Adds meters, which post twice a second. Each reading is under 0.4 kW above `kw`, so none is stuck."""
+    meters = [coop.ask("meters", "add", FEEDER.feeder_id, each, "--api") for each in meter_ids]
     posting, stop, tls = Posting(kw), threading.Event(), ssl.create_default_context(cafile=coop.trusted)
-    headers = {"Authorization": f"Bearer {added['token']}", "Content-Type": "application/json"}
 
-    def post(kw: float) -> None:
-        for url in added["urls"]:
+    def post(meter: dict, kw: float) -> None:
+        headers = {"Authorization": f"Bearer {meter['token']}", "Content-Type": "application/json"}
+        for url in meter["urls"]:
             body = json.dumps({"kw": kw + 0.4 * random.random(), "time": time.time()}).encode()
             with contextlib.suppress(OSError):
                 request = urllib.request.Request(url, body, headers)
@@ -36,7 +36,8 @@ def posting_readings(coop: Coop, kw: float) -> Iterator[Posting]:
     def run() -> None:
         while not stop.wait(0.5):
             if (kw := posting.kw) is not None:
-                post(kw)
+                for meter in meters:
+                    post(meter, kw)
 
     thread = threading.Thread(target=run)
     thread.start()

@@ -73,11 +73,17 @@ def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to
     with running_farms(coop) as farms:
         trust = farms[0].machine.trust
         assert trust.version == newest["version"]
-        eventually(lambda: all(farm.machine.heard_round > SAID["rounds"][0]["round"] + 100 for farm in farms))
-        assert {policy_sha256(farm.machine.trust.policy) for farm in farms} == {newest["policy_sha256"]}
+        assert policy_sha256(trust.policy) == newest["policy_sha256"]
+
+        def carries_the_old_version_on():
+            feeder = coop.status()[1]["feeders"][0]
+            is_new = "paused" in feeder["last"]["reason"] and feeder["last"]["checked"] == len(farms)
+            return is_new and feeder["last"]["is_signed"] and feeder["version"] == newest["version"]
+
+        eventually(carries_the_old_version_on)
 
         coop.ask("resume")
         eventually(lambda: trust.version > newest["version"])
-    back = next(each for each in reversed(coop.ask("rounds", "feeder")) if each["outcome"] == "published")
+    back = next(each for each in reversed(coop.ask("rounds", "feeder")) if each["version"] > newest["version"])
     assert back["reason"].startswith(f"back to version {oldest['version']}")
     assert back["parameters"] == oldest["parameters"]

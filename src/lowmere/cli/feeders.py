@@ -200,8 +200,8 @@ def add_meter(
     made = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
     if added["turned_on"]:
         typer.echo(f"Feeder {feeder} is now metered.", err=True)
-    if added["is_too_few"]:
-        typer.echo("Add a second meter: one alone can only lower the grants, and frees no reserve.", err=True)
+    if added["note"]:
+        typer.echo(f"Add a second meter. {added['note']}" if added["is_too_few"] else added["note"], err=True)
     if posts_to_api:
         made["token"] = added["secret"]
         made["urls"] = [f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas]

@@ -2,6 +2,7 @@
 
 import hmac
 import secrets
+from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Literal
@@ -9,7 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE
+from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE, Feeder
 from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
 from lowmere.replica.api.feeders import named_feeders, put_roster, register_of
@@ -37,6 +38,7 @@ class MeterAdded(Struct, frozen=True):
     secret: str  # a control system's bearer token, or what `lowmere meter join` must show
     turned_on: bool  # whether this made the feeder metered
     is_too_few: bool  # whether the feeder needs another meter, to be steered by meters
+    note: str  # what steers it meanwhile; empty if meters do
 
 
 class ListedMeter(Struct, frozen=True):
@@ -101,7 +103,8 @@ async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> Met
     writes += [put_roster(replace(register.feeder, metered=True))] if turns_on else []
     await call.commit(AuditEvent(what), *writes)
     is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
-    return MeterAdded(secret, turns_on, is_alone)
+    feeder = replace(register.feeder, metered=register.feeder.metered or turns_on)
+    return MeterAdded(secret, turns_on, is_alone, _unless_metered(feeder, meters.enrolments | {meter_id: added}))
 
 
 @routes.post(METER_JOIN_PATH, role=None)
@@ -137,13 +140,8 @@ async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> D
     revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
     what = f"revoked meter {meter_id} of feeder {feeder_id}"
     await call.commit(AuditEvent(what), meters.put(revoked))
-    left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
-    if register.feeder.metered and left < 2:
-        return Done(
-            f"Meter {meter_id} is shut out. Feeder {feeder_id} has {'one' if left else 'none'} left, so it "
-            "is steered by the farms' live sum, with its reserves, until it has two."
-        )
-    return Done(f"Meter {meter_id} is shut out.")
+    note = _unless_metered(register.feeder, meters.enrolments | revoked)
+    return Done(f"Meter {meter_id} is shut out. {note}".rstrip())
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
@@ -156,9 +154,25 @@ async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Do
     state = f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
     state += f", going by {feeder.meters} meter(s)" if body.meters else ""
     note = f" Note that {ONE_METER_NOTE}." if feeder.metered and feeder.meters == 1 else ""
+    enrolments = (await read_meters(call.client, feeder_id)).enrolments
+    note += f" {steering}" if (steering := _unless_metered(feeder, enrolments)) else ""
     what = AuditEvent(f"set feeder {feeder_id} to {state}", AuditKind.FEEDER, feeder_id)
     await call.commit(what, put_roster(feeder))
     return Done(f"Feeder {feeder_id} is now {state}.{note}")
+
+
+def _unless_metered(feeder: Feeder, enrolments: Mapping[str, MeterEnrolment]) -> str:
+    """What steers the feeder, in a sentence or two; nothing if two meters do."""
+    usable = [each for each in enrolments.values() if not each.revoked or each.invited_until_s]
+    if feeder.metered and len(usable) >= 2:
+        return ""
+    if any(each.posts_to_api for each in usable):
+        return (
+            f"Until two meters steer feeder {feeder.feeder_id}, its farms keep to their fallback allowances: "
+            "no live sum runs while a meter posts to the API, since the two together would show single farms. "
+            "Have two meters, or revoke that one."
+        )
+    return f"Until two meters steer feeder {feeder.feeder_id}, its farms' live sum does, with its reserves."
 
 
 async def _meters_of(call: RequestContext, feeder_id: str) -> Meters:
