@@ -23,10 +23,10 @@ from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.replica_list_cache import list_as_text
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
-from tests import one_farm
 from tests.deployment.coop import eventually, until
 from tests.deployment.farms import connected, with_flat_history
 from tests.enrolment.conftest import SITES, InitialisedCoop
+from tests.enrolment.granted import granted_kw
 from tests.enrolment.test_stolen_replica import revoke, steal
 
 pytestmark = pytest.mark.cluster
@@ -73,9 +73,7 @@ class North(InitialisedCoop):
 
 def draws_kw(farms):
     now, reading = int(time.time() // INTERVAL_S), SiteReading(LOAD_KW, 0.0, 35.0)
-    return [
-        LOAD_KW + one_farm.dispatch(farm.machine, farm.moment(), now, reading).battery_kw for farm in farms
-    ]
+    return [LOAD_KW + granted_kw(farm.machine, farm.moment(), now, reading) for farm in farms]
 
 
 async def none_charges(coop, farms):

@@ -18,6 +18,7 @@ from lowmere.replica.coordinator.roster_sync import RosterSync, _knows_its_share
 from lowmere.store.credentials import Enrolment, Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests import one_farm
+from tests.enrolment.granted import granted_kw, roomy_world
 from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, SETTINGS, World
 
@@ -57,7 +58,7 @@ def restart(world: World, disk: Saved | None = None) -> None:
 
 def charges(world: World) -> bool:
     interval = FIRST + 4 * (world.round - 1)
-    return one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+    return granted_kw(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)) > 0
 
 
 def relist(world: World, site: Site) -> RoundConfig:
@@ -72,7 +73,7 @@ def relist(world: World, site: Site) -> RoundConfig:
 def test_a_battery_that_was_enlarged_while_its_farm_was_stopped_waits_for_an_outcome(
     has_lost_its_disk, is_new_owner
 ):
-    world = World()
+    world = roomy_world()
     world.play(1)
     stopped = Saved() if has_lost_its_disk else world.disks[ONE]
     world.network = lambda site_id, message: [] if site_id == ONE else [message]
@@ -88,7 +89,7 @@ def test_a_battery_that_was_enlarged_while_its_farm_was_stopped_waits_for_an_out
 
 @pytest.mark.parametrize("is_new_owner", [False, True])
 def test_so_does_one_that_was_taken_off_the_roster_and_put_back_meanwhile(is_new_owner):
-    world = World()
+    world = roomy_world()
     world.play(1)
     stopped, site = world.disks[ONE], world.sites[ONE]
     relist(world, replace(site, battery=Battery(0, 0, 0.95, 0.03)))
@@ -105,7 +106,7 @@ def test_so_does_one_that_was_taken_off_the_roster_and_put_back_meanwhile(is_new
 
 
 def test_a_farm_that_joined_since_the_last_round_takes_no_limits_from_a_new_owner():
-    world = World()
+    world = roomy_world()
     relist(world, replace(world.sites[ONE], installed=False))
     world.take_over()
     world.play(1)
@@ -128,7 +129,7 @@ def disk_of_another(world: World, site_id: str, has_key: bool) -> Saved:
 
 @pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
 def test_nor_does_one_that_has_joined_again_with_its_old_data(has_key):
-    world = World()
+    world = roomy_world()
     relist(world, replace(world.sites[ONE], installed=False))
     world.take_over()
     world.play(1)
@@ -146,7 +147,7 @@ def test_nor_does_one_that_has_joined_again_with_its_old_data(has_key):
 
 @pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
 def test_a_farm_that_has_joined_under_another_name_takes_its_new_listing(has_key):
-    world = World()
+    world = roomy_world()
     world.play(1)
     restart(world, disk_of_another(world, "old-name", has_key))
     assert world.farms[ONE].site == replace(world.sites[ONE], share_kw=0)
@@ -156,7 +157,7 @@ def test_a_farm_that_has_joined_under_another_name_takes_its_new_listing(has_key
 
 @pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
 def test_a_farm_that_has_moved_keeps_nothing_of_its_old_feeder_but_what_it_has_answered(has_key):
-    world = World()
+    world = roomy_world()
     world.play(1)
     disk, identity = disk_of_another(world, ONE, has_key), world.identities[ONE]
     disk = replace(disk, bids={1: object()}, revised=disk.outlook)
@@ -167,7 +168,7 @@ def test_a_farm_that_has_moved_keeps_nothing_of_its_old_feeder_but_what_it_has_a
 
 
 def test_a_disk_of_an_earlier_release_keeps_its_listing_and_its_outcome():
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
     restart(world, replace(world.disks[ONE], invitation_key=b""))
@@ -175,7 +176,7 @@ def test_a_disk_of_an_earlier_release_keeps_its_listing_and_its_outcome():
 
 
 def test_but_not_its_share_if_the_farm_has_joined_again_since_under_the_same_name():
-    world = World()
+    world = roomy_world()
     world.play(1)
     site = replace(world.sites[ONE], share_kw=10)
     identity = replace_field(world.identities[ONE], joined_since_0_3=True)
@@ -186,7 +187,7 @@ def test_but_not_its_share_if_the_farm_has_joined_again_since_under_the_same_nam
 
 @pytest.mark.parametrize("joined_by", ["0.3.0", "this release"])
 def test_nor_more_than_it_joined_with_if_nothing_says_which_join_its_disk_is_from(joined_by):
-    world = World()
+    world = roomy_world()
     world.play(1)
     identity = replace_field(world.identities[ONE], joined_since_0_3=joined_by != "0.3.0")
     disk = replace(world.disks[ONE], invitation_key=b"")
@@ -196,7 +197,7 @@ def test_nor_more_than_it_joined_with_if_nothing_says_which_join_its_disk_is_fro
 
 
 def test_a_share_that_was_raised_under_an_earlier_release_comes_back_from_the_owner():
-    world = World()
+    world = roomy_world()
     world.play(1)
     listed, disk = world.sites[ONE], replace(world.disks[ONE], invitation_key=b"")
     world.farms[ONE] = FarmMachine(replace(listed, share_kw=10), world.identities[ONE], disk)
@@ -205,7 +206,7 @@ def test_a_share_that_was_raised_under_an_earlier_release_comes_back_from_the_ow
 
 
 def test_a_connection_that_is_raised_with_a_new_computer_waits_for_an_outcome():
-    world = World(import_kw=100)
+    world = roomy_world()
     world.play(1)
     drawn_as = replace(world.sites[ONE], import_kw=60)  # by the old computer's farm.toml
     restart(world, replace(world.disks[ONE], drawn_as=drawn_as, invitation_key=b"earlier"))
@@ -216,7 +217,7 @@ def test_a_connection_that_is_raised_with_a_new_computer_waits_for_an_outcome():
 
 
 def test_a_farm_that_may_not_charge_under_an_outcome_still_gives_the_discharge_that_it_requires():
-    world = World()
+    world = roomy_world()
     world.play(1)
     restart(world, Saved())
     connect(world)
@@ -229,7 +230,7 @@ def test_a_farm_that_may_not_charge_under_an_outcome_still_gives_the_discharge_t
 
 
 def test_a_farm_with_an_empty_disk_charges_under_an_outcome_that_knew_its_battery():
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.play(2)
     restart(world, Saved())
@@ -239,7 +240,7 @@ def test_a_farm_with_an_empty_disk_charges_under_an_outcome_that_knew_its_batter
 
 @pytest.mark.parametrize("share_kw", [20, 50])
 def test_a_revoked_replica_costs_a_farm_no_share_after_changes_were_lost(share_kw):
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=share_kw), 0, 1))
     connect(world, loss=LOSS)
@@ -252,7 +253,7 @@ def test_a_revoked_replica_costs_a_farm_no_share_after_changes_were_lost(share_k
 
 
 def test_nor_does_one_that_takes_its_outcome_before_it_has_heard_of_the_loss():
-    world = World()
+    world = roomy_world()
     world.play(1)
     trust = world.farms[ONE].trust
     trust.forget_unsigned(world.moment)
@@ -264,7 +265,7 @@ def test_nor_does_one_that_takes_its_outcome_before_it_has_heard_of_the_loss():
 
 @pytest.mark.parametrize("is_empty", [True, False])
 def test_a_share_that_was_given_away_does_not_come_back_when_the_store_and_the_farm_both_forget(is_empty):
-    world = World()
+    world = roomy_world()
     world.play(1)
     disk = Saved() if is_empty else world.disks[ONE]
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))  # The restored roster has 50.
@@ -274,7 +275,7 @@ def test_a_share_that_was_given_away_does_not_come_back_when_the_store_and_the_f
 
 
 def test_nor_from_a_disk_that_was_written_after_an_earlier_loss():
-    world = World()
+    world = roomy_world()
     world.take_over(LOSS.first_round, LOSS.end)
     world.play(2)
     connect(world, loss=LOSS)
@@ -285,7 +286,7 @@ def test_nor_from_a_disk_that_was_written_after_an_earlier_loss():
 
 @pytest.mark.parametrize(("hours", "share_kw"), [(167, 50), (169, 0)])
 def test_nor_to_a_farm_that_was_cut_off_for_long_enough_to_lose_it_unheard(hours, share_kw):
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.round += hours
     connect(world, loss=RecoveryMarker(world.round, no_rises_until_s=world.moment.now_s + 1e5))
@@ -293,7 +294,7 @@ def test_nor_to_a_farm_that_was_cut_off_for_long_enough_to_lose_it_unheard(hours
 
 
 def test_a_farm_that_restarted_before_it_heard_of_a_loss_has_no_share_until_the_week_is_over():
-    world = World()
+    world = roomy_world()
     world.play(1)
     for _ in range(2):
         restart(world)
@@ -304,7 +305,7 @@ def test_a_farm_that_restarted_before_it_heard_of_a_loss_has_no_share_until_the_
 
 
 def test_a_farm_that_only_restarts_keeps_its_share_once_it_has_heard_of_the_loss():
-    world = World()
+    world = roomy_world()
     world.play(1)
     connect(world, loss=LOSS)
     restart(world)
@@ -313,7 +314,7 @@ def test_a_farm_that_only_restarts_keeps_its_share_once_it_has_heard_of_the_loss
 
 
 def test_so_does_one_whose_disk_shows_that_only_by_its_outcome():
-    world = World()
+    world = roomy_world()
     world.take_over(LOSS.first_round, LOSS.end)
     world.play(2)
     restart(world)
@@ -328,7 +329,7 @@ def test_a_farm_of_an_earlier_release_is_believed_unless_it_has_rebooted(reboote
 
 
 def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has_not_metered():
-    world = World()
+    world = roomy_world()
     site = replace(world.sites[ONE], share_kw=80)
     farm = FarmMachine(site, world.identities[ONE], Saved(site=replace(site, share_kw=0)))
     assert farm.battery.history.week_before(FIRST).demand_kw.min() == 80
@@ -337,7 +338,7 @@ def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has
 @pytest.mark.parametrize("loss", [LOSS, None])
 @pytest.mark.parametrize("joined_with_kw", [0, 30])
 def test_a_farm_guesses_by_the_rosters_share_whatever_it_joined_with(joined_with_kw, loss):
-    world = World()
+    world = roomy_world()
     site = replace(world.sites[ONE], battery=Battery(20, 10, 0.95, 0.03))  # too small to set the guess
     world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, sites=(site,)))
     joined_as = replace(site, share_kw=joined_with_kw)
@@ -349,7 +350,7 @@ def test_a_farm_guesses_by_the_rosters_share_whatever_it_joined_with(joined_with
 
 
 def test_a_share_that_a_revoked_replica_alone_named_is_not_guessed_by():
-    world = World()
+    world = roomy_world()
     world.tell(ONE, SiteConfig(world.sites[ONE], 0, 1, roster_share_kw=1e4))
     trust = world.farms[ONE].trust
     trust.forget_unsigned(world.moment)
@@ -358,7 +359,7 @@ def test_a_share_that_a_revoked_replica_alone_named_is_not_guessed_by():
 
 
 def test_a_farm_with_an_empty_disk_goes_by_no_share_that_it_gave_away():
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
     restart(world, Saved())
@@ -368,7 +369,7 @@ def test_a_farm_with_an_empty_disk_goes_by_no_share_that_it_gave_away():
 
 
 def test_a_disk_with_an_outcome_but_no_listing_goes_by_the_share_that_it_joined_with():
-    world = World()
+    world = roomy_world()
     world.play(1)
     restart(world, replace(world.disks[ONE], site=None))  # as release 0.3.0 could leave it
     assert world.farms[ONE].site.share_kw == 50
@@ -376,7 +377,7 @@ def test_a_disk_with_an_outcome_but_no_listing_goes_by_the_share_that_it_joined_
 
 @still_open("an old disk that reaches no owner")
 def test_a_farm_with_an_old_disk_goes_by_no_share_that_it_gave_away():
-    world = World()
+    world = roomy_world()
     world.play(1)
     disk = world.disks[ONE]
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))

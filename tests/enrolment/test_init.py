@@ -43,6 +43,19 @@ def test_it_warns_of_a_feeder_that_is_too_small_to_publish(tmp_path):
     assert "feeder f " not in said
 
 
+def test_it_says_what_the_reserves_take_unless_a_feeder_has_two_meters(tmp_path):
+    (tmp_path / "feeders.csv").write_text("feeder_id,cap_kw,metered,losses\nf,100,0,0.25\ng,100,1,\n")
+    (tmp_path / "sites.csv").write_text(HEADER + GOOD + GOOD.replace("a,f", "b,g"))
+    command = [sys.executable, "-c", WITHOUT_PYARROW, "init", "coop", *THREE]
+    said = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    (line,) = (each for each in said.splitlines() if "reserves take" in each)
+    assert (
+        line.startswith("Feeder f ")
+        and "losses 20 kW" in line
+        and "meters would free it, and would pay" in line
+    )
+
+
 def test_the_operators_token_is_on_disk_before_its_old_copy_is_replaced(tmp_path, monkeypatch):
     assert init(tmp_path, GOOD, *THREE).returncode == 0
     config, synced = tmp_path / "coop/operator.toml", {}

@@ -17,7 +17,7 @@ from lowmere.replica.api.routes import Conflict, RequestContext
 from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import SHARE_RELEASE_S, read_register
-from tests import one_farm
+from tests.enrolment.granted import granted_kw, roomy_world
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
 
@@ -118,7 +118,7 @@ async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(s
 
 
 def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.farms[ONE].received(world.moment, SiteConfig(replace(world.sites[ONE], share_kw=7), 1, 1))
     world.play(2)
@@ -128,11 +128,9 @@ def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
 def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return (
-            one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
-        )
+        return granted_kw(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)) > 0
 
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.play(2)
     assert charges()
@@ -144,10 +142,10 @@ def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old()
 
 @pytest.mark.parametrize("change", [{"import_kw": 500}, {"backup_kwh": 1}])
 def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
-    world = World()
+    world = roomy_world()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], **change), 1, 1))
-    assert one_farm.dispatch(world.farms[ONE], world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
+    assert granted_kw(world.farms[ONE], world.moment, FIRST, SiteReading(20, 0, 0)) == 0
 
 
 def installed(world: World, **figures: float) -> Site:
@@ -159,7 +157,7 @@ def installed(world: World, **figures: float) -> Site:
 
 def draw_kw(world: World) -> float:
     interval = FIRST + 4 * (world.round - 1)
-    return 20 + one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw
+    return 20 + granted_kw(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0))
 
 
 def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
@@ -185,7 +183,7 @@ def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
     ("battery_kwh", "backup_kwh", "kept_kwh"), [(100, 0, 30), (100, 40, 40), (200, 30, 60), (20, 0, 20)]
 )
 def test_a_listing_takes_nothing_from_the_installed_backup(battery_kwh, backup_kwh, kept_kwh):
-    world = World()
+    world = roomy_world()
     site = installed(world, backup_kwh=30, battery=Battery(100, 50, 0.95, 0))
     battery = replace(site.battery, kwh=battery_kwh)
     world.tell(ONE, SiteConfig(replace(site, battery=battery, backup_kwh=backup_kwh), 0, 1))
@@ -203,7 +201,7 @@ async def test_a_new_battery_gets_a_new_driver():
         async def close(self):
             raise OSError("it has been unplugged")
 
-    world = World()
+    world = roomy_world()
     driver = ReloadingDriver(Half, world.farms[ONE])
     assert await driver.read() == 50
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], battery=Battery(400, 200, 0.95, 0.03)), 0, 1))

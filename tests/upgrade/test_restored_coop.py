@@ -84,6 +84,8 @@ def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to
 
         coop.ask("resume")
         eventually(lambda: trust.version > newest["version"])
-    back = next(each for each in reversed(coop.ask("rounds", "feeder")) if each["version"] > newest["version"])
+    back = next(
+        each for each in reversed(coop.ask("rounds", "feeder")) if each["version"] > newest["version"]
+    )
     assert back["reason"].startswith(f"back to version {oldest['version']}")
     assert back["parameters"] == oldest["parameters"]

@@ -73,7 +73,9 @@ def tightest_lines(found: dict[str, Any]) -> Iterator[str]:
 def _allowance(column: dict[str, Any], slot: int) -> str:
     if column["price"][slot] is not None:
         return "by bids"
-    return "closed" if column["allowance"][slot] is None else f"{column['allowance'][slot]:.4f}"
+    if (allowance := column["allowance"][slot]) is None:
+        return "none" if column["title"] == "awards" else "closed"
+    return f"{allowance:.4f}"
 
 
 def _clock(slot: int) -> str:

@@ -9,6 +9,7 @@ from msgspec import Struct
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
+from lowmere.core.limits.envelope import ALL_CLOSED
 from lowmere.core.limits.inequality import TERM_WORDS, Part, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence
@@ -17,7 +18,8 @@ _FALLBACK = "The fallback allowance is what a farm may charge with no grant."
 _REFUSED = "These figures are the best that this round found. No version was made of them."
 _NO_SUM = "With no sum, every farm counts as absent, at the most that it has declared."
 _AWARDS = (
-    "An award holds only with a fresh grant. Where there is a price, farms are awarded what they bid at it."
+    "An award holds only with a fresh grant. Where there is a price, farms are awarded what they bid at it. "
+    "Later quarter-hours are left for later rounds to sell, so they show load alone."
 )
 
 
@@ -76,10 +78,9 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     wording = Wording(TERM_WORDS, "kW of charging for each kWh of battery", "the sum of the lines below")
     note = _NO_SUM if not verdict.summed_kw else _FALLBACK if evidence.policy else _REFUSED
     fallback = StoredCheck("fallback", note, verdict.allowance, verdict.terms, verdict.reserve_kw)
+    even_award = ALL_CLOSED if limit.cleared else limit.headroom  # It is given only where nothing was sold.
     prices = price_at(unpack(limit.cleared)).tolist()
-    awards = StoredCheck(
-        "awards", _AWARDS, limit.headroom, verdict.award_terms, verdict.award_reserve_kw, prices
-    )
+    awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
     return broken_down(fallback, evidence, wording), broken_down(awards, evidence, wording)
 
 

@@ -104,7 +104,9 @@ async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> Met
     await call.commit(AuditEvent(what), *writes)
     is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
     feeder = replace(register.feeder, metered=register.feeder.metered or turns_on)
-    return MeterAdded(secret, turns_on, is_alone, _unless_metered(feeder, meters.enrolments | {meter_id: added}))
+    return MeterAdded(
+        secret, turns_on, is_alone, _unless_metered(feeder, meters.enrolments | {meter_id: added})
+    )
 
 
 @routes.post(METER_JOIN_PATH, role=None)
@@ -169,7 +171,7 @@ def _unless_metered(feeder: Feeder, enrolments: Mapping[str, MeterEnrolment]) ->
     if any(each.posts_to_api for each in usable):
         return (
             f"Until two meters steer feeder {feeder.feeder_id}, its farms keep to their fallback allowances: "
-            "no live sum runs while a meter posts to the API, since the two together would show single farms. "
+            "no live sum runs while a meter posts to the API, since together they would show single farms. "
             "Have two meters, or revoke that one."
         )
     return f"Until two meters steer feeder {feeder.feeder_id}, its farms' live sum does, with its reserves."

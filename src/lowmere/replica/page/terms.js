@@ -35,8 +35,9 @@ export function showTerms({ why }, at) {
   // With no sum the total rests on guesses, so being over the cap is no alarm.
   const spare = ({ spare_kw }) =>
     h(spare_kw[slot] < 0 && why.summed_kw.length ? "td.bad" : "td", places(spare_kw[slot], 1));
-  const allowance = ({ allowance, price }) =>
-    h("td", price[slot] !== null ? "by bids" : allowance[slot] === null ? "closed" : places(allowance[slot], 4));
+  const nothing = (title) => (title === "awards" ? "none" : "closed");
+  const allowance = ({ title, allowance, price }) =>
+    h("td", price[slot] !== null ? "by bids" : allowance[slot] === null ? nothing(title) : places(allowance[slot], 4));
   const price = ({ price }) => h("td", price[slot] === null ? "" : places(price[slot], 3));
   const titles = columns.map(({ title }) => h("th", title[0].toUpperCase() + title.slice(1)));
 
@@ -63,7 +64,7 @@ export function showTerms({ why }, at) {
     h(
       "p.note",
       columns.map((column) => `${column.note} `),
-      columns.some((column) => column.allowance[slot] === null) &&
+      why.firm.allowance[slot] === null &&
         "No battery charges in a closed quarter-hour, so it needs no margin.",
     ),
   );

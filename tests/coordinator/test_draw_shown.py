@@ -1,0 +1,106 @@
+"""What operators, viewers and Prometheus are shown of a feeder's draw, its export and its reserves."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lowmere.cli.status import _draw_lines, _feeder_lines
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.live.means import MeasuredInterval
+from lowmere.core.live.status import LiveStatus
+from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
+from lowmere.replica.monitoring.draw import live_draw
+from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce, find_alarms, for_viewers
+from lowmere.replica.monitoring.metrics import exposition
+from lowmere.replica.monitoring.room import unseen_room
+from lowmere.store.recovery_marker import RecoveryMarker
+
+CAP_KW, NOW = 1500.0, 100  # NOW is an interval
+STATUS = LiveStatus(
+    draw_kw=1234.0,
+    measured_s=900 * NOW + 58,
+    mean_kw=1111.0,
+    cap_kw=CAP_KW,
+    why_no_signal="",
+    meters={},
+    alarms=(),
+    is_doubted=False,
+    source="farms",
+    cut=0.0,
+    increment_kw=77.0,
+    releases_awards=True,
+    sold_kw=300.0,
+    reserves_kw={"guard_kw": 60.0, "absent_kw": 0.0, "meter_excess_kw": 33.0},
+)
+
+
+def feeder(last_mean_kw: float = 1000.0, **changes) -> FeederHealth:
+    status = replace(STATUS, **changes)
+    means = {NOW - 1: MeasuredInterval(900, last_mean_kw, CAP_KW), NOW: MeasuredInterval(60, 1111, CAP_KW)}
+    live = live_draw(DrawRecord(1, 25, 0.0, 900 * NOW + 60, status, means, ()), 1, 0.0, 900 * NOW + 60, CAP_KW)
+    orders = OrdersInForce(False, False, None)
+    counts = dict.fromkeys(("refusals", "late", "silent", "in_fallback", "other_software"), 0)
+    quiet = {"overdue": False, "last": None, "progress": None, "reports": ReportCounts(), **counts}
+    return FeederHealth("north", 9, "a/0", 25, orders=orders, live=live, cap_kw=CAP_KW, **quiet)
+
+
+def health_of(shown: FeederHealth) -> Health:
+    return Health(True, True, "a", 0.0, (), (shown,), tariff_until_s=1.0)
+
+
+def alarms_of(shown: FeederHealth) -> dict[str, str]:
+    return {each.kind: each.text for each in find_alarms(health_of(shown), RecoveryMarker())}
+
+
+def test_a_draw_with_no_meter_is_marked_as_the_farms_sum_and_each_reserve_is_named():
+    lines = list(_draw_lines(feeder().live, False))
+    assert lines[0].startswith("draw: 1234 of 1500 kW, 266 kW unused, measured 2 s ago as the farms' sum")
+    assert "signal: cut 0%, increment 77 kW" in lines
+    assert "guard against one false draw 60 kW" in lines[2] and "absent" not in lines[2]
+    metrics = exposition(health_of(feeder())).decode()
+    assert 'lowmere_feeder_reserve_watts{feeder="north",reserve="guard_kw"} 60000.0' in metrics
+    assert 'lowmere_feeder_draw_is_summed{feeder="north"} 1.0' in metrics
+    assert "farms' sum" not in next(_draw_lines(feeder(source="meters").live, False))
+
+
+def test_no_room_is_shown_while_charging_is_held():
+    assert "room to charge: 300 kW is awarded for this quarter-hour" in _draw_lines(feeder().live, False)
+    (room,) = (line for line in _draw_lines(feeder().live, True) if line.startswith("room to charge"))
+    assert "charging is held" in room and "kW" not in room
+
+
+@pytest.mark.parametrize(("mean_kw", "is_alarm"), [(-1754.0, True), (-1499.0, False)])
+def test_export_is_shown_as_export_and_is_an_alarm_above_the_cap(mean_kw, is_alarm):
+    shown = feeder(mean_kw, draw_kw=mean_kw)
+    assert f"EXPORTING {-mean_kw:.0f} kW" in next(_draw_lines(shown.live, False))
+    text = "north: from 00:45 it exported a mean of 1754 kW, more than its cap of 1500 kW."
+    assert alarms_of(shown) == alarms_of(for_viewers(shown)) == ({"export_over_cap": text} if is_alarm else {})
+
+
+@pytest.mark.parametrize("source", ["farms", "meters"])
+def test_nothing_that_a_viewer_is_shown_follows_the_draw_within_a_quarter_hour(source):
+    step = {"draw_kw": 1520.0, "mean_kw": 1130.0, "cut": 0.2, "increment_kw": 0.0, "over_cap_s": 4.0}
+    step |= {"discharge_kw": 9.0, "discharge": 0.1, "reserves_kw": STATUS.reserves_kw | {"meter_excess_kw": 1.0}}
+    before, after = feeder(source=source), feeder(source=source, **step)
+    assert before != after and for_viewers(before) == for_viewers(after)
+    assert for_viewers(after).live.now.draw_kw == 1000 and b"1520" not in msgspec.json.encode(for_viewers(after))
+    assert "as the last quarter-hour's mean" in next(_draw_lines(for_viewers(after).live, False))
+
+
+def test_a_viewer_gets_the_alarms_about_the_cap():
+    shown = for_viewers(feeder(1600.0, draw_kw=1700.0, over_cap_s=90.0))
+    assert alarms_of(shown).keys() == {"over_cap", "cap_breached"}
+    assert 'lowmere_feeder_draw_is_live{feeder="north"} 1.0' in exposition(health_of(shown)).decode()
+
+
+@pytest.mark.parametrize(("import_kw", "pays"), [(40, False), (400, True)])
+def test_status_says_what_the_reserves_take_and_when_meters_would_pay(import_kw, pays):
+    sites = tuple(Site(f"farm-{n}", 50, Battery(100, 50, 0.95, 0), import_kw, import_kw) for n in range(20))
+    roster = Feeder("north", CAP_KW, sites)
+    room = unseen_room(roster)
+    assert room.total_kw == pytest.approx(sum(room.parts_kw.values()), abs=0.3)
+    (line,) = (each for each in _feeder_lines(replace(feeder(), unseen=room), False) if "reserves take" in each)
+    assert "guard" in line and "losses 44 kW" in line and ("would pay" in line) == pays
+    assert unseen_room(replace(roster, metered=True)) is None
+    assert unseen_room(replace(roster, metered=True, meters=1)) == room
