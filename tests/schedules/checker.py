@@ -28,7 +28,7 @@ from lowmere.core.protocol.messages import (
     Update,
 )
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
-from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import (
     Accepted,
     Attempted,
@@ -43,14 +43,14 @@ from lowmere.lab.checker import unmasking
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
 from lowmere.lab.checker.rules import Rules, is_cut_off
-from lowmere.lab.checker.sums import firm_rises_kw
+from lowmere.lab.checker.sums import charging_kw, is_candidate, shift_of, worst_day_kw
 from lowmere.lab.checker.updates import is_merge
 from lowmere.lab.checker.versions import is_majority_signed
 from lowmere.learning.update import LocalUpdate
 from tests.schedules import history as events
 from tests.schedules import workload
 
-RECORDED = ~(Events.HEARD | Events.FLEET | Events.SIGNALS | Events.CALLS)  # A live schedule has signals too.
+RECORDED = ~(Events.HEARD | Events.FLEET | Events.LIVE | Events.CALLS)  # A live schedule has LIVE too.
 NOISE_TAIL = 30
 
 
@@ -94,7 +94,7 @@ class Farm:
 
 
 @cache
-def _unmasker(site_id: str) -> unmasking.Unmasker:
+def unmasker(site_id: str) -> unmasking.Unmasker:
     return unmasking.Unmasker(site_id, workload.secret(site_id))
 
 
@@ -202,7 +202,7 @@ class Checker:
     def _opened(self, site_id: str, check: Check, layout: unmasking.TableLayout) -> unmasking.OpenedShare:
         """A farm's draw is the same after a reboot, since every week is."""
         draw = self._farms[site_id].answers[MaskedShare, check.round, check.attempt]
-        opened = _unmasker(site_id).open(check, draw, layout)
+        opened = unmasker(site_id).open(check, draw, layout)
         self._expect(Invariant.IN_RANGE, opened, "it can't be opened")
         return opened
 
@@ -219,52 +219,63 @@ class Checker:
             bears_its_number = evidence.version == outcome.version == entry.round
             self._expect(Invariant.ONE_POLICY, bears_its_number, "it does not bear its round's number")
             self._rules.version_seen(evidence.version, policy_sha256(evidence.policy))
-            self._under_the_cap(round, evidence, outcome.policy)
+            is_checked = is_candidate(
+                outcome.policy, round.checks[evidence.attempts], outcome.limit.fallback_allowance
+            )
+            self._expect(Invariant.CANDIDATE, is_checked, "no farm checked the policy")
             self._policy = evidence.policy
         else:
             self._rules.active_version_seen(Invariant.REFUSAL, entry.round, outcome.version)
+        self._under_the_cap(round, evidence)
         round.decided, self._outcomes[entry.head.outcome.body] = entry, outcome
 
-    def _under_the_cap(self, round: Round, evidence: Evidence, policy: Policy) -> None:
-        """Every farm replays the published policy here, whether or not it was checked."""
-        self._expect(Invariant.SUM, round.passed.get(evidence.attempts) == evidence.checked, "not stored")
-        draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
-        check, summed_kw = round.checks[evidence.attempts], unpack(evidence.verdict.summed_kw)
-        rise_kw = firm_rises_kw(policy, check, (workload.SITES[each].battery for each in evidence.checked))
-        due_kw, rounding_kw = self._sums_kw(check, evidence.checked)
-        self._expect(Invariant.CANDIDATE, rise_kw is not None, "no farm checked the policy")
-        right = np.abs(due_kw + rise_kw - summed_kw).min(0).max() < 0.03
-        self._expect(Invariant.SUM, right, "it is not the checked farms' draws and their noise")
-        if not self._hostile.intersection(evidence.checked):
-            tried_kw = sum(workload.replay_kw(each, check.candidates) for each in evidence.checked)
-            noise_kw = due_kw.ravel() - tried_kw[: due_kw.size]
-            fits = noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
-            fits &= (summed_kw - sum(draws_kw[each] for each in evidence.checked)).min() > -0.01
-            self._expect(Invariant.UPPER_BOUND, fits, "the noise is out of range")
-        on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
+    def _under_the_cap(self, round: Round, evidence: Evidence) -> None:
+        """Every farm's true week is held against the fallback allowance, whether or not it was checked."""
+        feeder, allowance = workload.FEEDER, unpack(evidence.limit.fallback_allowance)
+        if evidence.verdict.summed_kw:
+            self._expect(Invariant.SUM, round.passed.get(evidence.attempts) == evidence.checked, "not stored")
+            check, batteries = (
+                round.checks[evidence.attempts],
+                (workload.SITES[i].battery for i in evidence.checked),
+            )
+            summed_kw, rounding_kw = self._sums_kw(check, evidence.checked)
+            open_kw = worst_day_kw(summed_kw, shift_of(feeder)) + charging_kw(batteries, allowance)
+            due_kw = np.where(allowance >= 0, open_kw, summed_kw[unmasking.LOAD])
+            right = np.abs(due_kw - unpack(evidence.verdict.summed_kw)).max() < 0.03
+            self._expect(Invariant.SUM, right, "it is not the checked farms' draws and their noise")
+            if not self._hostile.intersection(evidence.checked):
+                noise_kw = summed_kw - sum(map(workload.values_kw, evidence.checked))
+                fits = (
+                    noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
+                )
+                self._expect(Invariant.UPPER_BOUND, fits, "the noise is out of range")
+        site_ids = frozenset.intersection(*self._rosters) | set(evidence.checked)
+        days_kw = (1 + feeder.design_rise) * sum(workload.week(each).demand_kw for each in site_ids)
+        whole_kw = days_kw.max(0) + charging_kw(
+            (workload.SITES[each].battery for each in site_ids), allowance
+        )
         outlook = round.opened.outlook
-        cap_kw = np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
-        whole_kw = sum(draws_kw[each] for each in on_the_feeder)
-        self._expect(Invariant.WHOLE_FEEDER, (whole_kw <= cap_kw).all(), "over the cap")
+        is_over = (1 + feeder.losses) * whole_kw > np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
+        self._expect(Invariant.EACH_DAY, not (is_over & (allowance > 0)).any(), "over the cap")
 
     def _sums_kw(self, check: Check, site_ids: tuple[str, ...]) -> tuple[Floats, float]:
-        """The sum that these farms' draws make, as candidate x slot, and its margin for rounding."""
+        """The sum that these farms' draws make, and its largest margin for rounding."""
         layout, seeds, steps_kw = unmasking.TableLayout(workload.FEEDER_ID, check), [], []
         total_kw = np.zeros(layout.length)
         for site_id in site_ids:
             opened = self._opened(site_id, check, layout)
             lows, steps = layout.ranges(unmasking.connection_of(workload.SITES[site_id]))
             values_kw = (lows + steps * layout.levels(opened.digits)) * unmasking.UNIT_KW
-            errors_kw = np.abs(values_kw - workload.replay_kw(site_id, check.candidates))
+            errors_kw = np.abs(values_kw - workload.values_kw(site_id))
             near = (errors_kw <= steps * unmasking.UNIT_KW).all()
             self._expect(Invariant.DRAW, near or site_id in self._hostile, "out by over a step")
             total_kw += values_kw
             seeds.append(opened.seeds)
-            steps_kw.append(steps[layout.firm] * unmasking.UNIT_KW)
+            steps_kw.append(steps * unmasking.UNIT_KW)
         for group in zip(*seeds, strict=True):
             total_kw += unmasking.noise_of_group(layout, group, check.noise_kw) * unmasking.UNIT_KW
         rounding_kw = np.minimum(sum(steps_kw), 3 * np.linalg.norm(steps_kw, axis=0))
-        return (total_kw[layout.firm] + rounding_kw).reshape(-1, DAY), rounding_kw.max()
+        return total_kw + rounding_kw, rounding_kw.max()
 
     # Owners.
 
@@ -357,7 +368,7 @@ class Checker:
     def _dispatched(self, farm: Farm, event: events.Dispatched) -> None:
         (battery_kw, version, fallback), round = event.dispatch[:3], farm.acknowledged.round
         if version is None:
-            self._expect(Invariant.CEILING, battery_kw <= 0, "it charges with no version")
+            self._expect(Invariant.ALLOWANCE, battery_kw <= 0, "it charges with no version")
             due = True
         else:
             self._expect(Invariant.RUNS_ACKNOWLEDGED, farm.saved and farm.saved.outcome, "none since booting")

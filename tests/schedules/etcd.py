@@ -96,6 +96,9 @@ class Client:
     ) -> None:
         self._etcd, self._faults, self._can_send, self._on_commit = etcd, faults, can_send, on_commit
 
+    async def read(self, *gets: Get) -> list[list[Item]]:
+        return (await self.txn((), gets)).items
+
     async def revisions(self, spans: Sequence[Get], deadline_s: float) -> dict[str, int]:
         result = await self.txn((), spans, (), deadline_s)
         return {item.key: item.revision for items in result.items for item in items}

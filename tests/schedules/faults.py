@@ -26,11 +26,17 @@ BLOWS = ("owner is cut off", "farm is cut off", "connection breaks", "farm loses
 
 
 class Faults:
-    def __init__(self, rng: random.Random, round_s: float, blows: tuple[str, ...] = BLOWS) -> None:
+    def __init__(
+        self,
+        rng: random.Random,
+        round_s: float,
+        blows: tuple[str, ...] = BLOWS,
+        chances: dict[str, float] = CHANCES,
+    ) -> None:
         self.struck: Counter[str] = Counter()
         self.stopped = False
         self.rng, self._round_s = rng, round_s
-        self._chances = {kind: rng.choice((0, 0, most / 5, most)) for kind, most in CHANCES.items()}
+        self._chances = {kind: rng.choice((0, 0, most / 5, most)) for kind, most in chances.items()}
         self._blows = [kind for kind in blows if rng.random() < 0.6]
 
     def strikes(self, kind: str) -> bool:

@@ -2,7 +2,9 @@
 
 from typing import NamedTuple
 
+from lowmere.core.control.grant import HeardSignal
 from lowmere.core.protocol.farm.machine import Dispatch, Saved
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
 from lowmere.core.protocol.messages import FromFarm, Pong, Signal, ToFarm
 from lowmere.core.protocol.records import Entry
 
@@ -12,9 +14,9 @@ class TookOver(NamedTuple):
 
 
 class Started(NamedTuple):
-    """An owner of a metered feeder, and its machine's uptime."""
+    """An owner or a farm in a live schedule, and its machine's uptime."""
 
-    fence: int
+    node: int | str  # a fence, or a farm's id
     uptime_s: float
 
 
@@ -51,12 +53,22 @@ class FarmSaid(NamedTuple):
 
 class FarmHeard(NamedTuple):
     site_id: str
-    message: Signal | Pong
+    message: Signal | Pong | LiveToFarm
 
 
 class Sampled(NamedTuple):
     site_id: str
-    level: float | None  # by which its battery is steered; None on its firm limit
+    signal: HeardSignal | None  # the fresh one that it holds
+    load_kw: float
+    battery_kw: float  # from now until its next sample
+
+
+class MeterRead(NamedTuple):
+    meter_id: str
+
+
+class LoadRose(NamedTuple):
+    """At once, at every farm."""
 
 
 class Dispatched(NamedTuple):

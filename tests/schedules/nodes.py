@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Clocks, Saved, SiteReading
+from lowmere.core.protocol.live_sum.messages import Ready
 from lowmere.core.protocol.messages import (
     Check,
     FromFarm,
@@ -264,8 +265,12 @@ class Farm:
 
     async def _be_attended(self, ownership: Ownership, connection: Connection) -> None:
         if ownership.alive and (machine := ownership.owner.machine):
-            await ownership.owner.attend(machine, connection, workload.card(self.site_id))
+            await ownership.owner.attend(machine, connection, workload.card(self.site_id), self._ready())
         connection.close()
+
+    def _ready(self) -> Ready | None:
+        """It takes no part in the live sum, whose 360 ticks a round only a live schedule has time for."""
+        return None
 
     def _moment(self) -> Clocks:
         return Clocks(self._schedule.clock.now_s(), self._schedule.clock.uptime_s())

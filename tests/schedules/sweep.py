@@ -26,7 +26,7 @@ def schedule_of(seed: int, live: bool, hostile: bool) -> Schedule:
 
 def attempt(seed: int, live: bool = False, hostile: bool = False) -> tuple[str | None, Counter[str]]:
     schedule = schedule_of(seed, live, hostile)
-    checker = LiveChecker() if live else Checker(schedule.hostile)
+    checker = LiveChecker(schedule.feeder, schedule.hostile) if live else Checker(schedule.hostile)
     history = schedule.run()
     tally = Counter({f"fault: {kind}": count for kind, count in schedule.faults.struck.items()})
     tally += _tally(history)
@@ -83,10 +83,11 @@ def _tally(history: History) -> Counter[str]:
             case OwnerSaid():
                 tally["messages from a replaced owner"] += event.fence != fence
                 if isinstance(event.message, Signal):
-                    tally["signals withdrawn" if event.message.level is None else "signals sent"] += 1
+                    tally["cuts sent" if event.message.cut else "increments sent"] += 1
                     tally["signals from a replaced owner"] += event.fence != fence
             case Sampled():
-                tally["samples on a signal"] += event.level is not None
+                tally["samples on a signal"] += event.signal is not None
+                tally["samples that charged"] += event.battery_kw > 0
             case Committed(_, entry):
                 last = type(entry).__name__
                 if isinstance(entry, Decided):

@@ -1,9 +1,10 @@
-"""A small feeder. Its farms' worst-case draws are real; their slow training and planning are not."""
+"""A small feeder. Its farms' parts of the hourly sum are real; their slow training and planning are not."""
 
 import random
 from functools import cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE
 from lowmere.core.grid.arrays import Floats, pack
@@ -11,22 +12,23 @@ from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.time import Timetable
 from lowmere.core.limits.scales import DAY_PARTS
-from lowmere.core.limits.worst_case import worst_case_draw
+from lowmere.core.limits.summed import farms_values
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Identity
-from lowmere.core.protocol.policy import Policy, sum_layout
 from lowmere.core.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
 from lowmere.core.secagg.masks import Keyring
-from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
 from tests.protocol.replicas import credentials
 
-FEEDER_ID, CAP_KW, PEAK_KW = "feeder", 600.0, 30.0
+FEEDER_ID, CAP_KW, PEAK_KW, IMPORT_KW = "feeder", 900.0, 30.0, 90.0
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
 REPLICAS = credentials(SIGNING, "abc")
-SITES = {f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(12)}
+SITES = {
+    f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03), IMPORT_KW, 10) for i in range(12)
+}
+FEEDER = Feeder(FEEDER_ID, CAP_KW, tuple(SITES.values()), firm_cap_kw=CAP_KW)
 SMALLEST_ROSTER = 9
 
 
@@ -38,7 +40,7 @@ def settings(rng: random.Random) -> Settings:
 
 def roster(rng: random.Random) -> Feeder:
     site_ids = sorted(rng.sample(list(SITES), rng.randint(SMALLEST_ROSTER, len(SITES))))
-    return Feeder(FEEDER_ID, CAP_KW, tuple(SITES[site_id] for site_id in site_ids))
+    return replace(FEEDER, sites=tuple(SITES[site_id] for site_id in site_ids))
 
 
 def caps(rng: random.Random, first: int, end: int) -> tuple[TemporaryCap, ...]:
@@ -67,22 +69,20 @@ def secret(site_id: str) -> bytes:
 keyring = cache(Keyring)
 
 
-def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
-    site, week, model = SITES[site_id], _week(site_id), ScenarioPlanner()
-    allowances = [candidate.allowances for candidate in candidates]
-    sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
-    last_hour_kw = [PEAK_KW] * 4 if len(sections["bid_kw"]) else []
-    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw, **sections)
+@cache
+def values_kw(site_id: str) -> Floats:
+    """The farm's part of every hourly sum. It bids nothing."""
+    return farms_values(SITES[site_id], week(site_id), FIRST, None)
 
 
 def contribution(rng: random.Random) -> LocalUpdate:
     """Never the same twice, as after a reboot."""
     step = [rng.uniform(-MAX_STEP, MAX_STEP) for _ in PARAMETERS]
-    return LocalUpdate(pack(step), rng.random(), rng.random() / 10, pack([PEAK_KW] * DAY_PARTS))
+    return LocalUpdate(pack(step), rng.random(), rng.random() / 10, pack([PEAK_KW] * DAY_PARTS), PEAK_KW)
 
 
 @cache
-def _week(site_id: str) -> Week:
+def week(site_id: str) -> Week:
     readings, rng = MeterHistory(unknown_kw=50.0), np.random.default_rng(int(site_id[-2:]))
     readings.record(FIRST - 7 * DAY, rng.uniform(PEAK_KW / 2, PEAK_KW, 7 * DAY), np.zeros(7 * DAY))
     return readings.week_before(FIRST)
@@ -92,5 +92,6 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     """Every week is the same, updates are random, and the battery is idle."""
     site_id = machine.site.site_id
     machine.round._local_update = lambda *_: contribution(rng)
-    machine.round._check_vector = lambda _farm, candidates, *_: replay_kw(site_id, candidates)
+    machine.round._check_vector = lambda *_: values_kw(site_id)
+    machine.round._bids_for = lambda *_: None
     machine.battery._step_inputs = lambda *_: IDLE

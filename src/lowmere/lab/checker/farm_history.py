@@ -126,8 +126,8 @@ class FarmHistory:
             return
         elif isinstance(event, SteppedRun):
             self._stepped(event)
-        elif isinstance(event, Synchronised):
-            self._dispatches.grant.synchronised(event.pong)
+        elif isinstance(event, Synchronised) and event.pong.echo_s is not None:
+            self._dispatches.grant.synchronised(event.pong.fence, event.pong.echo_s, event.pong.uptime_s)
         elif isinstance(event, Dispatched):
             self._interval = event.interval + 1
             self._dispatches.judge(event, self._data.round_at(event.interval), self._rules)

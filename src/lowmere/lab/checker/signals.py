@@ -11,10 +11,10 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.versions import listed_keys, verifies
@@ -76,33 +76,43 @@ class Grants(NamedTuple):
     has_award: Bools  # whether a fresh signal may have released its award
 
 
+class _Heard(NamedTuple):
+    """A signal that a farm has heard, and may yet take."""
+
+    signal: Signal
+    issued_s: float
+    binds_until_s: float = -math.inf  # while it can't be dated
+
+
 class GrantBound:
     """An upper bound on one farm's grant, from the valid signals and pongs that it has heard since it booted.
 
-        grant = max(0, (1 - cut) * the battery's power + increment * its kW), or -discharge * its kW
+        grant = max(0, (1 - cut) * the battery's power + increment * its kW), or its discharge and more
 
     A farm must take the newest signal of the owner that sent its last pong. It may take any other until that
-    lapses, so the bound is then the higher of the two.
+    lapses, so the bound is then the higher of the two. All times are on one clock.
     """
 
     def __init__(self, battery_kw: float) -> None:
         self._battery_kw = battery_kw
-        self._pong: Pong | None = None
+        self._fence, self._pinged_s, self._doubt_s = -1, -math.inf, 0.0  # by its last pong
         self._newest: dict[int, int] = {}  # by fence: when it was issued
-        self._waiting: list[Signal] = []  # that it may yet take
+        self._waiting: list[_Heard] = []
         self._grant_kw, self._power_kw = 0.0, 0.0  # at the last step
         self._binds_until_s, self._award_until_s = math.nan, -math.inf
+        self._pause_s = 0  # from a lapse until the grant begins to climb
 
-    def synchronised(self, pong: Pong) -> None:
+    def synchronised(self, fence: int, pinged_s: float, answered_s: float) -> None:
         """Notes a pong, by which the farm can tell the age of that owner's signals."""
-        if pong.echo_s is not None:
-            self._pong = pong
+        self._fence, self._pinged_s, self._doubt_s = fence, pinged_s, max(answered_s - pinged_s, 0.0)
+        if self._waiting and self._waiting[-1].binds_until_s == -math.inf:
+            self._waiting[-1] = self._dated(*self._waiting[-1][:2])
 
-    def heard(self, signal: Signal) -> bool:
-        """Notes a valid signal. Returns False if the farm has heard it, or a later one of that owner."""
+    def heard(self, signal: Signal, at_s: float) -> bool:
+        """Notes a valid signal that was issued at `at_s`. False unless it is its owner's newest."""
         if is_new := signal.issued > self._newest.get(signal.fence, -1):
             self._newest[signal.fence] = signal.issued
-            self._waiting.append(signal)
+            self._waiting.append(self._dated(signal, at_s))
         return is_new
 
     def step(self, now_s: float, power_kw: float) -> tuple[float, bool]:
@@ -113,35 +123,32 @@ class GrantBound:
             self._take_waiting(now_s)
         self._power_kw, most_kw = power_kw, self._grant_kw
         if now_s >= self._binds_until_s:
-            most_kw = max(most_kw, 0.0) + self._battery_kw * (now_s - self._binds_until_s) / CLIMB_S
+            climbed_s = max(now_s - self._binds_until_s - self._pause_s, 0.0)
+            most_kw = max(most_kw, 0.0) + self._battery_kw * climbed_s / CLIMB_S
         return most_kw, now_s < self._award_until_s
 
+    def _dated(self, signal: Signal, at_s: float) -> _Heard:
+        if signal.fence != self._fence or at_s >= self._pinged_s + DATING_S:
+            return _Heard(signal, at_s)
+        return _Heard(signal, at_s, at_s + BINDING_S - self._doubt_s)
+
     def _take_waiting(self, now_s: float) -> None:
-        self._waiting = [each for each in self._waiting if now_s < issued_s(each) + LAPSED_S]
-        if self._waiting and now_s < (binds_until_s := self._binding_s(last := self._waiting[-1])):
-            self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), binds_until_s
-            self._award_until_s = issued_s(last) + LAPSED_S if last.releases_awards else -math.inf
-            self._waiting = []
-        for signal in self._waiting:
-            self._grant_kw = max(self._grant_kw, self._granted_kw(signal, now_s))
-            self._binds_until_s = min(self._binds_until_s, now_s)
-            if signal.releases_awards:
-                self._award_until_s = max(self._award_until_s, issued_s(signal) + LAPSED_S)
+        if now_s < (last := self._waiting[-1]).binds_until_s:
+            self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), last.binds_until_s
+            self._award_until_s = last.issued_s + LAPSED_S if last.signal.releases_awards else -math.inf
+            self._waiting, self._pause_s = [], last.signal.pause_s
+        self._waiting = [each for each in self._waiting if now_s < each.issued_s + LAPSED_S]
+        for each in self._waiting:
+            self._grant_kw = max(self._grant_kw, self._granted_kw(each, now_s))
+            self._binds_until_s, self._pause_s = min(self._binds_until_s, now_s), 0
+            if each.signal.releases_awards:
+                self._award_until_s = max(self._award_until_s, each.issued_s + LAPSED_S)
 
-    def _binding_s(self, signal: Signal) -> float:
-        """Until when the farm must go by this signal."""
-        pong = self._pong
-        if not pong or pong.echo_s is None or pong.fence != signal.fence:
-            return -math.inf
-        if issued_s(signal) >= pong.echo_s + DATING_S:
-            return -math.inf
-        return issued_s(signal) + BINDING_S - max(pong.uptime_s - pong.echo_s, 0.0)
-
-    def _granted_kw(self, signal: Signal, now_s: float) -> float:
-        if signal.discharge:
-            return -signal.discharge / WHOLE * self._battery_kw
+    def _granted_kw(self, heard: _Heard, now_s: float) -> float:
+        signal, is_in_time = heard.signal, now_s <= heard.issued_s + INCREMENT_LIFE_S
+        if signal.discharge > 0:
+            return min(self._power_kw, 0.0) - signal.discharge / WHOLE * self._battery_kw
         kept_kw = min(self._power_kw, (1 - signal.cut / WHOLE) * self._power_kw)
-        is_in_time = now_s <= issued_s(signal) + INCREMENT_LIFE_S
         return max(kept_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
 
     def over(
@@ -151,7 +158,8 @@ class GrantBound:
         bounds, new, left = [], [], list(reversed(arrivals))
         for index, step in enumerate([*zip(times_s.tolist(), battery_kw.tolist(), strict=True), None]):
             while left and left[-1][0] <= index:
-                new += [signal] if self.heard(signal := left.pop()[1]) else []
+                _, signal = left.pop()
+                new += [signal] * self.heard(signal, issued_s(signal))
             bounds += [self.step(*step)] if step else []
         most_kw, has_award = np.reshape(bounds, (-1, 2)).T
         return Grants(most_kw, has_award > 0), new
@@ -160,6 +168,5 @@ class GrantBound:
 @lru_cache(2**16)  # since one process reads several hosts
 def is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
     """Whether a listed replica signed the signal for this feeder."""
-    parts = signal.cut, signal.increment, signal.discharge, signal.reading_age_s, signal.response_s
-    body = encode((feeder_id, signal.fence, signal.issued, *parts, signal.releases_awards))
+    body = encode((feeder_id, *astuple(signal)[:-1]))
     return any(verifies(key, signal.signature, b"lowmere signal" + body) for key in listed_keys(replica_list))

@@ -21,6 +21,7 @@ from lowmere.lab.checker.unmasking import (
     IntegerArray,
     TableLayout,
     noise_of_group,
+    pad_of_group,
     wrapped_seeds,
 )
 
@@ -91,7 +92,8 @@ def recompute(
     """The sum of a check, given every farm in it. Each keeper's total is judged on the way."""
     layout, by_farm = TableLayout(feeder_id, check), [seeds for _, seeds in sorted(whole.seeds.items())]
     noise = np.array([noise_of_group(layout, seeds, check.noise_kw) for seeds in zip(*by_farm, strict=True)])
-    for group, due in zip(check.keepers, whole.shares + noise, strict=True):
+    pads = np.array([pad_of_group(layout, seeds) for seeds in zip(*by_farm, strict=True)])
+    for group, due in zip(check.keepers, whole.shares + noise + pads, strict=True):
         for keeper in (card.site_id for card in group):
             total = told.totals.get((check.attempt, keeper))
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):

@@ -36,9 +36,9 @@ TOP_LEVEL = 511
 PLACES = np.array([1, 8, 64])  # of a level's three digits
 COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
-GROUPS = 3  # of keepers
+GROUPS, GROUP_SIZE = 3, 3  # of keepers
 MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
-BOUND, NET_BOUND = 1, 4  # the kinds of value: from 0, or from the export connection
+BOUND, NET_BOUND = 1, 2  # the kinds of value: from 0, or from the export connection
 PRICES = 10  # at which farms bid
 BLOCK = 6  # slots, of which a day's value is the highest
 # The sum's sections: the week's mean load, each day's demand, and the mean draw under each bid.
@@ -148,13 +148,21 @@ def wrapped_seeds(data: bytes) -> list[bytes]:
 
 
 def noise_of_group(layout: TableLayout, seeds: Iterable[bytes], noise_kw: float) -> IntegerArray:
-    """Gamma(1/3, noise_kw) in UNIT_KW, by Johnk's method. `seeds` are the group's, by the farms' names."""
-    secret = hashlib.sha256(b"".join([b"lowmere noise", layout.context, *seeds])).digest()
-    uniform = (stream(secret, b"noise", 3 * (2 * layout.length + 200)).reshape(3, -1) + 0.5) / 2**31
-    part, rest = uniform[0] ** 3, uniform[1] ** 1.5
-    gamma = (part / (part + rest) * -np.log(uniform[2]))[part + rest <= 1]
-    noise: IntegerArray = (gamma[: layout.length] * noise_kw / UNIT_KW).astype(np.int64)
+    """An exponential with a mean of noise_kw / sqrt(3), in UNIT_KW. `seeds` are the group's, by farm."""
+    uniform = (stream(_secret_of(layout, seeds), b"noise", layout.length) + 0.5) / 2**31
+    noise: IntegerArray = (-np.log(uniform) * noise_kw / math.sqrt(GROUPS) / UNIT_KW).astype(np.int64)
     return noise
+
+
+def pad_of_group(layout: TableLayout, seeds: Iterable[bytes]) -> IntegerArray:
+    """What the group's keepers add to their totals, so that it takes two of them to open one."""
+    secret = _secret_of(layout, seeds)
+    parts = b"".join(hmac.digest(secret, bytes([member]), "sha256")[:16] for member in range(GROUP_SIZE))
+    return stream(hashlib.sha256(b"lowmere total" + parts).digest()[16:], b"pad", layout.length)
+
+
+def _secret_of(layout: TableLayout, seeds: Iterable[bytes]) -> bytes:
+    return hashlib.sha256(b"".join([b"lowmere noise", layout.context, *seeds])).digest()
 
 
 def shows_through(words: NDArray[np.integer], most: float = 0.1) -> bool:
