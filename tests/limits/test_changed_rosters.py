@@ -57,6 +57,15 @@ def test_fallbacks_from_before_and_after_a_roll_out_fit_together(sum_before, sum
     assert 0.5 * after.lowest_cap_kw < coop.cut_off_draw_kw() <= after.lowest_cap_kw - 800
 
 
+def test_they_fit_together_if_the_first_farms_are_in_the_sum_and_then_miss_its_outcome():
+    after = replace(FEEDER, firm_cap_kw=2500.0, uninstalled_peak_kw=480)
+    coop = Coop(changed(range(10, 40), after, installed=False), steady_kw(15)).run(hours=2)
+    early = dict(coop.held)
+    coop.run(after).held.update(early)
+    assert coop.cut_off_draw_kw() <= 1.01 * (2500 - 800) / 1.03 - 0.28 * 600
+    assert (coop.run().allowance > 0).all()
+
+
 def test_a_deep_cap_is_kept_from_the_first_round_that_knows_of_it():
     coop = Coop().run(hours=2)
     coop.caps.append(TemporaryCap(coop.now + 4, coop.now + WEEK, 500.0, 0))

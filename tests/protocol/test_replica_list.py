@@ -1,12 +1,12 @@
 """P7: a farm keeps the highest replica list, and drops what a revoked replica alone left in force."""
 
 import dataclasses
-import math
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.grid.arrays import pack
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.codec import Malformed, decode
@@ -25,6 +25,7 @@ from lowmere.core.protocol.owner.publisher import signed_alone
 from lowmere.core.protocol.records import Opened
 from lowmere.core.protocol.replica_list import UNTIL_CONFIRMED, sign_list
 from lowmere.core.protocol.signal import sign_signal
+from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.learning.update import INITIAL_PARAMETERS
 from tests import one_farm
 from tests.protocol.replicas import credentials
@@ -70,10 +71,10 @@ def test_a_revoked_key_signs_neither_outcomes_nor_signals():
     world = signed_world()
     farm, uptime_s = world.farms[ONE], world.moment.uptime_s
     farm.battery.signal.synchronised(Pong(uptime_s, 1, 0.0))
-    world.tell(ONE, signal := sign_signal("feeder", Signal(1, 1, 1, 0.0, 1.0), THIEF.key))
-    assert farm.battery.signal_level(world.moment) == 1
+    world.tell(ONE, signal := sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, True), THIEF.key))
+    assert farm.battery.signal.held.increment == 1
     world.tell(ONE, NEW.replica_list)
-    assert math.isnan(farm.battery.signal_level(world.moment))
+    assert farm.battery.signal.held == NO_SIGNAL
     for message in signal, sign(farm.outcome, A.key, THIEF.key):
         with pytest.raises(Malformed, match="not signed"):
             world.tell(ONE, message)

@@ -66,7 +66,7 @@ def check_round(
 ) -> CheckDecision:
     """The check, given the sum of the `checked` farms' values, or None if there is none."""
     now, cap_kw = outlook.now, caps_kw(outlook)
-    state = state.listing(feeder, set(checked))
+    has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
     inside = np.isin(farms.site_ids, checked)
     doubt = None if summed_kw is None else alarms.implausible_sum(summed_kw, farms, inside, outlook, noise_kw)
@@ -81,6 +81,8 @@ def check_round(
     ]
     allowances, slopes, terms = zip(*(each.fallback() for each in checks), strict=True)
     allowance = np.min(allowances, axis=0)
+    if has_grown:  # Even checked farms may miss this outcome, and keep the room that new batteries would get.
+        allowance = np.where(held > allowance, allowance.clip(max=0), allowance)
     headrooms, award_terms = zip(*(each.headroom(allowance) for each in checks), strict=True)
     headroom = np.min(headrooms, axis=0)
     state = replace(state.issuing(now, allowance), sold_kw=pack(headroom * farms.battery_kwh.sum()))

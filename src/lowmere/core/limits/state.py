@@ -45,6 +45,13 @@ class CheckState(msgspec.Struct, frozen=True):
             highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
         )
 
+    def lacks_batteries_of(self, feeder: Feeder) -> bool:
+        """Whether a battery has been added or enlarged since the last round, if there was one."""
+        return bool(self.batteries) and any(
+            site.battery.kwh > self.batteries.get(site.site_id, (0.0, 0.0))[0]
+            for site in feeder.installed_sites
+        )
+
     def listing(self, feeder: Feeder, checked: Container[str]) -> "CheckState":
         """The state once a round has had this roster. Only the `checked` farms surely know their listings."""
         batteries = {}

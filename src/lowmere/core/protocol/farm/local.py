@@ -31,8 +31,8 @@ from lowmere.core.limits.envelope import (
 from lowmere.core.limits.peaks import declaration
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import farms_values
-from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
 

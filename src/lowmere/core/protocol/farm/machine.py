@@ -48,7 +48,9 @@ class FarmMachine:
         self.battery = BatteryController(self.trust, self.limits)
         self.round = FarmRound(self.trust, self.limits, self.battery)
         self.keeper = FarmKeeper(self.trust)
-        self.live = FarmLiveSum(identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw)
+        self.live = FarmLiveSum(
+            identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
+        )
         self._note_if_outgrown()
 
     @property

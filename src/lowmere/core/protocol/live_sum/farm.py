@@ -32,10 +32,10 @@ from lowmere.core.secagg.live.values import (
     Quantity,
     Ranges,
     ages_at,
-    reading_of,
     is_summable,
     level_of,
     noise_units,
+    reading_of,
     steps_beyond,
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
