@@ -14,6 +14,8 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.lab.cluster.local import cluster_folders
@@ -29,6 +31,8 @@ from lowmere.store.credentials import new_operator
 
 SITES = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(9))
 FEEDER = Feeder("feeder", 600, SITES)
+# Its connections are stated, and small enough for the guard to leave room to charge with no meter.
+ROOMY = Feeder("feeder", 600, tuple(replace(site, import_kw=70, export_kw=70) for site in SITES))
 QUICK = Timings(upload_window_s=1, grace_s=1, patience_s=1, beat_s=0.25)
 METER_IDS = ("head", "second")  # of each metered feeder
 

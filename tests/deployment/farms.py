@@ -68,13 +68,18 @@ def in_a_thread(farms: list[RoundClient]) -> Iterator[list[RoundClient]]:
         thread.join()
 
 
-def running_farms(coop: Coop, sites=FEEDER.sites, reports=None):
-    """A context in which the sites' farms run. One that has run before starts again from its disk."""
+def running_farms(coop: Coop, sites=FEEDER.sites, reports=None, draw_kw=None):
+    """A context in which the sites' farms run. One that has run before starts again from its disk.
+
+    With `draw_kw`, each gives the live sum what that function returns. Otherwise none has a reading.
+    """
     farms = []
     for site in sites:
         if not (path := coop.folder / site.site_id / "farm.toml").exists():
             coop.write_farm(site)
         farms.append(with_flat_history(RoundClient(read_farm_config(path), WallClock())))
+        if draw_kw:
+            farms[-1].machine.live.read_kw = lambda _: (draw_kw(), 0.0)
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])
     return in_a_thread(farms)

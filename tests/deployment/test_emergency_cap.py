@@ -22,6 +22,11 @@ def shares_kw(farms) -> set[float]:
     return {farm.machine.battery.plan(farm.moment(), now).bounds.share_kw for farm in farms}
 
 
+def is_asked_to_discharge(farm) -> bool:
+    signal = farm.machine.battery.fresh_signal(farm.moment().uptime_s)
+    return bool(signal and signal.discharge > 0)
+
+
 def feeder(coop) -> dict:
     return (coop.status()[1].get("feeders") or [{}])[0]
 
@@ -47,9 +52,7 @@ def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
         coop.ask("caps", "add", "feeder", 300)
         for is_last in False, True:
             eventually(lambda: measures_against(coop, 300) and shares_kw(farms) == {25}, 30)
-            eventually(
-                lambda: all(farm.machine.battery.signal_level(farm.moment()) < 0 for farm in farms), 30
-            )
+            eventually(lambda: all(map(is_asked_to_discharge, farms)), 30)
             shown = coop.run("status")
             assert shown.returncode == 1 and "of 300 kW, OVER the cap" in shown.stdout
             assert "cap: 300 kW, cut from 600 kW" in shown.stdout

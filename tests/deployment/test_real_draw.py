@@ -1,5 +1,6 @@
 """What real replicas show of a feeder's real draw, while its meter and its owner fail."""
 
+import re
 import subprocess
 
 import pytest
@@ -11,6 +12,7 @@ from tests.deployment.farms import running_farms
 from tests.deployment.test_monitoring import get
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
+READING = r"(?:[:\[]400\.\d|\} 400\d{3}\.)"  # in JSON, or in watts
 
 
 def gauges(coop, replica) -> dict[str, float]:
@@ -27,13 +29,18 @@ def drawn_kw(coop, replicas) -> set[float | None]:
 
 def test_every_replica_shows_the_draw_and_a_meters_fault_outlives_the_owner(tmp_path):
     with running_coop(tmp_path, replicas=3) as coop, running_farms(coop):
-        eventually(lambda: "draw: not measured" in coop.run("status").stdout)
+        eventually(
+            lambda: "draw: NOT KNOWN, since the farms have given no fresh sum" in coop.run("status").stdout
+        )
         with posting_readings(coop, 400) as posting:
             eventually(lambda: drawn_kw(coop, range(3)) == {400})
-            eventually(lambda: "room to charge" in coop.run("status").stdout)
             assert "draw: 400 of 600 kW, 200 kW unused" in coop.run("status").stdout
             text = get(coop, "/metrics", token=coop.token)[1]
             assert not subprocess.run(["promtool", "check", "metrics"], input=text, text=True).returncode
+            viewer = coop.ask("operators", "add", "onlooker", "--viewer")["token"]
+            for path in "/metrics", "/api/v1/status", "/api/v1/feeders/feeder":
+                assert re.search(READING, get(coop, path, token=coop.token)[1])
+                assert not re.search(READING, get(coop, path, token=viewer)[1])
             posting.kw = 700
             eventually(lambda: all(gauges(coop, each).get("signal_level", 1) < 0 for each in range(3)))
 

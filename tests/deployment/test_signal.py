@@ -1,6 +1,6 @@
 """The live signal (P8) on real replicas and the wall clock, with real farms' links and a real meter's.
 
-All processes share one uptime, so a signal's `issued_s` can be compared with the moment of a fault.
+All processes share one uptime, so a signal's date can be compared with the moment of a fault.
 """
 
 import asyncio
@@ -18,12 +18,14 @@ from msgspec.structs import replace
 from lowmere.client.connection import dialler
 from lowmere.client.meter_session import MeterSession
 from lowmere.core.grid.site import DAY
+from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Pong, Signal
+from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.meter_messages import FeederReading
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal import LIFE_S, sign_signal
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.farm.round_client import RoundClient
@@ -40,8 +42,11 @@ pytestmark = pytest.mark.cluster
 uptime_s = WallClock().uptime_s
 
 
+def issued_s(signal):
+    return signal.issued / STEPS_PER_S
+
+
 def at_the_cap():
-    """A reading that always calls for a signal."""
     return FEEDER.cap_kw * random.uniform(0.99, 1.0)
 
 
@@ -63,12 +68,12 @@ class Farm(RoundClient):
         return super().hear(message)
 
     def is_told(self, signal):
-        """Whether it holds a level after the attacker has given it this signal."""
+        """Whether it holds a fresh signal after the attacker has given it this signal."""
         RoundClient.hear(self, signal)
-        return self.has_level()
+        return self.has_signal()
 
-    def has_level(self):
-        return math.isfinite(self.machine.battery.signal_level(self.moment()))
+    def has_signal(self):
+        return self.machine.battery.fresh_signal(uptime_s()) is not None
 
 
 class Scene:
@@ -92,7 +97,7 @@ class Scene:
 
         def has_one(farm):
             is_dated = not farm.machine.battery.signal.needs_sync(uptime_s())
-            return farm.has_level() and is_dated and farm.signals[-1].fence > after_fence
+            return farm.has_signal() and is_dated and farm.signals[-1].fence > after_fence
 
         await until(lambda: all(map(has_one, self.farms)))
         return self.farms[0].signals[-1].fence
@@ -166,19 +171,19 @@ async def test_a_withheld_signal_lapses_and_no_replay_or_forgery_revives_it(tmp_
     async with metered(tmp_path, 1) as scene:
         farm, *others = scene.farms
         farm.is_withheld, held = True, len(farm.signals)
-        await asyncio.sleep(farm.signals[-1].issued_s + LIFE_S + 0.01 - uptime_s())
-        assert not farm.has_level() and all(other.has_level() for other in others)
+        await asyncio.sleep(issued_s(farm.signals[-1]) + LIFE_S + 0.01 - uptime_s())
+        assert not farm.has_signal() and all(other.has_signal() for other in others)
 
         late = farm.signals[held]  # which it has never been given
-        await asyncio.sleep(late.issued_s + LIFE_S + 0.01 - uptime_s())
+        await asyncio.sleep(issued_s(late) + LIFE_S + 0.01 - uptime_s())
         assert not any(farm.is_told(each) for each in farm.signals[: held + 1])
         fresh = farm.signals[-1]
         key = Ed25519PrivateKey.from_private_bytes(
             scene.coop.keys.of_replica(scene.coop.servers[0].name, 1).signing
         )
         forgeries = [
-            replace(late, issued_s=fresh.issued_s),
-            replace(fresh, level=0.999),
+            replace(late, issued=fresh.issued),
+            replace(fresh, increment=WHOLE),
             sign_signal("feeder", fresh, Ed25519PrivateKey.generate()),
             sign_signal("another feeder", fresh, key),
         ]
@@ -186,9 +191,8 @@ async def test_a_withheld_signal_lapses_and_no_replay_or_forgery_revives_it(tmp_
         assert farm.is_told(fresh)
 
         farm.is_withheld = scene.is_metering = False
-        await until(lambda: all(each.signals[-1].level is None for each in scene.farms))
-        assert not any(each.has_level() for each in scene.farms)
-        assert not farm.is_told(farm.signals[-2])
+        await until(lambda: not any(each.has_signal() for each in scene.farms), SILENT_S + LIFE_S + 1)
+        assert not any(map(farm.is_told, farm.signals[-2:]))
 
 
 async def test_a_lone_owner_that_wakes_with_old_readings_releases_nothing_until_it_has_new_ones(tmp_path):
@@ -198,11 +202,11 @@ async def test_a_lone_owner_that_wakes_with_old_readings_releases_nothing_until_
             for _ in range(3):
                 await send_reading()
             await asyncio.sleep(stopped_s + LIFE_S + 0.01 - uptime_s())
-            assert not any(each.has_level() for each in scene.farms)
+            assert not any(each.has_signal() for each in scene.farms)
         await until(lambda: all(each.link.owner for each in scene.farms))
         await asyncio.sleep(2 * PERIOD_S)
-        assert {each.level for each in farm.signals if each.issued_s > stopped_s} <= {None}
-        assert not any(each.has_level() for each in scene.farms)
+        assert not [each for each in farm.signals if issued_s(each) > stopped_s]
+        assert not any(each.has_signal() for each in scene.farms)
         scene.is_metering = True
         await scene.signalled()
 
@@ -225,7 +229,7 @@ async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_s
                 async with asyncio.timeout(60):
                     while True:
                         message = await wire.receive()
-                        assert not isinstance(message, Signal) or message.issued_s < stopped_s
+                        assert not isinstance(message, Signal) or issued_s(message) < stopped_s
 
 
 async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it(tmp_path):
@@ -233,7 +237,7 @@ async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_me
         fence, farm = await scene.signalled(), scene.farms[0]
         with stopped(scene.owners_processes()[1]) as cut_s:
             await scene.signalled(after_fence=fence)
-        assert max(each.issued_s for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
+        assert max(issued_s(each) for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
         assert max(at_s for at_s, by in farm.pongs if by == fence) > cut_s + LEASE_S + PERIOD_S
 
 
@@ -256,7 +260,7 @@ async def test_a_real_farms_status_follows_the_signal(tmp_path):
                 scene.is_metering = True
                 assert await kind_once("the live signal is fresh") == "bold"
                 scene.is_metering = False
-                assert await kind_once("withdrew") == "firm"
+                assert await kind_once("the last live signal lapsed") == "firm"
                 (bold_at, bold_kw), (firm_at, firm_kw) = latest["bold"], latest["firm"]
                 if bold_at == firm_at:
                     break

@@ -12,7 +12,7 @@ from playwright.sync_api import Error, expect
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
-from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
+from tests.deployment.coop import FEEDER, QUICK, ROOMY, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling
 from tests.deployment.test_monitoring import get
 from tests.deployment.test_signatures import make_unwritable
@@ -149,18 +149,18 @@ def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
         log_in(page, coop, coop.token)
         live, verdict = page.locator("#live"), page.locator("#safety .verdict")
         expect(page.locator("#safety")).to_contain_text("was published")
-        expect(verdict).to_have_text("Draw not measured")
-        expect(live).to_contain_text("Not measured")
-        assert "under the cap" not in page.inner_text("body").lower()
+        expect(verdict).to_have_text("No live reading")
+        expect(live).to_contain_text("The farms have given no fresh sum")
 
         with posting_readings(coop, 420) as posting:
             expect(live).to_contain_text("420 kW")
-            expect(page.locator("#signal")).to_contain_text("Bold: at level 1")
+            expect(page.locator("#signal .verdict")).to_contain_text("Increment")
+            expect(page.locator("#signal")).to_contain_text("Awarded")
             page.set_viewport_size({"width": 360, "height": 740})
             eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
             posting.kw = 700
             expect(verdict).to_have_text("Over the cap now")
-            expect(page.locator("#signal")).to_contain_text("Batteries are asked to take on")
+            expect(page.locator("#signal")).to_contain_text("Batteries are asked to relieve the feeder")
             coop.ask("caps", "add", "feeder", 300)
             expect(page.locator("#heading")).to_contain_text("cap 300 kW")
             expect(live.locator(".tally")).to_contain_text("300 kW")
@@ -172,6 +172,64 @@ def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
             posting.kw = None
             expect(live).to_contain_text("No meter has a fresh reading")
             expect(live.locator(".tally")).to_have_count(0)
+
+
+def test_a_feeder_with_no_meter_shows_the_farms_sum_its_reserves_and_its_export(page, tmp_path):
+    each_kw = [20.0]
+    with (
+        running_coop(tmp_path, feeders=[replace(ROOMY, guard="declared")]) as coop,
+        running_farms(coop, ROOMY.sites, draw_kw=lambda: each_kw[0]),
+    ):
+        log_in(page, coop, coop.token)
+        live, signal = page.locator("#live"), page.locator("#signal")
+        expect(live.locator("h2")).to_contain_text("the farms' sum")
+        expect(page.locator("#safety")).to_contain_text(
+            re.compile(r"At \d+% of the cap now, by the farms' sum")
+        )
+        expect(signal).to_contain_text("Guard against one false draw")
+        expect(signal).to_contain_text("Two would free reserves of up to")
+        assert " of 600 kW" not in page.inner_text("#safety")
+        each_kw[0] = -50.0
+        expect(page.locator("#safety .verdict")).to_contain_text(re.compile(r"Exporting \d+% of the cap"))
+        expect(live.locator(".tally")).to_contain_text("kW out")
+
+        page.get_by_role("button", name="Log out").click()
+        log_in(page, coop, coop.ask("operators", "add", "onlooker", "--viewer")["token"])
+        expect(signal).to_contain_text("viewers are not shown them")
+        expect(live).not_to_contain_text("exported now")
+
+
+def test_a_cap_that_no_round_has_checked_voids_the_awards_and_the_last_rounds_word(page, tmp_path):
+    patient = replace(QUICK, upload_window_s=60, grace_s=60)  # so that the one round waits for the farms
+    with (
+        running_coop(tmp_path, feeders=[replace(ROOMY, metered=True)], round_s=3600, timings=patient) as coop,
+        running_farms(coop, ROOMY.sites),
+        posting_readings(coop, 200),
+    ):
+        log_in(page, coop, coop.token)
+        safety, signal = page.locator("#safety"), page.locator("#signal")
+        expect(signal).to_contain_text("Awarded")
+        expect(safety).to_contain_text("all that it allows fits under the cap")
+        coop.ask("caps", "add", "feeder", 400)
+        expect(safety).to_contain_text("under a higher cap than the one in force")
+        expect(safety).to_contain_text("At 50% of the cap now")
+        expect(signal).to_contain_text("The fallback allowance only")
+        assert "under the EARLIER cap" in coop.run("status").stdout
+
+
+def test_a_breach_of_a_cap_that_was_set_in_mid_hour_stays_in_the_chart(page, tmp_path):
+    """The rounds' answers are those of some hours later, when the owner no longer holds that quarter-hour."""
+
+    def with_an_old_breach(route):
+        newest, *others = route.fetch().json()
+        breach = {"measured_kw": [100, 100, 167, 100], "measured_caps_kw": [600, 600, 150, 150]}
+        route.fulfill(json=[newest | breach | {"start": "2020-01-01T20:00:00Z"}, *others])
+
+    with running_coop(tmp_path) as coop:
+        page.route("**/rounds?*", with_an_old_breach)
+        log_in(page, coop, coop.token)
+        expect(page.locator("#live rect.over title")).to_have_text("19:30: mean 167 kW, cap 150 kW")
+        page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_path):
@@ -189,7 +247,7 @@ def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_pat
             """A round that takes all of its 3 s rightly puts farms in fallback, until its outcome."""
             return eventually(lambda: '"farms_in_fallback"' not in (text := look()) and text)
 
-        def expect_green(words: str) -> None:
+        def expect_green(words: str | re.Pattern) -> None:
             health = json.loads(between_slow_rounds(lambda: json.dumps(coop.ask("status"))))
             assert health["alarms"] == health["notices"] == []
             assert not any(each["alarms"] for each in coop.ask("rounds", "feeder"))
@@ -200,9 +258,9 @@ def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_pat
 
         eventually(lambda: feeder()["refusals"] >= 4)
         expect_green("Waiting for farms")
-        with running_farms(coop):
+        with running_farms(coop, draw_kw=lambda: 20.0):
             eventually(lambda: feeder()["version"] and not feeder()["in_fallback"])
-            expect_green("Draw not measured")
+            expect_green(re.compile(r"At \d+% of the cap"))
             coop.ask("pause")
             expect(page.locator("#notices")).to_contain_text("publishing is paused")
             expect(page.locator("#problems")).to_be_hidden()

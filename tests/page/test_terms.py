@@ -1,7 +1,6 @@
 """The terms that `lowmere why` and the page show for real rounds, added up as an engineer would."""
 
 import json
-import math
 import re
 
 import pytest
@@ -9,7 +8,7 @@ from playwright.sync_api import expect
 
 from lowmere.core.limits.inequality import TERM_WORDS
 from tests.deployment.control_system import posting_readings
-from tests.deployment.coop import eventually, running_coop
+from tests.deployment.coop import ROOMY, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.page.test_page import log_in
 
@@ -19,14 +18,13 @@ pytestmark = pytest.mark.cluster
 def audited(coop, round: int, *options: str) -> list[dict[str, float]]:
     """Each column of `lowmere why` by its labels, once its lines have been found to add up."""
     text = coop.run("why", "feeder", round, *options).stdout
-    rows = re.findall(r"^[ +=] ([A-Z].*?)((?: +-?\d+\.\d\b)+)", text, re.MULTILINE)
+    rows = re.findall(r"^[ +=] +([A-Z].*?)((?: +-?\d+\.\d\b)+)", text, re.MULTILINE)
     labels, figures = [label for label, _ in rows], [map(float, cells.split()) for _, cells in rows]
     columns = [dict(zip(labels, column, strict=True)) for column in zip(*figures, strict=True)]
-    safety = float(re.search(r"safety factor, ([\d.]+),", text)[1])
     for kw in columns:
         added_kw = [kw[each.label] for each in TERM_WORDS.values() if each.part != "margin"]
-        margin_kw = math.hypot(kw["Design event"], kw["One-off load"]) + kw["Spread"]
-        assert kw["Margin"] == pytest.approx(safety * margin_kw, abs=0.3)
+        margin_kw = sum(kw[each.label] for each in TERM_WORDS.values() if each.part == "margin")
+        assert kw["Margin"] == pytest.approx(margin_kw, abs=0.3)
         assert kw["Total"] == pytest.approx(sum(added_kw) + kw["Margin"], abs=0.4)
         assert kw["Spare"] == pytest.approx(kw["Cap"] - kw["Total"], abs=0.2)
     return columns
@@ -40,24 +38,24 @@ def first_round(coop, is_wanted) -> dict:
     return eventually(lambda: (found := latest()) and is_wanted(found) and found)
 
 
-def is_bold_and_open(found: dict) -> bool:
-    """At 17:40. The first sum's search may miss in any slot, which is then closed, and so has no margin."""
-    return found["bold"] and found["outcome"] == "published" and found["firm"]["allowance"][70] is not None
+def has_a_sale_and_is_open(found: dict) -> bool:
+    """At 17:40. A closed slot has no margin."""
+    return found["outcome"] == "published" and found["firm"]["allowance"][70] is not None
 
 
-def test_the_terms_add_up_with_no_sum_for_firm_and_bold_and_in_a_refusal(page, tmp_path):
-    with running_coop(tmp_path) as coop:
+def test_the_terms_add_up_with_no_sum_for_both_allowances_and_in_a_refusal(page, tmp_path):
+    with running_coop(tmp_path, feeders=[ROOMY]) as coop:
         coop.ask("feeders", "set-check", "feeder", "--safety", 1.5)
         no_sum = first_round(coop, lambda found: found["safety"] == 1.5)
-        (firm,) = audited(coop, no_sum["round"])
+        firm, _ = audited(coop, no_sum["round"])
         assert firm["Checked farms' draw"] == 0 and no_sum["summed_kw"] == []
         assert firm["Total"] == pytest.approx(no_sum["checked_peak_kw"], abs=0.1)
         assert coop.run("why", "feeder", "--at", "25:00").returncode == 2
         log_in(page, coop, coop.token)
         expect(page.locator("#terms")).to_contain_text("With no sum")
 
-        with running_farms(coop), posting_readings(coop, 180):
-            both = first_round(coop, is_bold_and_open)
+        with running_farms(coop, ROOMY.sites), posting_readings(coop, 180):
+            both = first_round(coop, has_a_sale_and_is_open)
             tightest_kw = max(each["Total"] for each in audited(coop, both["round"]))
             assert tightest_kw == pytest.approx(both["checked_peak_kw"], abs=0.1)
             firm, bold = audited(coop, both["round"], "--at", "17:40")
