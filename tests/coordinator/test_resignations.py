@@ -53,7 +53,7 @@ class Farm:
     def write(self, framed=b""):
         pass
 
-    admit = reject = close = write
+    admit = reject = close = count_rate_by = write
 
 
 class Scene(Store):
