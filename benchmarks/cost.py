@@ -12,12 +12,10 @@ from benchmarks.arguments import parser_for
 
 PLOT = Path(__file__).resolve().parent.parent / "docs" / "images" / "cost.png"
 FEWEST_FARMS = 12  # What the workers hold for so few is taken as what they hold for none.
-MOST_PROCESSES = 1000
 
 
 def measure(farms: int, given: argparse.Namespace) -> lowmere_round.Measured:
     words = [str(farms), f"--rounds={given.rounds}", f"--seed={given.seed}"]
-    words.append(f"--farms-per-process={-(-farms // MOST_PROCESSES)}")
     measured = lowmere_round.measure(lowmere_round.parse(words))
     print(measured.report, end="\n\n", flush=True)
     if not measured.summary.published:

@@ -1,7 +1,7 @@
-"""How soon the live signal resumes when its owner fails, and what it costs a farm's line in a month.
+"""How soon the live signal resumes when its owner fails, and what the live loop costs a farm's line.
 
-Three real replicas, a meter's real link and real farm controllers run on the wall clock, with the default
-heartbeat and patience. The meter shows the feeder at its cap, so the signal is always on.
+Three real replicas and real farm controllers run on the wall clock, with the default heartbeat and patience.
+The feeder has no meter, so a new owner must deal an epoch of the live sum before it can send a signal.
 """
 
 import argparse
@@ -19,23 +19,21 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
 from benchmarks.signal_farms import Counts, run_farms
-from lowmere.client.meter_session import MeterSession
 from lowmere.core.grid.site import DAY
-from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.protocol.signal import RESYNC_S
+from lowmere.core.secagg.live.shares import EPOCH_TICKS
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
-from lowmere.meter.config import read_meter_config
-from lowmere.provision.folders import write_farm, write_meter
+from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.replica.coordinator.placement import WorkerId
@@ -50,7 +48,7 @@ from lowmere.store.layout import FeederKeys
 FAULTS = ("kill-worker", "kill-replica", "pause-replica")
 HISTORY_DAYS = 8
 START_S, START_S_PER_FARM = 25.0, 0.02  # before round 1, to write the folders and connect
-ROUND_S, BUSY_S = 90.0, 30.0  # a round's length, and the part of it in which it is decided
+ROUND_S, BUSY_S = 120.0, 30.0  # a round's length, and the part of it in which it is decided
 GIVE_UP_S = 60.0
 MONTH_S = 30 * 86400
 HEADER_BYTES = {"IPv4": 52, "IPv6": 72}  # IP, and TCP with timestamps
@@ -58,14 +56,14 @@ SEGMENT_BYTES = 1428  # Loopback's segments are larger than a real line's.
 
 
 class Coop:
-    """The replicas, the meter and the farms."""
+    """The replicas and the farms."""
 
     def __init__(self, folder: Path, stack: contextlib.AsyncExitStack, fleet: Fleet, processes: int) -> None:
-        keys, self.feeder = CoopKeys.create(), replace(fleet.feeders[0], metered=True, meters=1)
+        keys, self.feeder = CoopKeys.create(), fleet.feeders[0]
         feeder_id, self.farms = self.feeder.feeder_id, len(fleet.site_ids)
         epoch_s = time.time() + START_S + START_S_PER_FARM * self.farms
         self.settings = Settings(epoch_s, ROUND_S, timings=Timings(upload_window_s=BUSY_S / 2))
-        bootstrap = Bootstrap(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
+        bootstrap = Bootstrap(self.settings, (self.feeder,))
         configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, "abc"))
         servers, self.replicas, self.stores = list(configs), {}, {}
         for server, config in configs.items():
@@ -77,8 +75,6 @@ class Coop:
             stack.push_async_callback(store.close)
             stack.callback(replica.kill)
             replica.start()
-        meter = read_meter_config(write_meter(folder / "meter", keys, feeder_id, 1.0, "head", servers))
-        self.meter = MeterSession(meter.replicas, meter.tls.client(), WallClock())
         histories = {}
         for row, site in enumerate(map(fleet.site, fleet.site_ids)):
             secret = secrets.token_bytes(32)
@@ -93,18 +89,16 @@ class Coop:
             stack.callback(process.kill)
             self._pipes.append(ours)
 
-    async def keep_metering(self) -> None:
-        while True:
-            self.meter.send(time.time(), self.feeder.cap_kw * random.uniform(0.99, 1.0))
-            await asyncio.sleep(1.0)
-
     async def counts(self, with_tcp: bool = False) -> Counts:
         for pipe in self._pipes:
             pipe.send(with_tcp)
-        resumed, signals, tcp = zip(
-            *[await asyncio.to_thread(pipe.recv) for pipe in self._pipes], strict=True
+        parts = [await asyncio.to_thread(pipe.recv) for pipe in self._pipes]
+        return Counts(
+            [each for part in parts for each in part.resumed],
+            sum(part.polls for part in parts),
+            parts[0].deal_bytes,
+            {port: each for part in parts for port, each in part.tcp.items()},
         )
-        return Counts([*np.concatenate(resumed)], sum(signals), [each for part in tcp for each in part])
 
     async def leader(self) -> str:
         """Waits until every replica votes, and returns the name of the store's leader."""
@@ -142,44 +136,42 @@ class Coop:
 
 
 async def measure_traffic(coop: Coop) -> None:
-    """From the kernel's counters: a stretch with only signals, and then one with round 2."""
-    samples, busiest, second_s = [], [], coop.settings.start_of(2)
-    moments_s = second_s - ROUND_S + BUSY_S, second_s - PERIOD_S, second_s + BUSY_S
-    for moment_s in moments_s:
+    """From the kernel's counters: a stretch with only ticks, and then one with round 2."""
+    samples, polls, second_s = [], [], coop.settings.start_of(2)
+    for moment_s in second_s - ROUND_S + BUSY_S, second_s - TICK_S, second_s + BUSY_S:
         await WallClock().sleep_until(moment_s)
         counts = await coop.counts(with_tcp=True)
         assert len(counts.tcp) == coop.farms, f"{len(counts.tcp)} connections for {coop.farms} farms"
-        samples.append([counts.signals, *np.sum(counts.tcp, axis=0)])
-        busiest.append(np.subtract(max(counts.tcp), np.median(counts.tcp, axis=0)))
-    with_battery = sum(bool(site.battery.kwh) for site in coop.feeder.sites)
-    quiet, busy = np.diff(samples, axis=0)
-    each_signal, period_s = quiet[1:] / quiet[0], (moments_s[1] - moments_s[0]) * with_battery / quiet[0]
-    # A farm with no battery gets no signals, and pings instead. That is counted here too, so these err high.
-    each_round = (busy[1:] - busy[0] * each_signal) / coop.farms
-    each_round[1] += 2 * each_round[0] / SEGMENT_BYTES  # each with its acknowledgement
-    as_keeper = busiest[2] - busiest[1]  # beyond a usual farm's round
-    as_keeper[1] += 2 * as_keeper[0] / SEGMENT_BYTES
+        samples.append([counts.tcp[port] for port in sorted(counts.tcp)])
+        polls.append(counts.polls / coop.farms)
+    (quiet, busy), (quiet_ticks, busy_ticks) = np.diff(samples, axis=0), np.diff(polls)
+    each_tick = quiet / quiet_ticks  # by farm: bytes and segments
+    each_round = busy - busy_ticks * each_tick
     evidence = await read_evidence(coop.stores["a"], coop.feeder.feeder_id)
-    print(f"{coop.farms} farms, {with_battery} with batteries; checked: {[len(e.checked) for e in evidence]}")
-    print(f"a signal each {period_s:.2f} s: {each_signal[0]:.0f} B of TLS in {each_signal[1]:.2f} segments")
-    for name, header_bytes in HEADER_BYTES.items():
-        signal_bytes, round_bytes = (each @ (1, header_bytes) for each in (each_signal, each_round))
-        # A ping and its pong are each smaller than a signal.
-        signals_mb = signal_bytes * (MONTH_S / period_s + 2 * MONTH_S / RESYNC_S) / 1e6
-        rounds_mb = round_bytes * MONTH_S / 3600 / 1e6
-        print(
-            f"{name}: {signal_bytes:.0f} B a signal, {round_bytes / 1e3:.1f} KB a round; in 30 days "
-            f"{signals_mb:.1f} + {rounds_mb:.1f} = {signals_mb + rounds_mb:.1f} MB, keepers included; "
-            f"a day as a keeper is {24 * as_keeper @ (1, header_bytes) / 1e6:.1f} MB",
-            flush=True,
-        )
+    print(f"{coop.farms} farms; checked: {[len(each.checked) for each in evidence]}")
+    print(f"a deal and its stock are {counts.deal_bytes / 1e3:.1f} KB, due every {EPOCH_TICKS} ticks")
+    for who, summarise in ("usual farm", np.median), ("mean farm", np.mean), ("keeper", np.max):
+        tick, round = summarise(each_tick, axis=0), summarise(each_round, axis=0)
+        for name, header_bytes in HEADER_BYTES.items():
+            bulk = 1 + 2 * header_bytes / SEGMENT_BYTES  # Each segment has its acknowledgement.
+            tick_bytes, round_bytes = tick @ (1, header_bytes), round @ (bulk, header_bytes)
+            # A ping and its pong are smaller than a tick.
+            ticks_mb = tick_bytes * MONTH_S * (1 / TICK_S + 1 / RESYNC_S) / 1e6
+            rounds_mb = round_bytes * MONTH_S / 3600 / 1e6
+            deals_mb = counts.deal_bytes * bulk * MONTH_S / TICK_S / EPOCH_TICKS / 1e6
+            print(
+                f"{who}, {name}: {tick_bytes:.0f} B a tick, {round_bytes / 1e3:.1f} KB a round; in 30 days "
+                f"{ticks_mb:.1f} + {rounds_mb:.1f} + {deals_mb:.1f} = "
+                f"{ticks_mb + rounds_mb + deals_mb:.1f} MB",
+                flush=True,
+            )
 
 
 async def measure_fault(coop: Coop, fault: str, as_leader: bool) -> None:
     await coop.leader()
     if as_leader:
         await coop.make_leader((await coop.owner())[0].replica)
-    await asyncio.sleep(PERIOD_S + random.uniform(0, PERIOD_S))  # to settle, and for any phase of the signal
+    await asyncio.sleep(TICK_S + random.uniform(0, TICK_S))  # to settle, and for any phase of the signal
     leader, (owner, fence) = await coop.leader(), await coop.owner()
     replica = coop.replicas[owner.replica]
     port, processes = int(owner.address.rpartition(":")[2]), map(psutil.Process, replica.group.pids())
@@ -212,8 +204,6 @@ async def main(given: argparse.Namespace) -> None:
         folder = given.out or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         fleet = dataclasses.replace(fleet, first_interval=first_interval)
         coop = Coop(folder, stack, fleet, given.processes)
-        for task in map(asyncio.create_task, (coop.meter.run(), coop.keep_metering())):
-            stack.callback(task.cancel)
         await persist(lambda _: put_tariff(coop.stores["a"], tariff_days(fleet)))
         if given.traffic:
             await measure_traffic(coop)
@@ -230,7 +220,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS), help="of the owner")
     parser.add_argument("--repeats", type=int, default=3, help="of each fault")
     parser.add_argument(
-        "--traffic", action=argparse.BooleanOptionalAction, default=True, help="takes 2 minutes"
+        "--traffic", action=argparse.BooleanOptionalAction, default=True, help="takes 3 minutes"
     )
     # On, a fault also forces an election: a killed replica took 2.5 to 3.3 s to replace while it led the
     # store, and otherwise 1.6 to 2.7 s. Off by default, since an owner need not lead it. Use it for the worst

@@ -78,7 +78,7 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
         "--unreliable", type=float, default=0.05, help="this share late, as many reconnecting"
     )
     parser.add_argument("--upload-window", type=float, help="seconds")
-    parser.add_argument("--farms-per-process", type=int, help="1 if memory allows")
+    parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
     arguments = parser.parse_args(words)
     if arguments.rounds < 2:

@@ -1,7 +1,8 @@
-"""The farms of `benchmarks/signal`: real controllers and links, many to a process, with no live loops."""
+"""The farms of `benchmarks/signal`: real controllers and links, many to a process, with idle batteries."""
 
 import asyncio
 import math
+import random
 import socket
 import struct
 import time
@@ -13,8 +14,13 @@ import numpy as np
 import psutil
 import uvloop
 
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.messages import FromFarm, Pong, Signal, ToFarm
+from lowmere.core.protocol.live_sum.messages import Deal, Poll
+from lowmere.core.protocol.messages import FromFarm, Pong, ToFarm
+from lowmere.core.protocol.signal_messages import Signal
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import WallClock
@@ -22,6 +28,7 @@ from lowmere.runtime.clock import WallClock
 History = tuple[int, np.ndarray, np.ndarray]  # the first interval, demand and solar
 # From Linux's struct tcp_info: bytes acknowledged and received, and segments sent and received.
 TCP_COUNTERS = struct.Struct("=120xQQII")
+SAMPLE_S = 3.0
 
 
 class Counts(NamedTuple):
@@ -29,54 +36,65 @@ class Counts(NamedTuple):
 
     resumed: list[
         tuple[int, float]
-    ]  # by battery: its owner's fence, and when that one's first signal counted
-    signals: int
-    tcp: list[tuple[int, int]]  # each connection's bytes and segments, both ways
+    ]  # by battery: its owner's fence, and when it first held that one's signal
+    polls: int
+    deal_bytes: int  # of the last deal and its stock, at one farm
+    tcp: dict[int, tuple[int, int]]  # by port: each connection's bytes and segments, both ways
 
 
 class TimedFarm(RoundClient):
     """Notes when it first holds a fresh signal from each owner."""
 
-    resumed, signals, _fence = (0, math.nan), 0, 0
+    resumed, polls, deal_bytes, _fence = (0, math.nan), 0, 0, 0
 
     def hear(self, message: ToFarm) -> FromFarm | None:
-        reply = super().hear(message)
-        if isinstance(message, Signal):
-            self.signals, self._fence = self.signals + 1, message.fence
-        if isinstance(message, Signal | Pong) and self._fence != self.resumed[0]:
-            moment = self.moment()
-            # Until the signal is dated, the level is the last owner's.
-            is_dated = not self.machine.battery.signal.needs_sync(moment.uptime_s)
-            if is_dated and math.isfinite(self.machine.battery.signal_level(moment)):
-                self.resumed = self._fence, time.monotonic()
+        was_held, reply = self.machine.battery.signal.held, super().hear(message)
+        self.polls += isinstance(message, Poll)
+        if isinstance(message, Deal):
+            self.deal_bytes = len(encode(message) + encode(reply))
+        if isinstance(message, Signal | Pong):
+            is_new = self.machine.battery.signal.held is not was_held
+            if is_new and message.fence != self.resumed[0]:
+                self.resumed = message.fence, time.monotonic()
         return reply
 
+    async def keep_sampling(self, history: History) -> None:
+        """Give the controller the load of its traces, as its devices would."""
+        first, demand_kw, solar_kw = history
+        await asyncio.sleep(random.uniform(0, SAMPLE_S))
+        while True:
+            column = int(time.time() // INTERVAL_S) - first
+            grid_kw = demand_kw[column] * random.uniform(0.99, 1.01) - solar_kw[column]
+            self.turn(DeviceSample(grid_kw, solar_kw[column], 0.0, self.machine.site.battery.kwh / 2))
+            await asyncio.sleep(SAMPLE_S)
 
-def tcp_counters() -> list[tuple[int, int]]:
-    counters = []
+
+def tcp_counters() -> dict[int, tuple[int, int]]:
+    counters = {}
     for connection in psutil.Process().net_connections("tcp"):
         with socket.fromfd(connection.fd, socket.AF_INET, socket.SOCK_STREAM) as copy:
             info = copy.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_COUNTERS.size)
         sent, received, segments_out, segments_in = TCP_COUNTERS.unpack(info)
-        counters.append((sent + received, segments_out + segments_in))
+        counters[connection.laddr.port] = sent + received, segments_out + segments_in
     return counters
 
 
 def run_farms(histories: dict[Path, History], pipe: Connection) -> None:
     """Answers each message on `pipe` with `Counts`; with the TCP counters if the message is true."""
     warm_up()
-    farms = []
-    for path, history in histories.items():
-        farms.append(TimedFarm(read_farm_config(path), WallClock()))
-        farms[-1].machine.battery.history.record(*history)
+    farms = {TimedFarm(read_farm_config(path), WallClock()): history for path, history in histories.items()}
+    for farm, (first, *traces_kw) in farms.items():
+        past = int(time.time() // INTERVAL_S) - first
+        farm.machine.battery.history.record(first, *(kw[:past] for kw in traces_kw))
 
     def answer() -> None:
-        tcp = tcp_counters() if pipe.recv() else []
+        tcp = tcp_counters() if pipe.recv() else {}
         resumed = [farm.resumed for farm in farms if farm.machine.site.battery.kwh]
-        pipe.send(Counts(resumed, sum(farm.signals for farm in farms), tcp))
+        pipe.send(Counts(resumed, sum(farm.polls for farm in farms), next(iter(farms)).deal_bytes, tcp))
 
     async def run() -> None:
         asyncio.get_running_loop().add_reader(pipe.fileno(), answer)
-        await asyncio.gather(*(farm.link.run() for farm in farms))
+        sampling = (farm.keep_sampling(history) for farm, history in farms.items())
+        await asyncio.gather(*(farm.link.run() for farm in farms), *sampling)
 
     uvloop.run(run())

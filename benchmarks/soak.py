@@ -25,15 +25,11 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=64, help="about half of them bring a fault")
     parser.add_argument("--replicas", type=int, default=3, choices=(3, 5), help="in the cluster")
     parser.add_argument("--upload-window", type=float, help="seconds")
-    parser.add_argument("--farms-per-process", type=int, default=30, help="packed together")
-    # These three widen what is tested, and are off by default so that the plain soak tests rounds and the
-    # store alone. Use --metered after a change to the live loop, with --spiky, since ordinary fleets seldom
-    # need the signal. Such a run found P3 broken once: journal/checking-the-live-signal.md.
-    parser.add_argument(
-        "--metered",
-        action="store_true",
-        help="run the live loop too, with faults in mid-hour and of the meter",
-    )
+    parser.add_argument("--farms-per-process", type=int, help="one process a core")
+    # These three widen what is tested, and are off by default so that the plain soak tests the co-op's own
+    # case. Use --metered after a change to the meters' code, with --spiky, since ordinary fleets seldom need
+    # the signal. Such a run found P3 broken once: journal/checking-the-live-signal.md.
+    parser.add_argument("--metered", action="store_true", help="steer by two meters, which also fail")
     parser.add_argument("--spiky", action="store_true", help="loads that switch, and follow the weather")
     # Use --hostile after a change to the secure sum. Its two recorded runs broke no claim:
     # journal/checking-the-proved-sum.md.
@@ -47,9 +43,7 @@ def simulate(given: argparse.Namespace) -> None:
     days = 8 + given.rounds // 24
     generated = generate(given.farms, 1, days, given.seed, spiky=given.spiky, meter=given.metered)
     write_fleet(generated, out / "fleet")
-    planned = random_faults(
-        given.seed, given.rounds, given.replicas, metered=given.metered, hostile=given.hostile
-    )
+    planned = random_faults(given.seed, given.rounds, given.replicas, live=True, hostile=given.hostile)
     (out / "faults.json").write_text(json.dumps(planned, indent=2) + "\n")
     fleet, began_s = read_fleet(out / "fleet"), time.monotonic()
     options = SimulationOptions(

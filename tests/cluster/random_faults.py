@@ -27,17 +27,17 @@ _STOPS = ("kill", "wipe", "rollback")
 
 
 def random_faults(
-    seed: int, rounds: int, replicas: int, *, metered: bool = False, hostile: bool = False
+    seed: int, rounds: int, replicas: int, *, live: bool = False, hostile: bool = False
 ) -> dict[str, object]:
     """What `json.dumps` makes a faults file of. For 3 or 5 replicas.
 
-    `metered` adds the phase "live", and failures of the feeder's meter. `hostile` adds a few farms that
+    `live` adds the phase "live", and failures of any meter. `hostile` adds a few farms that
     spoil their sums or lie. It leaves the other faults as they are.
     """
     last = rounds - QUIET_ROUNDS
-    phases = _PHASES + (_LIVE,) * 3 if metered else _PHASES  # three episodes in eight
+    phases = _PHASES + (_LIVE,) * 3 if live else _PHASES  # three episodes in eight
     events = [*_Episodes(seed, replicas, phases).until(last), *_site_events(seed, last)]
-    events += _meter_events(seed, last) if metered else ()
+    events += _meter_events(seed, last) if live else ()
     events += _hostile_events(seed, last) if hostile else ()
     return {"seed": seed, "sites": _CHANCES, "events": events}
 

@@ -5,11 +5,12 @@ from collections.abc import Collection
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 
 from lowmere.compile_cache import COMPILED_LATE
-from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.protocol.records import Evidence
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Faults, read_faults
@@ -65,12 +66,17 @@ class Run:
         return self.fleet.feeder_of(row["site_id"]).feeder_id, row["version"]
 
 
-def congested(sites: int = 24, feeders: int = 1) -> Fleet:
-    """A metered fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
+def with_meters(feeder: Feeder, meters: int) -> Feeder:
+    return msgspec.structs.replace(feeder, metered=meters > 0, meters=meters or 2)
+
+
+def congested(sites: int = 24, feeders: int = 1, meters: int = 2) -> Fleet:
+    """A fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
 
     Sites with no battery draw more than they ever have, so in round 1 only the signal keeps the cap.
     """
-    fleet = generate(sites, feeders, days=9, seed=1, meter=True)
+    fleet = generate(sites, feeders, days=9, seed=1)
+    fleet = replace(fleet, feeders=tuple(with_meters(feeder, meters) for feeder in fleet.feeders))
     share_kw = np.array([[fleet.site(site_id).share_kw] for site_id in fleet.site_ids])
     demand_kw = 0.4 * share_kw + np.minimum(fleet.demand_kw, 0.2 * share_kw)
     rows = [fleet.row(site_id) for site_id in fleet.site_ids if not fleet.site(site_id).battery.kwh]

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.limits.alarms import OVER_LISTING
 from lowmere.core.limits.scales import CLOSED
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
@@ -60,6 +60,6 @@ def test_it_is_named_and_reserved_for_unless_the_operator_overrules_it(tmp_path)
     assert run.published_rounds() == [3, 5]  # While it is believed, load alone is over the cap (P3).
     assert [row["named"] == [farm] for row in run.rows("rounds")] == is_believed
     assert [f"{farm} reports a peak" in " ".join(row["alarms"]) for row in run.rows("rounds")] == is_believed
-    assert [(unpack(each.limit.allowance) == CLOSED).all() for each in run.evidence] == is_believed
+    assert [(unpack(each.limit.fallback_allowance) == CLOSED).all() for each in run.evidence] == is_believed
     tally = verify_run(run.path, processes=1)
     assert not tally.broken and tally.checked[Invariant.OVER_LISTING]

@@ -154,13 +154,13 @@ def test_random_faults_hit_a_minority_or_restart_everything_together(read, repli
         assert len({(event.round, event.rounds) for event in now}) <= 1
 
 
-def test_random_faults_strike_in_mid_hour_only_on_a_metered_fleet(read):
-    def moments(metered):
-        events = read(random_faults(seed=0, rounds=100, replicas=3, metered=metered)).replica_events
+def test_random_faults_strike_in_mid_hour_only_if_asked_to(read):
+    def moments(live):
+        events = read(random_faults(seed=0, rounds=100, replicas=3, live=live)).replica_events
         return {event.at_s for event in events if event.phase == "live"}
 
-    assert not moments(metered=False)
-    assert len(moments(metered=True)) > 10
+    assert not moments(live=False)
+    assert len(moments(live=True)) > 10
 
 
 def test_a_liar_claims_the_best_score_for_three_kinds_of_hostile_step():
