@@ -3,13 +3,15 @@ BIN := .venv/bin
 
 .PHONY: setup demo merge-table test test-all lint lock clean
 
+# Bytecode is compiled here, since a replica is four processes and PYTHONDONTWRITEBYTECODE may be set.
 setup: .venv/installed
 	@scripts/install-etcd $(BIN)
+	@$(BIN)/python -m compileall -q src
 
 .venv/installed: requirements.lock pyproject.toml
 	@$(PYTHON) -m venv .venv || { echo "Lowmere needs Python 3.11 or later with venv: apt-get install python3-venv"; exit 1; }
 	$(BIN)/pip install --quiet --disable-pip-version-check uv
-	$(BIN)/uv pip install --quiet --python $(BIN)/python --require-hashes -r requirements.lock
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode --require-hashes -r requirements.lock
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps -e .
 	@touch $@
 
