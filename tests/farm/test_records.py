@@ -9,13 +9,12 @@ import pytest
 from pytest import approx
 
 from lowmere.core.grid.history import MeterHistory
-from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.farm.local import check_vector
 from lowmere.devices.batteries import _Guarded
 from lowmere.farm.summary import summarise_farm
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
-from tests.one_farm import flat_policy, read_sum
+from tests.one_farm import read_sum
 
 
 async def booted(folder, shadow: bool = False) -> Rig:
@@ -31,24 +30,12 @@ async def restart(rig: Rig) -> None:
     await rig.boot()
 
 
-@pytest.mark.parametrize(("shadow", "draw_kw"), [(False, 0), (True, USUAL_KW)])
-async def test_the_last_hours_draw_still_has_the_battery_in_it_after_a_restart(tmp_path, shadow, draw_kw):
-    rig = await booted(tmp_path, shadow)
-    rig.stored_kwh = 150.0
-    rig.publish(prices=np.where(np.arange(96) < 8, 0.4, 0.1))  # The battery covers the load.
-    await rig.run(1803)
-    await restart(rig)
-    history = rig.program.loop.battery.history
-    assert [history.draw_kw(NOW), history.draw_kw(NOW + 1)] == approx([draw_kw] * 2, abs=0.5)
-
-
 @pytest.mark.parametrize(("own_kw", "demand_kw"), [(45, USUAL_KW + 15), (-15, USUAL_KW)])
 async def test_what_a_battery_charges_by_itself_in_shadow_mode_is_demand(tmp_path, own_kw, demand_kw):
     rig = await booted(tmp_path, shadow=True)
     rig.publish()
     for rig.battery_kw, seconds in (own_kw, 300), (0.0, 603):  # a third of the quarter-hour
         await rig.run(seconds)
-    assert rig.program.loop.battery.history.draw_kw(NOW) == approx(USUAL_KW + own_kw / 3, abs=0.5)
     await restart(rig)
     assert rig.program.loop.battery.history.at(NOW)[0] == approx(demand_kw, abs=0.5)
 
@@ -58,12 +45,9 @@ async def test_a_battery_in_shadow_mode_is_in_the_sum_at_its_full_power(tmp_path
     """Its history shows no programme, and it has yet to move."""
     rig = await booted(tmp_path, shadow)
     rig.publish()
-    client, candidates = rig.program.round_client, [flat_policy(0.0), flat_policy(CLOSED)]
-    values = check_vector(client.machine.battery, candidates, client.machine.limits.outlook)
-    summed = read_sum(values, candidates)
-    for kw in summed.draw_kw[0], summed.days_kw, summed.highest_kw:
-        assert kw == approx(USUAL_KW + added_kw, abs=0.1)
-    assert summed.draw_kw[-1] == approx(USUAL_KW, abs=0.1)
+    summed = read_sum(check_vector(rig.program.round_client.machine.battery, NOW))
+    assert summed.days_kw == approx(USUAL_KW + added_kw, abs=0.1)
+    assert summed.load_kw == approx(USUAL_KW, abs=0.1)
 
 
 @pytest.mark.parametrize(

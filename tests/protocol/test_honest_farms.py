@@ -12,7 +12,7 @@ from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import StandaloneFarm, local_update
-from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Unmask, from_farm, to_farm
+from lowmere.core.protocol.messages import SUM_FORMAT, MaskedShare, MaskTotal, Unmask, from_farm, to_farm
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Attempted, Verified
 from lowmere.learning.update import flaw
@@ -55,9 +55,8 @@ def test_a_keeper_that_reconnects_is_not_asked_to_total_too_few_farms():
 
 
 def as_before(message):
-    """Its bytes as 0.1.0 wrote them, without the last field."""
-    data = encode(message)
-    return data[:1] + msgpack.encode(msgpack.decode(data[1:])[:-1])
+    """The message as a program with another layout of the sum would send it."""
+    return replace(message, sum_format=SUM_FORMAT - 1)
 
 
 @pytest.mark.parametrize("is_older", [True, False], ids=["older", "faulty"])
@@ -67,26 +66,13 @@ def test_a_farm_that_is_not_yet_upgraded_is_left_out_but_not_named(is_older):
     def shorter(site_id, message):
         if site_id == "farm-00" and isinstance(message, MaskedShare):
             message = replace(message, masked=message.masked[:-400])
-            return [from_farm(as_before(message)) if is_older else message]
+            return [as_before(message) if is_older else message]
         return [message]
 
     world.network = shorter
     evidence = world.play(1)
     assert (evidence.version, len(evidence.checked)) == (1, 11)
     assert list(evidence.named) == ([] if is_older else ["farm-00"])
-
-
-def test_a_share_whose_design_event_lacks_a_late_routine_is_not_summed():
-    """Those of 0.2.0 have the same layout, but left that to their owner."""
-    world = World()
-
-    def older(site_id, message):
-        is_older = site_id == "farm-00" and isinstance(message, MaskedShare)
-        return [replace(message, sum_format=1) if is_older else message]
-
-    world.network = older
-    evidence = world.play(1)
-    assert (evidence.version, len(evidence.checked), evidence.named) == (1, 11, {})
 
 
 def test_the_total_of_two_keepers_that_are_not_yet_upgraded_does_not_outvote_the_third():
@@ -98,7 +84,7 @@ def test_the_total_of_two_keepers_that_are_not_yet_upgraded_does_not_outvote_the
     def other_total(site_id, message):
         is_older = site_id in older and isinstance(message, MaskTotal)
         return [
-            from_farm(as_before(replace(message, total=bytes(len(message.total))))) if is_older else message
+            as_before(replace(message, total=bytes(len(message.total)))) if is_older else message
         ]
 
     world.network = other_total
@@ -113,5 +99,5 @@ def test_a_farm_gives_no_answer_to_an_owner_that_is_not_yet_upgraded(until):
     session = world.owner.session
     keeper = session.groups[0][0]
     (question,) = session.questions(keeper) or [session.check]
-    assert world.tell(keeper, to_farm(as_before(question))) is None
+    assert world.tell(keeper, as_before(question)) is None
     assert world.tell(keeper, question)

@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack
-from lowmere.core.grid.history import KEPT, KEPT_BATTERY
+from lowmere.core.grid.history import KEPT
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
 from lowmere.core.protocol.messages import (
@@ -105,29 +105,17 @@ class BufferedWriter:
             return self._database.path.stat().st_mtime_ns
         return 0
 
-    async def history(self, now: int) -> tuple[int, Floats, Floats, dict[int, float], bytes]:
-        """The first interval; demand and solar until `now`; the battery's recent kW; and the imports' mark.
-
-        Raises OSError.
-        """
+    async def history(self, now: int) -> tuple[int, Floats, Floats, bytes]:
+        """The first interval, demand and solar until `now`, and the imports' mark. Raises OSError."""
         first = now - KEPT + 1
         async with self._lock:
             # First, so that an import in between is not taken for one that these readings hold.
             imports = await asyncio.to_thread(self._database.mark_of_imports)
             readings = await asyncio.to_thread(self._database.readings, first, now)
-            battery_kw = await asyncio.to_thread(self._database.battery_kw, now - KEPT_BATTERY + 1, now)
             means = [entry.means for entry in self._entries.values()]
         readings |= {means.interval: means.mean[:2] for means in means if means.covered_s >= ENOUGH_S}
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
-        # The battery's power in an interval that is still held here is in the controller's memory too.
-        unwritten = {each.interval for each in means}
-        return (
-            first,
-            kw[:, 0],
-            kw[:, 1],
-            {each: kw for each, kw in battery_kw.items() if each not in unwritten},
-            imports,
-        )
+        return first, kw[:, 0], kw[:, 1], imports
 
     def recording(self, dial: Connector) -> Connector:
         """A connector like `dial`, whose connections record every message that they send."""

@@ -172,13 +172,6 @@ class FarmDatabase:
         with self._open() as database:
             return repr(database.execute(f"SELECT {sums} FROM imported").fetchone()).encode()
 
-    def battery_kw(self, first: int, end: int) -> dict[int, float]:
-        """The battery's measured mean kW from interval `first` until before `end`; none in shadow mode."""
-        with self._open() as database:
-            query = "SELECT interval, battery_kw FROM measured WHERE interval >= ? AND interval < ?"
-            rows = database.execute(f"{query} AND covered_s >= {ENOUGH_S} AND NOT shadow", [first, end])
-            return dict(_numbers(rows))
-
     def last_entry(self, interval: int) -> IntervalRecord | None:
         """The latest record of this interval or an earlier one."""
         with self._open() as database:
@@ -198,7 +191,9 @@ class FarmDatabase:
         """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""
         with self._open() as database:
             self._add_those_aside(database)
-            query = "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN ('Ping', 'Report', 'TickAnswer')"
+            query = (
+                "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN ('Ping', 'Report', 'TickAnswer')"
+            )
             query += " ORDER BY number DESC, time_s DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
             return [_built(SentMessage, *row[1:-1], msgspec.json.decode(row[-1])) for row in reversed(rows)]

@@ -17,7 +17,6 @@ from lowmere.core.grid.site import DAY, Site
 WEEK_DAYS = 7
 # Training replays yesterday with the week before it; one more day lets a round be answered late.
 KEPT = (WEEK_DAYS + 2) * DAY
-KEPT_BATTERY = 12  # intervals of the battery's power, for the last hour's draw in a late round
 MAX_READING_KW = 100_000.0  # no farm draws this: it is a meter fault
 STUCK = 4  # equal readings in a row
 EQUAL_KW = 1e-6  # Means of equal samples differ by rounding, and no meter shows so little.
@@ -51,7 +50,6 @@ class MeterHistory:
         self._unknown_kw, self._peak_kw = unknown_kw, 0.0
         self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
         self._kw = np.full((2, KEPT), np.nan)
-        self._battery_kw = [(0, 0.0)] * KEPT_BATTERY  # a ring of intervals, each with its mean
 
     @classmethod
     def of(cls, site: Site) -> "MeterHistory":
@@ -66,23 +64,9 @@ class MeterHistory:
         """As `assume_as_for`, but never lowers the assumption: a farm that gives up share is no smaller."""
         self._unknown_kw = max(self._unknown_kw, self.of(site)._unknown_kw)
 
-    def observe(self, interval: int, demand_kw: float, solar_kw: float, battery_kw: float = 0.0) -> None:
+    def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
         self.record(interval, np.array([demand_kw]), np.array([solar_kw]))
-        self.record_battery(interval, battery_kw)
-
-    def record_battery(self, interval: int, battery_kw: float) -> None:
-        """Records the battery's mean kW in a recent interval. With none, it counts as idle."""
-        self._battery_kw[interval % KEPT_BATTERY] = interval, battery_kw
-
-    def draw_kw(self, interval: int) -> float:
-        """The measured mean draw in a recent interval, battery included; NaN if the reading is missing.
-
-        A reading that `at` doubts counts as it was read: a quiet site looks the same as a dead meter.
-        """
-        demand_kw, solar_kw = self.as_read(interval)
-        held, battery_kw = self._battery_kw[interval % KEPT_BATTERY]
-        return demand_kw - solar_kw + (battery_kw if held == interval else 0.0)
 
     def most_solar_kw(self, now: int) -> float:
         """The most sun at this time of day in the week before interval `now`."""

@@ -111,7 +111,7 @@ class SimulatedSite:
         demand_kw, solar_kw, stored_kwh, _, _, _, in_kw, out_kw, is_believed = row[:_LAG].tolist()
         if not is_believed:
             demand_kw = solar_kw = math.nan
-        machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh, in_kw - out_kw))
+        machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh))
         self.resume(interval + 1, stored_kwh)
         self._hour.append(Dispatch(in_kw - out_kw, *self._running, cycled_kw=min(in_kw, out_kw)))
         return self._hour[-1]

@@ -12,7 +12,7 @@ from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
-from lowmere.core.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
+from lowmere.core.control.tracking import highest_load_kw, interval_means, new_states
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
@@ -53,7 +53,6 @@ class BatteryController:
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
-        self._uncommanded_kw = 0.0  # in shadow mode: the mean of its own discharge in this interval, negative
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -75,24 +74,15 @@ class BatteryController:
         batteries = self._trust.listed.battery, self._trust.installed.battery
         return float(max(each.kw if each.kwh else 0.0 for each in batteries))
 
-    def recall(
-        self,
-        first_interval: int,
-        demand_kw: Floats,
-        solar_kw: Floats,
-        battery_kw: dict[int, float],
-        imports: bytes,
-    ) -> None:
+    def recall(self, first_interval: int, demand_kw: Floats, solar_kw: Floats, imports: bytes) -> None:
         """Add stored means of earlier intervals to the history, and plan again at the next sample."""
         self._trust.imports = imports
         self.history.record(first_interval, demand_kw, solar_kw)
-        for interval, kw in battery_kw.items():
-            self.history.record_battery(interval, kw)
         self._planned_for = ()
 
     def observe(self, interval: int, reading: SiteReading) -> None:
         """Put an interval's means so far in the history, which is in memory."""
-        self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
+        self.history.observe(interval, reading.demand_kw, reading.solar_kw)
         self.stored_kwh = reading.stored_kwh
 
     def plan(self, moment: Clocks, interval: int) -> StepInputs:
@@ -145,11 +135,10 @@ class BatteryController:
         trial = state.copy()  # The plan needs the interval's means with this sample in them.
         # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL) <= HUGE_IMPORT:
-            mean = (so_far := interval_means(trial)[-1]).mean
+            mean = interval_means(trial)[-1].mean
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
             demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
-            battery_kw = self._count_uncommanded(so_far, sample) if state["is_shadow"] else mean.battery_kw
-            self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh, battery_kw))
+            self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh))
             inputs = self.plan(moment, interval)
         verdict = turn(state, *given, inputs, self.signal.held)
         wanted_kw = float(state["setpoint_kw"])
@@ -168,13 +157,3 @@ class BatteryController:
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
         return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT)
-
-    def _count_uncommanded(self, so_far: IntervalMean, sample: DeviceSample) -> float:
-        """In shadow mode, what the battery adds to the interval's mean draw. Its charging is in the demand.
-
-        `so_far` has this sample in it, and the control state not yet.
-        """
-        before = [each for each in interval_means(self.control_state) if each.interval == so_far.interval]
-        weight = 1 - before[0].covered_s / so_far.covered_s if before and so_far.covered_s else 1.0
-        self._uncommanded_kw += weight * (min(sample.battery_kw, 0.0) - self._uncommanded_kw)
-        return self._uncommanded_kw

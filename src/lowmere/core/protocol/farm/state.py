@@ -90,7 +90,6 @@ class SiteReading(NamedTuple):
     demand_kw: float
     solar_kw: float
     stored_kwh: float
-    battery_kw: float = 0.0  # its mean in the interval so far
 
 
 class Dispatch(NamedTuple):
