@@ -29,8 +29,8 @@ def _program(name):
 class Broker:
     """`with Broker(folder) as broker:`. `port` is open to all; `tls_port` wants TLS and a password."""
 
-    def __init__(self, folder):
-        self._folder = folder / "mosquitto"
+    def __init__(self, folder, rules="topic readwrite #"):
+        self._folder, self._rules = folder / "mosquitto", rules
         self.ca = self._folder / "ca.crt"
 
     def __enter__(self):
@@ -72,9 +72,10 @@ class Broker:
         authority.issue("broker", self._folder / "broker", [LOOPBACK])
         add_user = [_program("mosquitto_passwd"), "-c", "-b", "passwords", USERNAME, PASSWORD]
         subprocess.run(add_user, cwd=self._folder, check=True)
+        (self._folder / "rules").write_text(self._rules + "\n")
         (self._folder / "mosquitto.conf").write_text(
             f"user {getpass.getuser()}\nper_listener_settings true\nset_tcp_nodelay true\n"
-            f"listener {self.port} {LOOPBACK}\nallow_anonymous true\n"
+            f"listener {self.port} {LOOPBACK}\nallow_anonymous true\nacl_file rules\n"
             f"listener {self.tls_port} {LOOPBACK}\npassword_file passwords\n"
             "certfile broker.crt\nkeyfile broker.key\n"
         )
@@ -90,6 +91,7 @@ class MqttFarm:
         self.demand_kw, self.solar_kw, self.percent = 20.0, 0.0, 50.0
         self.silent = set()  # topics on which nothing is reported
         self.heard = []  # every message on the broker that is not one of our reports
+        self.delay_s = 0.0  # with which commands reach the battery
         self._port, self._ended = broker.port, threading.Event()
         self._command = (0.0, 0.0)  # kW, and the Unix time at which it ends
 
@@ -139,6 +141,7 @@ class MqttFarm:
 
     def _hear(self, message):
         if message.topic == "battery/set":
+            time.sleep(self.delay_s)
             command = json.loads(message.payload)
             until_s = min(time.time() + command["hold_s"], command["expires_s"])
             self._command = (-command["power"] / 1e3, until_s)

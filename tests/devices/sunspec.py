@@ -24,16 +24,19 @@ BATTERY, METER, SOLAR = 1, 2, 3
 class SunSpecFarm(ModbusServer):
     """`with SunSpecFarm() as farm:` serves from a thread. Set the public attributes at any time.
 
-    `timer` is "works", "missing" (not implemented) or "stuck" (takes a time, and never counts it down).
+    `timer` is "works", "missing" (not implemented), "stuck" (takes a time, and never counts it down),
+    "cosmetic" (counts down, and never reverts) or "own write" (only a write of the time starts it).
     """
 
     def __init__(self, battery=(701, 704, 713), meter=203, solar=103, base=40_000, timer="works"):
         self.demand_kw, self.solar_kw, self.percent = 20.0, 0.0, 50.0
         self.silent = set()  # units that take requests and never answer
-        self.ignores = set()  # points of model 704 that acknowledge a write and keep their value
+        self.ignores = set()  # points that acknowledge a write and keep their value
         self.writes = []  # the names of the points in each write
         self.after_write = lambda: None
-        self._base, self._timer, self._reverts_s = base, timer, math.inf
+        self.lacking = "refuses"  # or "is silent": what it does for an address outside its chain
+        self.end_mark = b"\xff\xff\0\0"
+        self._base, self.timer, self._reverts_s = base, timer, math.inf
         self.chains = {  # each unit's models, by number
             unit: {number: _model(number) for number in (1, *numbers)}
             for unit, numbers in {BATTERY: battery, METER: [meter], SOLAR: [solar]}.items()
@@ -62,25 +65,33 @@ class SunSpecFarm(ModbusServer):
     def reverts_in_s(self):
         return self._reverts_s - time.monotonic()
 
+    def add_meter(self, watts):
+        """Put another meter's models before those of the grid's, in the same chain."""
+        (other := _model(203)).W.cvalue = watts
+        self.chains[METER] = {"its common": _model(1), "other": other, **self.chains[METER]}
+
     def devices(self):
         return [
             SimDevice(
                 unit,
-                SimData(self._base, values=self._registers(unit), datatype=DataType.REGISTERS),
+                SimData(0, count=0xFFFF, values=0, datatype=DataType.REGISTERS),
                 action=partial(self._on_request, unit),
             )
             for unit in self.chains
         ]
 
     async def _on_request(self, unit, function_code, start, address, count, registers, values):
-        if unit in self.silent:
+        is_held = self._base <= address <= self._base + len(self._registers(unit)) - count
+        if unit in self.silent or (not is_held and self.lacking == "is silent"):
             await asyncio.Event().wait()
+        if not is_held:
+            return ExcCodes.ILLEGAL_ADDRESS
         with self._lock:
             self._run_timer()
             if values and not self._write(unit, address, values):
                 return ExcCodes.ILLEGAL_ADDRESS
             fresh = self._registers(unit)
-            registers[: len(fresh)] = fresh
+            registers[self._base : self._base + len(fresh)] = fresh
         return None
 
     def _write(self, unit, address, values):
@@ -92,12 +103,14 @@ class SunSpecFarm(ModbusServer):
         points = {name: p for name, p in model.points.items() if 0 <= p.offset - offset < len(values)}
         self.writes.append(list(points))
         whole = sum(point.len for point in points.values()) == len(values)
-        if model is not self.controls or not whole or not all(map(_is_writable, points.values())):
+        if unit != BATTERY or not whole or not all(map(_is_writable, points.values())):
             return False
         for name in points.keys() - self.ignores:
             points[name].set_mb(data[2 * (points[name].offset - offset) :])
         # The strictest reading of the standard: only a write of the enable starts the timer again.
-        if "WSetEna" in points and self._timer == "works":
+        if self.timer == "own write" and "WSetRvrtTms" in points:
+            self._reverts_s = time.monotonic() + self.controls.WSetRvrtTms.value
+        if "WSetEna" in points and self.timer in ("works", "cosmetic"):
             seconds = self.controls.WSetEna.value and self.controls.WSetRvrtTms.value
             self._reverts_s = time.monotonic() + (seconds or math.inf)
         self.after_write()
@@ -105,27 +118,27 @@ class SunSpecFarm(ModbusServer):
 
     def _run_timer(self):
         controls, left_s = self.controls, self.reverts_in_s
-        if left_s <= 0:
+        if left_s <= 0 and self.timer != "cosmetic":
             controls.WSet.value, controls.WSetEna.value = controls.WSetRvrt.value, controls.WSetEnaRvrt.value
             self._reverts_s = math.inf
-        if self._timer == "works":
+        if self.timer not in ("missing", "stuck"):
             controls.WSetRvrtRem.value = math.ceil(left_s) if 0 < left_s < math.inf else 0
 
     def _registers(self, unit):
         grid_kw = self.demand_kw - self.solar_kw + self.battery_kw
         watts = 1e3 * {BATTERY: -self.battery_kw, METER: grid_kw, SOLAR: self.solar_kw}[unit]
-        for model in self.chains[unit].values():
+        for model in (model for key, model in self.chains[unit].items() if key != "other"):
             for name, value in {"W": watts, "SoC": self.percent, "ChaState": self.percent}.items():
                 if point := model.points.get(name):
                     _measure(point, value)
-        data = b"SunS" + b"".join(model.get_mb() for model in self.chains[unit].values()) + b"\xff\xff\0\0"
+        data = b"SunS" + b"".join(model.get_mb() for model in self.chains[unit].values()) + self.end_mark
         return list(struct.unpack(f">{len(data) // 2}H", data))
 
 
 def _model(number):
     """Every point is "not implemented", but for the scale factors of those that we fill in."""
     model = Model(number)
-    scales = {"W_SF": 1, "WSet_SF": 1, "Pct_SF": -1, "SoC_SF": -2, "ChaState_SF": -2}
+    scales = {"W_SF": 1, "WSet_SF": 1, "Pct_SF": -1, "SoC_SF": -2, "ChaState_SF": -2, "MinRsvPct_SF": 0}
     model.set_dict({name: scale for name, scale in scales.items() if name in model.points})
     return model
 

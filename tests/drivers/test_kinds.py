@@ -51,6 +51,8 @@ def blocks(page, language):
         ({**MQTT, "setpoint": {"topic": "set", "unit": "W", "payload": "$power"}}, "`has_watchdog`"),
         ({**MQTT, "setpoint": {"topic": "set", "unit": "W", "payload": "$watts $hold_s"}}, "`payload`"),
         ({**MQTT, "username": "me", "password_file": "none"}, "`driver.password_file`"),
+        ({**MQTT, "solar": "no"}, "`driver.solar`"),
+        ({**MQTT, "reserve": {"topic": "r", "unit": "%", "set_topic": "r"}}, "`driver.reserve.set_topic`"),
         ({**MQTT, "ca": "none"}, "`driver.ca`"),
         ({"kind": "trace", "path": "none"}, "`driver.path`"),
     ],
@@ -93,6 +95,7 @@ async def test_another_package_adds_a_kind(installed, http_battery):
     async with opened({"kind": "acme", "url": url}) as driver:
         assert await driver.read() == (30, 0, 10, 80, "")
         await driver.command(5, 15)
+        assert await driver.set_reserve(40) == 0, "it has no such method, and so keeps a margin"
     async with opened({"kind": "acme", "url": url}, shadow=True) as driver:
         await driver.command(6, 15)
     assert [command["kw"] for command in commands] == [5, 0]

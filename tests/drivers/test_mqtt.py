@@ -10,6 +10,7 @@ from pytest import approx
 from lowmere.runtime.pki.authority import Authority
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.drivers.rig import charging_process, opened, read_until, until
+from tests.drivers.test_kinds import SetClock
 
 pytestmark = pytest.mark.cluster
 
@@ -90,6 +91,78 @@ async def test_a_reading_that_the_broker_kept_is_not_believed_but_a_live_one_is(
         assert math.isnan((await read_until(driver, lambda sample: sample.stored_kwh == 100)).grid_kw)
         farm.publish("meter", '{"meters": [{"power": 2000}]}', retain=True)
         await read_until(driver, lambda sample: sample.grid_kw == 2)
+
+
+@pytest.mark.parametrize("keys", [{}, {"stale_s": 30}])
+async def test_a_power_older_than_control_allows_for_is_silent_whatever_the_table_says(farm, keys):
+    table, clock = farm.driver_table, SetClock()
+    table["grid"] |= keys
+    async with opened(table, clock=clock) as driver:
+        await read_until(driver, all_heard)
+        farm.silent = {"meter"}
+        await asyncio.sleep(0.5)
+        clock.seconds = 10
+        assert (await driver.read()).grid_kw == 20
+        clock.seconds = 10.5
+        assert "no grid reading on meter in the last 10 s" in (await driver.read()).trouble
+
+
+@pytest.mark.parametrize(("keys", "kwh"), [({}, 110), ({"stale_s": 300}, math.nan)])
+async def test_a_charge_that_is_sent_only_when_it_changes_lasts_unless_the_table_limits_it(farm, keys, kwh):
+    table, clock = farm.driver_table | {"stored": {"topic": "soc", "unit": "%"} | keys}, SetClock()
+    farm.publish("soc", "55", retain=True)
+    async with opened(table, clock=clock) as driver:
+        await driver.read()
+        clock.seconds = 86_400
+        sample = await read_until(driver, lambda sample: sample.grid_kw == 20)
+        assert sample.stored_kwh == approx(kwh, nan_ok=True)
+
+
+async def test_another_kind_of_message_neither_ends_a_reading_nor_prolongs_it(farm):
+    table, clock = farm.driver_table, SetClock()
+    table["grid"]["path"], farm.silent = "em:0.16.7.0", {"meter"}
+    async with opened(table, clock=clock) as driver:
+        await driver.read()
+        farm.publish("meter", '{"em:0": {"1.8.0": 512000, "16.7.0": 21000}}')
+        await read_until(driver, lambda sample: sample.grid_kw == 21)
+        clock.seconds = 9
+        farm.publish("meter", '{"emdata:0": {"1.8.0": 512000}}')
+        farm.percent = 75
+        assert (await read_until(driver, lambda sample: sample.stored_kwh == 150)).grid_kw == 21
+        clock.seconds = 11
+        assert math.isnan((await driver.read()).grid_kw)
+
+
+async def test_a_setpoint_that_the_brokers_rules_refuse_is_an_error(tmp_path):
+    with Broker(tmp_path, rules="topic read #") as broker, MqttFarm(broker) as farm:
+        async with opened(farm.driver_table) as driver:
+            with pytest.raises(OSError, match="'Not authorized' for battery/set"):
+                await driver.command(20, 15)
+
+
+async def test_a_command_that_is_delivered_late_ends_when_a_prompt_one_would(farm):
+    async with opened(farm.driver_table) as driver:
+        await driver.read()
+        farm.delay_s, ends_s = 2, time.time() + 5
+        await driver.command(50, 5)
+        await until(lambda: farm.battery_kw == 50)
+        await asyncio.sleep(ends_s - time.time() + 0.1)
+        assert farm.battery_kw == 0
+
+
+async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
+    reserve = {"topic": "reserve", "path": "min_soc", "unit": "%", "set_topic": "reserve/set"}
+    async with opened(farm.driver_table | {"reserve": reserve}) as driver:
+        assert await driver.set_reserve(41) == 0
+        farm.publish("reserve", '{"min_soc": 5}')
+        assert await driver.set_reserve(41) == 10
+        farm.publish("reserve", '{"min_soc": 21}')
+        await asyncio.sleep(0.5)
+        assert await driver.set_reserve(41) == 42
+        await drained(farm)
+        assert [message.payload for message in heard_on(farm, "reserve/set")] == [b"21", b"21"]
+    async with opened(farm.driver_table) as driver:
+        assert await driver.set_reserve(41) == 0
 
 
 async def test_garbage_is_silence_at_once_and_does_no_harm(farm):

@@ -6,6 +6,7 @@ import signal
 import pytest
 from pytest import approx
 
+from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.devices.modbus import ModbusClient
 from tests.devices.sunspec import BATTERY, METER, SOLAR, SunSpecFarm
 from tests.drivers.rig import charging_process, driver_for, opened, read_until, until
@@ -46,7 +47,7 @@ async def test_a_meter_on_another_server_that_counts_export_as_positive(farm):
     with SunSpecFarm() as other:
         other.demand_kw = -33
         table = {**farm.driver_table, "meter": {"port": other.port, "unit": METER, "sign": -1}}
-        del table["solar"]
+        table["solar"] = "none"
         async with opened(table) as driver:
             assert await driver.read() == approx((33, 0, 0, 100, ""))
 
@@ -97,7 +98,9 @@ async def test_a_sleeping_solar_inverter_counts_as_no_sun(farm):
 
 async def test_a_battery_that_falls_silent_refuses_commands_and_stops_by_itself(farm):
     driver = driver_for(farm.driver_table)
+    await driver.command(0, 2)
     await driver.command(50, 2)
+    assert farm.battery_kw == 50
     farm.silent = {BATTERY}
     with pytest.raises(OSError, match=r"the battery at .* does not answer"):
         await driver.command(50, 2)
@@ -182,17 +185,113 @@ async def test_dying_after_any_write_would_leave_the_battery_idle_or_about_to_be
             await driver.command(battery_kw, hold_s)
         await until(lambda: farm.battery_kw == 0)
         await driver.command(70, 10)
-    longest_s = {10: 3600, 50: 5, 60: 10, -20: 2, 70: 10}
+    longest_s = {-0.01: 2, 10: 3600, 50: 5, 60: 10, -20: 2, 70: 10}
     assert {kw for kw, _, _ in states} == {0, *longest_s}
     assert all(kw == 0 or (left_s <= longest_s[kw] and revert == 0) for kw, left_s, revert in states)
 
 
-async def test_a_steady_command_is_one_write_and_never_dips(farm):
+async def test_a_steady_command_writes_its_timer_and_never_dips(farm):
     async with opened(farm.driver_table) as driver:
         await driver.command(50, 60)
         farm.writes.clear()
-        await driver.command(50, 60)
-        assert farm.writes == [["WSetEna", "WSetMod", "WSet"]]
+        seen_kw = []
+        farm.after_write = lambda: seen_kw.append(farm.battery_kw)
+        for hold_s in (60, 30):
+            await driver.command(50, hold_s)
+        assert farm.writes == 2 * [["WSetEnaRvrt", "WSetRvrtTms"], ["WSetEna", "WSetMod", "WSet"]]
+        assert set(seen_kw) == {50}
+
+
+async def test_a_timer_that_only_its_own_write_restarts_never_runs_out():
+    with SunSpecFarm(timer="own write") as farm:
+        async with opened(farm.driver_table) as driver:
+            await driver.command(0, 2)
+            for _ in range(8):
+                await driver.command(50, 2)
+                await asyncio.sleep(0.5)
+                assert farm.battery_kw == 50
+            await until(lambda: farm.battery_kw == 0, within_s=3)
+
+
+@pytest.mark.parametrize("since", ["the start", "a restart", "a lapse"])
+async def test_a_timer_that_counts_down_and_never_reverts_gets_no_power(farm, since):
+    async with opened(farm.driver_table) as driver:
+        if since != "the start":
+            await driver.command(0, 60)
+        farm.timer = "cosmetic"
+        if since == "a restart":
+            farm.stop()
+            with pytest.raises(OSError):
+                await driver.command(50, 60)
+            farm.start()
+        if since == "a lapse":
+            await driver.command(0.05, 1)
+            await asyncio.sleep(1.2)
+        seen_kw = []
+        farm.after_write = lambda: seen_kw.append(farm.battery_kw)
+        for _ in range(2):
+            with pytest.raises(OSError, match="does not revert its setpoint"):
+                await driver.command(50, 60)
+        assert max(map(abs, seen_kw)) <= 0.05 and seen_kw.count(-0.01) == 1 and farm.battery_kw == 0
+
+
+@pytest.mark.parametrize(("hold_s", "battery_kw"), [(1, 0), (10, 50)])
+async def test_a_command_that_waited_ends_when_it_would_have(farm, hold_s, battery_kw):
+    async with opened(farm.driver_table) as driver:
+        await driver.command(50, hold_s)  # It waits two seconds for the proof of the timer.
+        assert farm.battery_kw == battery_kw and farm.reverts_in_s <= max(hold_s - 2, 2)
+
+
+@pytest.mark.parametrize(("model", "point", "kwh"), [(802, "SoCRsvMin", 41.02), (124, "MinRsvPct", 42)])
+async def test_the_reserve_is_rounded_up_written_once_and_read_back(model, point, kwh):
+    with SunSpecFarm(battery=(701, 704, model)) as farm:
+        (reserve := farm.chains[BATTERY][model].points[point]).cvalue = 5
+        async with opened(farm.driver_table) as driver:
+            assert [await driver.set_reserve(41.001) for _ in range(2)] == approx([kwh, kwh])
+            assert reserve.cvalue == approx(kwh / 2) and farm.writes == [[point]]
+            farm.ignores = {point}
+            assert await driver.set_reserve(100) == approx(kwh)
+            farm.ignores = set()
+            assert [await driver.set_reserve(kwh) for kwh in (200, 0)] == approx([200, 0])
+
+
+@pytest.mark.parametrize("model", [713, 802, 124])
+async def test_a_battery_that_implements_no_reserve_confirms_none(model):
+    with SunSpecFarm(battery=(701, 704, model)) as farm:
+        async with opened(farm.driver_table) as driver:
+            assert await driver.set_reserve(40) == 0 and not farm.writes
+
+
+@pytest.mark.parametrize(("base", "end_mark"), [(0, b"\xff\xff\0\0"), (40_000, b"")])
+async def test_a_device_that_is_silent_for_addresses_that_it_lacks_is_read(base, end_mark):
+    with SunSpecFarm(base=base) as farm:
+        farm.lacking, farm.end_mark = "is silent", end_mark
+        async with opened(farm.driver_table) as driver:
+            await driver.read()
+            assert await driver.read() == approx((20, 0, 0, 100, ""))
+
+
+@pytest.mark.parametrize(
+    ("keys", "grid_kw", "trouble"),
+    [
+        ({}, math.nan, "has 2 meters"),
+        ({"index": 1}, 4, ""),
+        ({"index": 2}, 20, ""),
+        ({"index": 3}, math.nan, "it has 2"),
+    ],
+)
+async def test_of_two_meters_in_one_chain_only_a_chosen_one_is_read(farm, keys, grid_kw, trouble):
+    farm.add_meter(4000)
+    async with opened({**farm.driver_table, "meter": {"unit": METER, **keys}}) as driver:
+        sample = await driver.read()
+    assert sample.grid_kw == approx(grid_kw, nan_ok=True) and trouble in sample.trouble
+
+
+@pytest.mark.parametrize("solar", [{}, {"solar": "none"}])
+async def test_sun_is_unknown_unless_the_table_says_that_there_is_none(farm, solar):
+    table = {key: value for key, value in farm.driver_table.items() if key != "solar"}
+    async with opened(table | solar) as driver:
+        assert isinstance(await driver.read(), SampleWithoutSolar) == (not solar)
 
 
 @pytest.mark.cluster
@@ -209,6 +308,7 @@ async def test_shadow_mode_writes_nothing(farm):
     async with opened(farm.driver_table, shadow=True) as driver:
         assert (await driver.read()).grid_kw == 20
         await driver.command(50, 60)
+        assert await driver.set_reserve(40) == 0
     assert not farm.writes
 
 

@@ -21,6 +21,7 @@ from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.devices.sunspec import METER, SunSpecFarm
 from tests.meter.stalling import StallingProxy
 
+MQTT = {"kind": "mqtt", "host": "m", "topic": "t", "unit": "W"}
 CLOCK = WallClock()
 CAP_KW = 45_000
 
@@ -110,7 +111,8 @@ async def test_a_sunspec_meter(opened):
         ({"kind": "modbus", "host": "m", "address": 1, "type": "int24", "scale": 1}, "`source.type`"),
         ({"kind": "sunspec", "host": "m", "scale": -1}, "`scale` is -1"),
         ({"kind": "sunspec", "host": "m", "scale": math.inf}, "`scale` is inf"),
-        ({"kind": "mqtt", "host": "m", "topic": "t", "unit": "W", "password_file": "p"}, "`source.username`"),
+        (MQTT, "`time_path` is missing"),
+        (MQTT | {"time_path": "at", "password_file": "p"}, "`source.username`"),
     ],
 )
 async def test_a_bad_table_is_refused_by_its_key(opened, table, complaint):
@@ -124,7 +126,7 @@ class Publisher:
     def __init__(self, broker, client):
         self.broker, self._client = broker, client
         self.table = {"kind": "mqtt", "host": LOOPBACK, "port": broker.port, "topic": "head", "unit": "kW"}
-        self.table["path"] = "kw"
+        self.table |= {"path": "kw", "is_prompt": True}
 
     async def send(self, retain=False, **payload):
         await asyncio.to_thread(self._client.publish, "head", json.dumps(payload), retain)

@@ -13,6 +13,8 @@ from lowmere.runtime.config import BadConfig, explain
 Host = Annotated[str, Meta(pattern=r"(?a)^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 ModbusUnit = Annotated[int, Meta(ge=0, le=255)]
+MeterIndex = Annotated[int, Meta(ge=1)]  # which of several meters in one SunSpec chain, counting from 1
+NoSolar = Literal["none"]  # the installer's word that the farm has no panels
 Sign = Literal[1, -1]  # -1 if the device counts import, or charging, as negative
 
 

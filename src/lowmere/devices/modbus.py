@@ -8,10 +8,10 @@ from typing import Literal
 from pymodbus.client import AsyncModbusTcpClient
 from pymodbus.pdu import ModbusPdu, PDUexception
 
-from lowmere.devices.sunspec import Point
+from lowmere.devices.sunspec import COMMON, METER_W, Point
 
 TIMEOUT_S = 2.0
-_BASES = (40_000, 0, 50_000)
+_BASES: tuple[int, ...] = (40_000, 0, 50_000)
 _MARKER = [0x5375, 0x6E53]  # "SunS"
 _END_OF_CHAIN = (0xFFFF, 0)  # The standard says 0xFFFF; a zero is no model either.
 _LAST_ADDRESS = 0xFFFF
@@ -21,6 +21,10 @@ logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It would log every f
 
 class Refused(OSError):
     """The device is there, and answered with a Modbus exception."""
+
+
+class NoAnswer(OSError):
+    """The connection was made, and a request got no answer."""
 
 
 class ModbusClient:
@@ -43,7 +47,7 @@ class ModbusClient:
             response = await request(self._client)
         except Exception:  # After a hang-up as it connected, pymodbus takes a dead transport for a live one.
             self.close()
-            raise OSError("does not answer") from None
+            raise NoAnswer("does not answer") from None
         if isinstance(response, PDUexception):
             raise Refused(f"refuses a request, with Modbus exception {response.exception_code}")
         return list(response.registers)
@@ -75,11 +79,12 @@ class Device:
         self.name = f"the {role} at {connection.host}:{connection.port}, unit {unit},"
         self._connection, self._unit = connection, unit
         self._models: dict[int, range] = {}  # the addresses of each, by its id
+        self._bases, self._has_found_base = _BASES, False  # The likeliest is first.
 
     async def measure(self, points: dict[int, Point]) -> float:
         """The point's value, from the first of these models in which the device implements it."""
         for model_id, point in points.items():
-            if await self._has(model_id, point):
+            if await self.has(model_id, point):
                 value = point.value(await self.model(model_id, point))
                 if not math.isnan(value):
                     return value
@@ -92,7 +97,7 @@ class Device:
 
         It is one request, since a scale factor may change between two. The id shows that it is still there.
         """
-        if not await self._has(model_id, up_to):
+        if not await self.has(model_id, up_to):
             self._models = {}
             raise OSError(f"has no model {model_id}")
         try:
@@ -115,33 +120,74 @@ class Device:
         except Refused as error:
             raise Refused(f"{error}, to set {', '.join(point.name for point in values)}") from None
 
-    async def _has(self, model_id: int, point: Point) -> bool:
-        self._models = self._models or await self._scan()
+    async def has(self, model_id: int, point: Point) -> bool:
+        """Whether the device has this model, and it is long enough to hold the point."""
+        self._models = self._models or self._own_models(await self._scan())
         return len(self._models.get(model_id, ())) >= point.end
 
-    async def _scan(self) -> dict[int, range]:
-        address = await self._base() + len(_MARKER)
-        models: dict[int, range] = {}
+    def _own_models(self, chain: list[tuple[int, range]]) -> dict[int, range]:
+        """The first model with each id."""
+        return dict(reversed(chain))
+
+    async def _scan(self) -> list[tuple[int, range]]:
+        """The id and addresses of each model in the chain."""
+        base, chain = await self._base(), []
+        address = base + len(_MARKER)
         while address < _LAST_ADDRESS:
             try:
                 model_id, length = await self._read(address, 2)
             except Refused:
                 break  # The chain stops short of its end mark.
+            except NoAnswer:
+                await self._read(base, len(_MARKER))  # So it does too, if the device is still there.
+                break
             end = address + 2 + length
             if model_id in _END_OF_CHAIN or end > _LAST_ADDRESS:
                 break
-            models.setdefault(model_id, range(address, end))
+            chain.append((model_id, range(address, end)))
             address = end
-        return models
+        return chain
 
     async def _base(self) -> int:
-        for base in _BASES:
+        """Where the chain starts.
+
+        Some devices are silent for addresses that they lack. The next address is then left for the next scan,
+        so that a device that is asleep costs each reading only one timeout.
+        """
+        for _ in _BASES:
+            base, *others = self._bases
             try:
                 if await self._read(base, len(_MARKER)) == _MARKER:
+                    self._has_found_base = True
                     return base
             except Refused:
-                continue
+                pass
+            except NoAnswer:
+                self._bases = self._bases if self._has_found_base else (*others, base)
+                raise
+            self._bases, self._has_found_base = (*others, base), False
         raise OSError("shows no SunSpec marker: check the unit, and that SunSpec is switched on")
 
     async def _read(self, address: int, count: int) -> list[int]:
         return await self._connection.read(self._unit, address, count)
+
+
+class Meter(Device):
+    """A SunSpec meter. Where its chain has several, `index` must say which, counting from 1."""
+
+    def __init__(self, connection: ModbusClient, unit: int, index: int | None) -> None:
+        super().__init__("meter", connection, unit)
+        self._index = index
+
+    def _own_models(self, chain: list[tuple[int, range]]) -> dict[int, range]:
+        devices: list[dict[int, range]] = [{}]  # One meter may have both an integer and a float model.
+        for model_id, addresses in chain:
+            if model_id == COMMON or model_id in devices[-1]:
+                devices.append({})
+            devices[-1][model_id] = addresses
+        meters = [models for models in devices if models.keys() & METER_W.keys()]
+        if self._index is None and len(meters) > 1:
+            raise OSError(f"has {len(meters)} meters: set `index` to say which is the grid's, from 1")
+        if self._index and self._index > len(meters):
+            raise OSError(f"has no meter with `index` {self._index}: it has {len(meters)}")
+        return meters[(self._index or 1) - 1] if meters else {}

@@ -15,6 +15,8 @@ from aiomqtt import Client, MqttError
 from msgspec import Meta, Struct
 from paho.mqtt import client as paho
 from paho.mqtt.enums import MQTTErrorCode
+from paho.mqtt.properties import Properties
+from paho.mqtt.reasoncodes import ReasonCode
 
 from lowmere.devices.config import Host, Port, Sign
 from lowmere.runtime.config import BadConfig
@@ -23,18 +25,36 @@ TIMEOUT_S = 3.0
 RETRY_S = 1.0
 _KEEPALIVE_S = 5  # A broker sends the will of a client that is silent for 1.5 times this.
 Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # no wildcards
+POWER_STALE_S = 10.0  # The control step allows for a power figure that is this late, and no later.
+StaleAfter = Annotated[float, Meta(gt=0, le=900)]
+_UNREADABLE = msgspec.DecodeError, ValueError, IndexError, TypeError, RecursionError
 _PER_KILO = {"W": 1000, "kW": 1, "Wh": 1000, "kWh": 1}
 
 
 class _Client(Client):
-    """A client that notices at once when the broker resets a connection that has unread messages.
+    """A client that raises when the broker refuses a message, and notices a reset connection at once.
 
-    uvloop then calls its reader only once more, which takes one message, and stops watching the socket.
+    After a reset with unread messages, uvloop calls its reader only once more, which takes one message.
     """
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self._client.loop_read = self._read  # type: ignore[method-assign]
+        self._refusal = ""
+
+    async def publish(self, topic: str, *arguments: Any, **options: Any) -> None:
+        """As the library's, which ignores the reason code in the broker's answer."""
+        self._refusal = ""
+        await super().publish(topic, *arguments, **options)
+        if self._refusal:
+            raise MqttError(f"it answered '{self._refusal}' for {topic}")
+
+    def _on_publish(
+        self, client: paho.Client, userdata: Any, mid: int, reason_code: ReasonCode, properties: Properties
+    ) -> None:
+        if reason_code.is_failure:
+            self._refusal = str(reason_code)
+        super()._on_publish(client, userdata, mid, reason_code, properties)
 
     def _read(self, max_packets: int = 1) -> MQTTErrorCode:
         while not (error := paho.Client.loop_read(self._client, max_packets)) and self._has_failed():
@@ -157,11 +177,32 @@ class BrokerConnection:
 def value_at(payload: bytes, path: str) -> Any:
     """What a JSON payload holds at `path`, or with no path the payload's text. None if there is nothing."""
     try:
-        value: Any = msgspec.json.decode(payload) if path else payload.decode()
-        for key in path.split(".") if path else ():
-            value = value[int(key) if isinstance(value, list) else key]
-    except (msgspec.DecodeError, ValueError, LookupError, TypeError, RecursionError):
+        return _follow(payload, path)
+    except (*_UNREADABLE, KeyError):
         return None
+
+
+def lacks_key(payload: bytes, path: str) -> bool:
+    """Whether a payload is sound JSON without a key of `path`, as another kind of message on a topic is."""
+    try:
+        _follow(payload, path)
+    except KeyError:
+        return True
+    except _UNREADABLE:
+        pass
+    return False
+
+
+def _follow(payload: bytes, path: str) -> Any:
+    """Dots part the keys of `path`. A key may hold dots itself, as OBIS codes do: the shortest match wins."""
+    if not path:
+        return payload.decode()
+    value, parts = msgspec.json.decode(payload), path.split(".")
+    while parts:
+        key = parts.pop(0)
+        while isinstance(value, dict) and key not in value and parts:
+            key += f".{parts.pop(0)}"
+        value = value[int(key) if isinstance(value, list) else key]
     return value
 
 
@@ -170,7 +211,7 @@ class TopicSource(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True)
 
     topic: Topic
     path: str = ""  # into a JSON payload, such as "meters.0.power"; empty if the payload is the number
-    stale_s: Annotated[float, Meta(gt=0, le=900)] = 30.0
+    stale_s: StaleAfter | None = None  # The default depends on the figure.
 
     def _number(self, payload: bytes) -> float:
         try:
@@ -205,6 +246,17 @@ class StoredEnergy(TopicSource, frozen=True):
         # A new battery holds a little more than its nameplate. Far more is a wrong unit.
         kwh = number / _PER_KILO[self.unit]
         return min(kwh, battery_kwh) if 0 <= kwh <= 1.2 * battery_kwh else math.nan
+
+
+class Reserve(StoredEnergy, frozen=True):
+    """A topic that gives the charge below which the inverter does not discharge, and one that sets it."""
+
+    set_topic: Topic | None = None  # It takes a bare number. With none, the installer sets the reserve.
+
+    def whole_units(self, kwh: float, battery_kwh: float) -> int:
+        """A reserve as it is sent: rounded up to a whole number of `unit`."""
+        number = min(100 * kwh / battery_kwh, 100) if self.unit == "%" else kwh * _PER_KILO[self.unit]
+        return math.ceil(round(number, 6))
 
 
 class Setpoint(Struct, frozen=True, forbid_unknown_fields=True):

@@ -80,6 +80,12 @@ STORED_PERCENT = {
     124: Point("ChaState", 8, UINT16, 22),
 }
 
+RESERVE_PERCENT = {  # below which the battery does not discharge
+    802: Point("SoCRsvMin", 10, UINT16, 56),
+    124: Point("MinRsvPct", 7, UINT16, 21),
+}
+
+COMMON = 1  # the first model of each device in a chain
 CONTROLS = 704
 ENABLED = Point("WSetEna", 22, UINT16)
 IN_WATTS = Point("WSetMod", 23, UINT16)

@@ -183,6 +183,11 @@ class FarmApp:
         link, machine, troubles = self.round_client.link, self.round_client.machine, self._faults()
         if not link.owner:
             troubles["link"] = expiry_trouble(self._config.tls) or link.trouble or "not connected yet"
+        if (driver := self._config.driver or {}).get("kind") in ("sunspec", "mqtt") and "solar" not in driver:
+            troubles["config"] = (
+                "farm.toml does not say whether the farm has solar panels, so the co-op may keep no room "
+                'for a cloud: add a [driver.solar] table, or `solar = "none"` under [driver]'
+            )
         if machine.limits.is_charging_held:
             troubles["charging"] = (
                 "one of the co-op's replicas was stolen, so it charges nothing until a round has followed "

@@ -8,17 +8,33 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
 
 from aiomqtt import Client, Message, MqttError, ProtocolVersion, Will
+from msgspec.structs import replace
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.home_assistant import HomeAssistant
-from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Setpoint, StoredEnergy, Topic, TopicSource
+from lowmere.devices.config import NoSolar
+from lowmere.devices.mqtt import (
+    POWER_STALE_S,
+    Broker,
+    BrokerConnection,
+    Power,
+    Reserve,
+    Setpoint,
+    StoredEnergy,
+    Topic,
+    TopicSource,
+    lacks_key,
+)
 from lowmere.runtime.config import BadConfig
+
+_SOLAR_STALE_S = 30.0
+_ECHO_S = 1.0  # for the inverter to report a reserve that it was sent
 
 
 class MqttConfig(Broker, frozen=True):
@@ -28,17 +44,56 @@ class MqttConfig(Broker, frozen=True):
     battery: Power
     stored: StoredEnergy
     setpoint: Setpoint
-    # Given, the farm records its sun apart from its demand, so the design event can take the sun away; that
-    # gain was not measured. Off by default, since not every farm has panels, and solar then counts as 0. Give
-    # it wherever there are any. journal/a-silent-solar-inverter.md has the harm of counting sun as 0.
-    solar: Power | None = None
+    solar: Power | NoSolar | None = None  # Left out, it counts as a silent inverter.
+    # Given, the inverter keeps the backup whatever its figures do, and the margin above it is freed: 3.7%
+    # of a 200 kWh battery of 50 kW. Off by default, since not every inverter has such a topic. Give it
+    # wherever one does and the farm has a backup. See journal/the-inverter-keeps-the-backup.md.
+    reserve: Reserve | None = None
     home_assistant: bool = True
     discovery_prefix: Topic = "homeassistant"
 
 
-class _Heard(NamedTuple):
-    uptime_s: float
-    payload: bytes
+class _Figure:
+    """The last message for one figure. It is never stale if `stale_s` is infinite."""
+
+    def __init__(self, name: str, source: TopicSource, stale_s: float) -> None:
+        self.name, self.source, self._stale_s = name, source, stale_s
+        self.forget()
+
+    def forget(self) -> None:
+        self._payload: bytes | None = None
+        self._heard_s = -math.inf
+
+    def hear(self, now_s: float, message: Message) -> None:
+        if message.retain and self._stale_s < math.inf:
+            return  # The broker kept it from before we subscribed, so it may be of any age.
+        if not (self._is_fresh(now_s) and lacks_key(message.payload, self.source.path)):
+            self._payload, self._heard_s = message.payload, now_s
+
+    def value(self, now_s: float, meaning: Callable[[bytes], float]) -> tuple[float, str]:
+        """The figure, or NaN and why."""
+        where = f"{self.name} reading on {self.source.topic}"
+        if self._payload is None or not self._is_fresh(now_s):
+            when = f"in the last {self._stale_s:g} s" if self._stale_s < math.inf else "yet; have it retained"
+            return math.nan, f"no {where} {when}"
+        value = meaning(self._payload)
+        return value, f"no usable {where} in {self._payload[:60]!r}" if math.isnan(value) else ""
+
+    def _is_fresh(self, now_s: float) -> bool:
+        return self._payload is not None and now_s - self._heard_s <= self._stale_s
+
+
+def _figures(config: MqttConfig) -> dict[str, _Figure]:
+    """Charge and reserve may be sent only when they change. `BackupGuard` finds a gauge that has stuck."""
+    figures = [
+        _Figure(name, source, min(source.stale_s or math.inf, POWER_STALE_S))
+        for name, source in (("grid", config.grid), ("battery", config.battery))
+    ]
+    if isinstance(config.solar, Power):
+        figures.append(_Figure("solar", config.solar, config.solar.stale_s or _SOLAR_STALE_S))
+    for name, energy in ("stored", config.stored), ("reserve", config.reserve):
+        figures += [_Figure(name, energy, energy.stale_s or math.inf)] if energy else []
+    return {figure.name: figure for figure in figures}
 
 
 class MqttDriver:
@@ -47,10 +102,12 @@ class MqttDriver:
     def __init__(self, config: MqttConfig, farm: DriverContext) -> None:
         self._config, self._farm = config, farm
         self._connect = config.connector("driver", farm.folder)
-        sources = (config.grid, config.solar, config.battery, config.stored)
-        self._topics = {source.topic for source in sources if source}
+        self._figures = _figures(config)
+        self._topics = {figure.source.topic for figure in self._figures.values()}
         if config.setpoint.topic in self._topics:
             raise BadConfig("`driver.setpoint.topic` must differ from the topics that are read")
+        if config.reserve and config.reserve.set_topic in {*self._topics, config.setpoint.topic}:
+            raise BadConfig("`driver.reserve.set_topic` must differ from the other topics")
         self._home = None
         if config.home_assistant and not farm.shadow:
             self._home = HomeAssistant(config.discovery_prefix, farm.site.site_id)
@@ -58,7 +115,6 @@ class MqttDriver:
         self._tried = asyncio.Event()
         self._client: Client | None = None  # while connected
         self._last_error = ""
-        self._heard: dict[str, _Heard] = {}
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -67,44 +123,62 @@ class MqttDriver:
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
+        ends_s = self._farm.clock.uptime_s() + hold_s
         client = await self._connected()
         try:
-            await self._send_setpoint(client, battery_kw, math.ceil(hold_s))
+            await self._send_setpoint(client, battery_kw, ends_s)
             if self._home:
                 await client.publish(self._home.state_topic, self._home.state(self._sample(), battery_kw))
         except MqttError as error:
             raise OSError(f"{self._config.name} did not take the setpoint: {error}") from None
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Send the reserve, unless the inverter reports it already. Returns what it reports, or NaN."""
+        if not (reserve := self._config.reserve):
+            return 0.0
+        client, battery_kwh = await self._connected(), self._farm.site.battery.kwh
+        meaning = partial(reserve.kwh, battery_kwh=battery_kwh)
+        text = str(reserve.whole_units(backup_kwh, battery_kwh))
+
+        def reported_kwh() -> float:
+            return self._figures["reserve"].value(self._farm.clock.uptime_s(), meaning)[0]
+
+        if reserve.set_topic and reported_kwh() != replace(reserve, path="").kwh(text.encode(), battery_kwh):
+            try:
+                await client.publish(reserve.set_topic, text, qos=1)
+            except MqttError as error:
+                raise OSError(f"{self._config.name} did not take the reserve: {error}") from None
+            await asyncio.sleep(_ECHO_S)
+        return reported_kwh()
 
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""
         await self._connection.close()
 
     def _sample(self) -> DeviceSample:
-        config, troubles = self._config, []
+        config, now_s, troubles = self._config, self._farm.clock.uptime_s(), []
 
-        def figure(name: str, source: TopicSource, meaning: Callable[[bytes], float]) -> float:
-            heard = self._heard.get(source.topic)
-            if not heard or self._farm.clock.uptime_s() - heard.uptime_s > source.stale_s:
-                troubles.append(f"no {name} reading on {source.topic} in the last {source.stale_s:g} s")
-                return math.nan
-            if math.isnan(value := meaning(heard.payload)):
-                troubles.append(f"no usable {name} reading on {source.topic} in {heard.payload[:60]!r}")
+        def figure(name: str, meaning: Callable[[bytes], float]) -> float:
+            value, trouble = self._figures[name].value(now_s, meaning)
+            troubles.append(trouble)
             return value
 
-        battery_kwh = self._farm.site.battery.kwh
+        no_solar_kw = 0.0 if config.solar else math.nan
         return DeviceSample(
-            figure("grid", config.grid, config.grid.kw),
-            figure("solar", config.solar, config.solar.kw) if config.solar else 0.0,
-            figure("battery", config.battery, config.battery.kw),
-            figure("stored", config.stored, lambda payload: config.stored.kwh(payload, battery_kwh)),
-            "; ".join(troubles),
+            figure("grid", config.grid.kw),
+            figure("solar", config.solar.kw) if isinstance(config.solar, Power) else no_solar_kw,
+            figure("battery", config.battery.kw),
+            figure("stored", partial(config.stored.kwh, battery_kwh=self._farm.site.battery.kwh)),
+            "; ".join(filter(None, troubles)),
         )
 
-    async def _send_setpoint(self, client: Client, battery_kw: float, hold_s: int) -> None:
+    async def _send_setpoint(self, client: Client, battery_kw: float, ends_s: float) -> None:
         """Never retained, and dropped by the broker once it has expired: nobody may act on an old one."""
+        hold_s = math.ceil(ends_s - self._farm.clock.uptime_s())  # less any wait for a connection
+        expires_s = math.floor(self._farm.clock.now_s()) + hold_s
         setpoint, expiry = self._config.setpoint, Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
-        expiry.MessageExpiryInterval = hold_s
-        text = setpoint.text(battery_kw, hold_s, math.floor(self._farm.clock.now_s()) + hold_s)
+        expiry.MessageExpiryInterval = max(hold_s, 1)
+        text = setpoint.text(battery_kw, hold_s, expires_s) if hold_s > 0 else setpoint.text(0, 0, 0)
         await client.publish(setpoint.topic, text, qos=1, properties=expiry)
 
     async def _connected(self) -> Client:
@@ -137,18 +211,19 @@ class MqttDriver:
             async for message in client.messages:
                 await self._hear(client, message)
         finally:
-            self._client, self._heard, self._last_error = None, {}, "it was lost"
+            self._client, self._last_error = None, "it was lost"
+            for figure in self._figures.values():
+                figure.forget()
             if not self._farm.shadow:  # A polite goodbye cancels the will, so we send it ourselves.
                 with suppress(MqttError):
                     setpoint = self._config.setpoint
                     await client.publish(setpoint.topic, setpoint.text(0, 0, 0), qos=1)
 
     async def _hear(self, client: Client, message: Message) -> None:
-        if message.retain:
-            return  # The broker kept it from before we subscribed, so it may be of any age.
-        if message.topic.value in self._topics:
-            self._heard[message.topic.value] = _Heard(self._farm.clock.uptime_s(), message.payload)
-        elif message.payload == b"online":
+        for figure in self._figures.values():
+            if figure.source.topic == message.topic.value:
+                figure.hear(self._farm.clock.uptime_s(), message)
+        if message.topic.value not in self._topics and message.payload == b"online" and not message.retain:
             await self._announce(client)
 
     async def _announce(self, client: Client) -> None:

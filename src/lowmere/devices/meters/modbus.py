@@ -12,8 +12,8 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lowmere.core.grid.samples import FeederSample
-from lowmere.devices.config import DriverFactory, Host, ModbusUnit, Port, Sign, check_scale
-from lowmere.devices.modbus import Device, ModbusClient
+from lowmere.devices.config import DriverFactory, Host, MeterIndex, ModbusUnit, Port, Sign, check_scale
+from lowmere.devices.modbus import Meter, ModbusClient
 from lowmere.devices.sunspec import METER_W
 from lowmere.runtime.clock import Clock
 
@@ -51,12 +51,16 @@ class _ModbusSource(ABC):
         self._connection.close()
 
 
+class _SunSpecConfig(_Config, frozen=True, kw_only=True):
+    index: MeterIndex | None = None
+
+
 class _SunSpecSource(_ModbusSource):
     """Its `scale` is for transformer ratios that the meter does not apply itself."""
 
-    def __init__(self, config: _Config, folder: Path, clock: Clock) -> None:
+    def __init__(self, config: _SunSpecConfig, folder: Path, clock: Clock) -> None:
         super().__init__(config, clock)
-        self._device = Device("meter", self._connection, config.unit)
+        self._device = Meter(self._connection, config.unit, config.index)
 
     async def _measure(self) -> float:
         return await self._device.measure(METER_W) / 1e3
@@ -94,5 +98,5 @@ class _RegisterSource(_ModbusSource):
         return float(number)
 
 
-SUNSPEC = DriverFactory(_Config, _SunSpecSource)
+SUNSPEC = DriverFactory(_SunSpecConfig, _SunSpecSource)
 REGISTER = DriverFactory(RegisterConfig, _RegisterSource)

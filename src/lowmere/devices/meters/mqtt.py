@@ -16,7 +16,7 @@ from aiomqtt import Client, Message, MqttError
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.protocol.meter_messages import StampedAges
 from lowmere.devices.config import DriverFactory, Sign, check_scale
-from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, value_at
+from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, lacks_key, value_at
 from lowmere.runtime.clock import Clock
 
 ROUND_TRIP_GAP_S = 0.25
@@ -31,16 +31,21 @@ class MqttMeterConfig(Broker, frozen=True, kw_only=True):
     topic: Topic
     unit: Literal["W", "kW"]
     path: str = ""  # into a JSON payload; empty if the payload is the number
-    # Set, a delay before the broker is seen. With two meters 60 s late unseen, the draw swung up to 135% of
-    # the cap (journal/what-nothing-can-see.md); the gain of this key was not measured. Off by default, since
-    # not every payload has a time. Set it if this one does, and keep its clock right. See
-    # journal/feeder-meter.md.
     time_path: str = ""  # to when it was measured: Unix seconds or milliseconds, or ISO 8601 with an offset
+    # On, a meter whose payloads have no time can be used. Off by default, since a delay before the broker
+    # then can't be seen: with two meters 60 s late, the draw swung up to 135% of the cap. Turn it on only
+    # for a meter that publishes each reading itself, at once. See journal/what-nothing-can-see.md.
+    is_prompt: bool = False
     sign: Sign = 1
     scale: float = 1.0
 
     def __post_init__(self) -> None:
         check_scale(self.scale)
+        if not (self.time_path or self.is_prompt):
+            raise ValueError(
+                "`time_path` is missing, so late readings would pass for fresh; if the payload has no time, "
+                "and the meter itself publishes each reading at once, set `is_prompt = true`"
+            )
 
 
 class MqttSource:
@@ -53,6 +58,7 @@ class MqttSource:
         self._power = Power(config.unit, config.sign, topic=config.topic, path=config.path)
         self._ages = StampedAges()
         self._unread: FeederSample | None = None
+        self._has_had_power = False
         self._trouble, self._heard_s = "", clock.uptime_s()
 
     async def read(self) -> FeederSample | None:
@@ -90,6 +96,8 @@ class MqttSource:
     def _hear(self, message: Message, not_before_s: float) -> None:
         if message.retain:
             return  # The broker kept it from before we subscribed, so it may be of any age.
+        if self._has_had_power and lacks_key(message.payload, self._config.path):
+            return  # another kind of message on the same topic
         config, payload, self._heard_s = self._config, message.payload, self._clock.uptime_s()
         kw, taken_s = config.scale * self._power.kw(payload), not_before_s
         stamp_s = _unix_s(value_at(payload, config.time_path)) if config.time_path else 0.0
@@ -99,7 +107,7 @@ class MqttSource:
         if config.time_path:
             age_s = self._ages.age_s(self._heard_s, self._clock.now_s(), stamp_s)
             taken_s = min(taken_s, self._heard_s - age_s)
-        self._unread, self._trouble = FeederSample(taken_s, kw), ""
+        self._unread, self._trouble, self._has_had_power = FeederSample(taken_s, kw), "", True
 
 
 def _unix_s(value: object) -> float:
