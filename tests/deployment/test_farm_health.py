@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import time
 from importlib.metadata import version
 
@@ -63,3 +64,17 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         eventually(lambda: reported() == (ours, "battery"))
         devices.silent = set()
         eventually(lambda: reported() == (ours,))
+
+
+def test_two_controllers_with_copies_of_one_folder_back_off_and_the_operator_is_told(tmp_path):
+    with contextlib.ExitStack() as stack:
+        coop = stack.enter_context(running_coop(tmp_path, replicas=1))
+        config = coop.write_farm(SITES[0], "farm")
+        config.with_name("meter.csv").write_text("time,demand_kw,solar_kw\n")
+        config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
+        configs = config, shutil.copytree(config.parent, tmp_path / "copy") / config.name
+        for each in configs:
+            coop.start("farm", "run", each)
+        eventually(lambda: "duplicate" in coop.run("status", "--feeder", "feeder").stdout, 300)
+        shown = "".join(coop.run("farm", "status", each, "--sent").stdout for each in configs)
+        assert "! duplicate: another controller" in shown and shown.count(" Hello to ") < 40

@@ -1,6 +1,7 @@
 """Choosing and configuring a driver, and what holds for every kind."""
 
 import asyncio
+import contextlib
 import math
 import re
 import sys
@@ -13,7 +14,7 @@ from aiohttp.test_utils import RawTestServer
 from pytest import approx
 
 from lowmere.devices import batteries
-from lowmere.devices.mqtt import Setpoint, StoredEnergy
+from lowmere.devices.mqtt import BrokerConnection, Setpoint, StoredEnergy
 from lowmere.runtime.config import BadConfig
 from tests.drivers.rig import driver_for, opened
 
@@ -147,6 +148,20 @@ def test_stored_energy_in_each_unit(unit, payload, kwh):
 
 def test_a_bare_setpoint_for_a_battery_with_its_own_watchdog():
     assert Setpoint("set", "kW", payload="$power", has_watchdog=True).text(12.3456, 15, 0) == "12.345"
+
+
+async def test_a_broker_connection_closes_though_its_library_loses_a_cancellation(monkeypatch):
+    async def listen(client):
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Future()
+        await asyncio.Future()
+
+    monkeypatch.setattr("lowmere.devices.mqtt.TIMEOUT_S", 0)
+    connection = BrokerConnection(contextlib.nullcontext, listen, print)
+    task = connection.start()
+    await asyncio.sleep(0)
+    await asyncio.wait_for(connection.close(), 10)
+    assert task.cancelled()
 
 
 class SetClock:

@@ -166,31 +166,30 @@ def test_a_farm_that_has_moved_keeps_nothing_of_its_old_feeder_but_what_it_has_a
     assert saved.check_answer == disk.check_answer != Saved().check_answer
 
 
-def test_a_disk_of_an_earlier_release_keeps_its_listing_and_its_outcome():
+def test_a_disk_that_names_no_join_keeps_its_outcome_and_gets_its_share_from_the_owner():
     world = World()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
     restart(world, replace(world.disks[ONE], invitation_key=b""))
-    assert (world.farms[ONE].site.share_kw, world.farms[ONE].heard_round) == (20, 1)
+    assert (world.farms[ONE].site.share_kw, world.farms[ONE].heard_round) == (0, 1)
+    connect(world)
+    assert world.farms[ONE].site == world.sites[ONE]
 
 
-def test_but_not_its_share_if_the_farm_has_joined_again_since_under_the_same_name():
+def test_a_disk_keeps_its_share_only_if_it_was_saved_since_the_last_join():
     world = World()
     world.play(1)
     site = replace(world.sites[ONE], share_kw=10)
-    identity = replace_field(world.identities[ONE], joined_since_0_3=True)
+    identity = world.identities[ONE]
     assert FarmMachine(site, identity, Saved(site=site)).site.share_kw == 10  # as the join left it
     assert FarmMachine(site, identity, world.disks[ONE]).site.share_kw == 50  # saved since that join
     assert FarmMachine(site, identity, replace(world.disks[ONE], invitation_key=b"")).site.share_kw == 0
 
 
-@pytest.mark.parametrize("joined_by", ["0.3.0", "this release"])
-def test_nor_more_than_it_joined_with_if_nothing_says_which_join_its_disk_is_from(joined_by):
+def test_nor_more_than_it_joined_with_if_nothing_says_which_join_its_disk_is_from():
     world = World()
     world.play(1)
-    identity = replace_field(world.identities[ONE], joined_since_0_3=joined_by != "0.3.0")
-    disk = replace(world.disks[ONE], invitation_key=b"")
-    disk = replace(disk, outcome=None) if identity.joined_since_0_3 else disk
+    identity, disk = world.identities[ONE], replace(world.disks[ONE], invitation_key=b"", outcome=None)
     assert disk.site.share_kw == 50
     assert FarmMachine(replace(world.sites[ONE], share_kw=10), identity, disk).site.share_kw == 10
 

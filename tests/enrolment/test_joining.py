@@ -47,7 +47,6 @@ async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coo
     folder = coop.folder / "all-1"
     assert coop.ask("farm", "join", tokens["all-1"], "--out", folder)["site_id"] == "all-1"
     assert StateFile(folder / "data").load().site == read_farm_config(folder / "farm.toml").site
-    assert read_farm_config(folder / "farm.toml").identity().joined_since_0_3
     assert await coop.admits(read_farm_config(folder / "farm.toml"))
     assert [farm["standing"] for farm in coop.farms("all").values()] == ["joined", "invited"]
     assert ("farm all-1", "joined") in [(each["who"], each["what"]) for each in coop.ask("changes")]

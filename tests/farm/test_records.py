@@ -6,6 +6,7 @@ import sqlite3
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.core.grid.history import MeterHistory
@@ -148,3 +149,25 @@ async def test_it_runs_on_with_a_logbook_in_which_a_bit_has_flipped_and_says_so(
     assert rig.battery_kw < 0
     problems = summarise_farm(rig.config, rig.time_s, None).problems
     assert "logbook" in await troubles(rig) or problems[0].startswith("logbook")
+
+
+@pytest.mark.parametrize("is_meter_lost", [False, True])
+async def test_a_power_cut_loses_no_reading_of_a_quarter_hour_that_has_ended(
+    tmp_path, monkeypatch, is_meter_lost
+):
+    monkeypatch.setattr("lowmere.farm.control_loop.SEND_WAIT_S", 60)  # Time passes at once here.
+    rig = await booted(tmp_path)
+    await rig.run(717)
+    await rig.run(180, load_kw=USUAL_KW + 50)
+    if is_meter_lost:
+        rig.spoil = lambda sample: sample._replace(grid_kw=math.nan)
+    await rig.run(6)
+    assert rig.logbook.readings(NOW, NOW + 1) == {NOW: approx((USUAL_KW + 10, 0), abs=0.5)}
+
+
+@pytest.mark.parametrize("solar", [{}, {"solar": "none"}, {"solar": {"unit": 3}}])
+async def test_the_status_asks_about_solar_until_the_config_answers(tmp_path, solar):
+    rig = Rig(tmp_path)
+    rig.config = replace(rig.config, driver={"kind": "sunspec", "host": "inverter", **solar})
+    await rig.boot()
+    assert ("config" in (await rig.program.describe()).troubles) == (not solar)

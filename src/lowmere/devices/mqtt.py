@@ -157,9 +157,9 @@ class BrokerConnection:
 
     async def close(self) -> None:
         """Hang up for good."""
-        if self._task:
-            self._task.cancel()
-            await asyncio.wait([self._task])
+        while self._task and not self._task.done():
+            self._task.cancel()  # Again if need be: the library loses one that comes with an answer.
+            await asyncio.wait([self._task], timeout=2 * TIMEOUT_S + 1)
 
     async def _stay_connected(self) -> None:
         while True:

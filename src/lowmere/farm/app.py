@@ -19,6 +19,7 @@ from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
+from lowmere.farm.duplicate import DuplicateDetector
 from lowmere.farm.health import FaultFilter
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
@@ -42,7 +43,8 @@ class FarmApp:
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
         self._list_cache = config.replica_list_cache()
-        dial = self._writer.recording(dialler(self._tls, self._list_cache))
+        self._duplicates = DuplicateDetector(clock)
+        dial = self._duplicates.backing_off(self._writer.recording(dialler(self._tls, self._list_cache)))
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
@@ -173,6 +175,8 @@ class FarmApp:
             troubles["outcome"] = f"it refused the last one: {why}"
         if why := self.round_client.save_trouble:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
+        if why := self._duplicates.trouble:
+            troubles["duplicate"] = why
         if self.loop.recall_trouble:
             troubles["logbook"] = f"it can't be read, so plans rest on memory: {self.loop.recall_trouble}"
         if self._writer.trouble:

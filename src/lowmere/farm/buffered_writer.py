@@ -81,7 +81,7 @@ class BufferedWriter:
         await asyncio.wait([task], timeout=wait_s)
 
     async def keep_writing(self) -> None:
-        """Write every WRITE_S."""
+        """Write every WRITE_S. The control loop also writes as each interval ends."""
         while True:
             await asyncio.sleep(WRITE_S)
             await self.write()

@@ -84,8 +84,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
         card = SignedMaskKey(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
         timetable = Timetable(self.epoch_s, self.round_s)
-        is_marked = self.key_files().joined.exists()
-        return Identity(card, secret, *keys, timetable, self._first_list(), self.least_noise_kw, is_marked)
+        return Identity(card, secret, *keys, timetable, self._first_list(), self.least_noise_kw)
 
 
 def read_farm_config(path: Path) -> FarmConfig:

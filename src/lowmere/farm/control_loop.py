@@ -10,7 +10,7 @@ from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
-from lowmere.farm.buffered_writer import BufferedWriter
+from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.database import IntervalRecord
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.withheld import Withheld, WithheldFile
@@ -48,6 +48,7 @@ class ControlLoop:
         self._withheld_file = withheld_file
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
         self._has_heard_outcome = False  # since it started
+        self._interval = clock.now_s() // INTERVAL_S  # of the last turn
         self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
 
     async def resume(self) -> None:
@@ -109,6 +110,7 @@ class ControlLoop:
         cautious = sample
         if self._is_commanding:
             cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
+        interval = self._clock.now_s() // INTERVAL_S
         self.command = command = self._round_client.turn(cautious, self._round_client.open_wait_s)
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
@@ -119,6 +121,9 @@ class ControlLoop:
             troubles.setdefault("battery", self.backup.trouble)
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
+        if interval != self._interval:  # A quarter-hour that has ended can't be measured again.
+            self._interval = interval
+            await self._writer.write(SEND_WAIT_S)
         for part in {*troubles, *self.troubles}:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))

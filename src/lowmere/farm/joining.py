@@ -13,7 +13,7 @@ from lowmere.core.protocol.joining import JOIN_PATH, Admission, Application, Tok
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.keys import INVITATION, JOINED
+from lowmere.farm.keys import INVITATION
 from lowmere.farm.state_file import StateFile
 from lowmere.runtime.config import BadConfig, config_bytes, read_config
 from lowmere.runtime.files import write_atomically
@@ -127,7 +127,6 @@ def _settle(
     keys = _pending_keys(token, folder)
     write_atomically(folder / "secret", (keys / "secret").read_bytes(), 0o600)
     write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
-    write_atomically(folder / JOINED, b"")
     install_tls(folder, config.tls, keys / "farm.key", admission)
     make_private_folders(folder / config.data_dir)
     StateFile(folder / config.data_dir).save_first_listing(admission.site)

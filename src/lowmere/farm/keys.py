@@ -15,7 +15,6 @@ from lowmere.runtime.files import sync_folder, write_atomically
 from lowmere.runtime.pki.tls import TlsFiles
 
 INVITATION = "invitation"  # from the farm's token; it signs the card of each new mask key
-JOINED = "joined"  # empty. Release 0.3.0 wrote none, and would refuse a new key in farm.toml.
 
 
 class Rotations(Struct, frozen=True):
@@ -41,7 +40,6 @@ class KeyFiles:
     def __init__(self, secret: str, tls: TlsFiles) -> None:
         self._secret, self._tls = Path(secret), tls
         self.invitation = self._secret.with_name(INVITATION)
-        self.joined = self._secret.with_name(JOINED)
         self._rotations = self._secret.with_name("rotations")
         self._new_keys = self._secret.with_name("rotating")
 

@@ -26,7 +26,7 @@ LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
-    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
+    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown", "replaced"
 ]
 # No honest farm earns these rejections, so the sender is recorded as at fault, in these words.
 NAMED_FOR: dict[Reason, str] = {
@@ -110,7 +110,17 @@ class Rejected(Message, frozen=True):
 
 
 Fault = Literal[
-    "meter", "solar", "battery", "setpoint", "clock", "control", "check", "outcome", "disk", "logbook"
+    "meter",
+    "solar",
+    "battery",
+    "setpoint",
+    "clock",
+    "control",
+    "check",
+    "outcome",
+    "disk",
+    "logbook",
+    "duplicate",
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 

@@ -160,6 +160,7 @@ class Owner:
         """Serve one farm until its connection ends. Its update and its other messages come in here."""
         site_id = card.site_id
         if earlier := self._connections.get(site_id):
+            earlier.reject(Rejected(0, "replaced", "a newer connection has this farm's keys"))
             earlier.close()
         self._connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)

@@ -32,7 +32,6 @@ class Identity:
     timetable: Timetable  # checks rounds and their times
     replica_list: SignedReplicaList  # as it joined
     least_noise_kw: float = 0.0  # It takes no part in a sum with less.
-    joined_since_0_3: bool = False  # so a state that release 0.3.0 saved is from an earlier join
 
 
 class Saved(Struct, frozen=True):

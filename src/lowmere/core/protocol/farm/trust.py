@@ -1,6 +1,5 @@
 """What a farm believes, and on whose signature: the replica list, its own listing and the last outcome."""
 
-import contextlib
 import math
 
 from msgspec.structs import replace
@@ -10,7 +9,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.limits.scales import FALLBACK_LIFE
-from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.state import LAST_ATTEMPT, Clocks, Identity, Reaction, Saved
 from lowmere.core.protocol.messages import (
     Ack,
@@ -28,7 +27,6 @@ from lowmere.core.protocol.validation import (
     validate_outcome,
     validate_round,
 )
-from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import Keyring
 
 
@@ -40,21 +38,13 @@ def _for_this_join(saved: Saved, installed: Site, identity: Identity) -> Saved:
     card = identity.card
     if saved.invitation_key == card.invitation_key:
         return saved
-    if saved.invitation_key or (saved.outcome and identity.joined_since_0_3) or _names_another(saved, card):
+    if saved.invitation_key or saved.outcome or (saved.site and saved.site.site_id != card.site_id):
         saved = replace(saved, site=replace(installed, share_kw=0.0), bids={}, outlook=None, revised=None)
         saved = replace(saved, forgotten_share_kw=0.0, roster_share_kw=0.0)
-    # Release 0.3.0 saved no key, so even a share or a draw that names this farm may be from an earlier join.
+    # A join saves its listing with no key, so even one that names this farm may be from an earlier join.
     if saved.site and saved.site.share_kw > installed.share_kw:
         saved = replace(saved, site=replace(saved.site, share_kw=installed.share_kw))
     return replace(saved, drawn_as=None, invitation_key=card.invitation_key)
-
-
-def _names_another(saved: Saved, card: SignedMaskKey) -> bool:
-    """Whether the saved listing is another farm's, or the saved outcome another feeder's."""
-    with contextlib.suppress(Malformed):
-        if saved.outcome and decode(saved.outcome.body, Outcome).feeder_id != card.feeder_id:
-            return True
-    return saved.site is not None and saved.site.site_id != card.site_id
 
 
 class Trust:
