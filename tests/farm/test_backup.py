@@ -57,6 +57,10 @@ async def restart(rig, how):
         await rig.boot()
 
 
+async def refuse(backup_kwh):
+    raise OSError("does not answer")
+
+
 async def stall(rig, seconds):
     """The battery ignores every command for so long, and then only those under 2 kW."""
     until_s = rig.time_s + seconds
@@ -175,9 +179,6 @@ async def test_a_battery_just_above_its_reserve_keeps_the_share_through_crashes(
 
 
 async def test_the_margin_is_kept_from_when_the_inverter_stops_confirming_its_reserve(farm):
-    async def refuse(backup_kwh):
-        raise OSError("does not answer")
-
     rig = await farm(BACKUP_KWH + 5)
     await rig.run(3)
     assert "confirms a reserve of 40 kWh" in "".join(_now(await rig.program.describe()))
@@ -220,5 +221,8 @@ async def test_a_backup_of_the_whole_battery_fills_it_and_is_released_afterwards
         math.isfinite(step.battery_kw) for step in status.plan
     )
     rig.program.round_client.hear(SiteConfig(SITE, 5, 2))
+    confirm, rig.set_reserve = rig.set_reserve, refuse
     await rig.run(3)
+    rig.set_reserve = confirm
+    await rig.run(63)
     assert rig.reserve_kwh == 0

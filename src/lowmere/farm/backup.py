@@ -31,21 +31,23 @@ class BackupGuard:
         self.trouble = ""  # with the gauge
         self._driver = driver
         self._asked_kwh, self._asked_s = 0.0, -math.inf
+        self._has_failed = False  # to set it, when last asked
         self._gauge_kwh, self._sampled_s = math.nan, -math.inf
         self._measured_kwh = 0.0  # of discharge, since the gauge's figure last changed
 
     async def set_reserve(self, now_s: float, site: Site) -> None:
         """Have the inverter keep the backup. With no backup, its reserve is the farmer's own, and stays."""
-        is_due = site.backup_kwh > 0 and now_s >= self._asked_s + RESERVE_CHECK_S
+        is_due = (site.backup_kwh > 0 or self._has_failed) and now_s >= self._asked_s + RESERVE_CHECK_S
         if not is_due and site.backup_kwh == self._asked_kwh:
             return
         self._asked_kwh, self._asked_s = site.backup_kwh, now_s
         try:
             self.reserve_kwh = await self._driver.set_reserve(site.backup_kwh)
+            self._has_failed = False
         except Exception as error:  # A driver may be anyone's.
             if self.reserve_kwh:
                 log.warning("can't confirm the inverter's reserve, so a margin is kept: %s", error)
-            self.reserve_kwh = 0.0
+            self.reserve_kwh, self._has_failed = 0.0, True
 
     def margin_kwh(self, site: Site) -> float:
         """What is left unused above the backup: all that a late gauge and a slow battery can hide."""
