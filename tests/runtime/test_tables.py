@@ -77,6 +77,14 @@ def test_the_files_other_numbers_tell_a_decimal_from_thousands(tmp_path, other, 
     assert [kw for _, kw, _ in read(path)] == [expected, 2.5]
 
 
+def test_a_cell_or_a_row_may_repeat_the_columns_unit_but_give_no_other(tmp_path):
+    (path := tmp_path / "sites.csv").write_text("site_id,share_kw,time\n,[kW],\na,7.5 kW,2026-01-01\n")
+    assert [kw for _, kw, _ in read(path)] == [7.5]
+    path.write_text(f"{path.read_text()}b,7500 W,2026-01-01")
+    with pytest.raises(BadInput, match="row 4, column share_kw: '7500 W' is not"):
+        read(path)
+
+
 def test_a_file_over_the_limit_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(table, "MAX_BYTES", 10**6)
     (path := tmp_path / "sites.csv").write_text("\n" * (10**6 + 1))

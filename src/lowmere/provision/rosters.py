@@ -128,11 +128,13 @@ def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site
 
 
 def known_feeder(row: cells.Row, caps_kw: Mapping[str, float]) -> str:
-    """The row's feeder_id, which must be one of those in `caps_kw`."""
+    """The row's feeder_id, which must be one of those in `caps_kw`, in any letter case."""
     feeder_id = row.cells["feeder_id"]
-    if feeder_id not in caps_kw:
+    if feeder_id in caps_kw:
+        return feeder_id
+    if len(alike := [each for each in caps_kw if each.casefold() == feeder_id.casefold()]) != 1:
         raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
-    return feeder_id
+    return alike[0]
 
 
 def _flag(text: str) -> bool:

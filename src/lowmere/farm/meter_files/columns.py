@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from itertools import islice
 
 from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions, MeterRows, net_of_grid, reading
-from lowmere.runtime.tables.table import Table, column_key
+from lowmere.runtime.tables.table import Table, column_key, is_row_of_units
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
 _QUANTITY_WORDS = {
@@ -94,7 +94,7 @@ def _listed(names: Sequence[str]) -> str:
 
 def _with_units(header: list[str], first: list[str]) -> tuple[list[str], bool]:
     """The columns' names, each with its unit if the first row holds those, and whether it does."""
-    if any(column_key(cell) in UNITS for cell in first) and not any(cell[:1].isdigit() for cell in first):
+    if first and is_row_of_units(first):
         return [f"{name} {cell}" for name, cell in zip(header, first, strict=True)], True
     return header, False
 

@@ -1,6 +1,7 @@
 """The cells of rosters, tariffs and caps, by their columns' names."""
 
 import math
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import UTC, tzinfo
@@ -10,7 +11,7 @@ from typing import TypeVar
 
 from lowmere.core.grid.time import INTERVAL_S, time_at
 from lowmere.runtime.tables.table import BadInput as BadInput
-from lowmere.runtime.tables.table import Table, column_key, shortened
+from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, shortened
 from lowmere.runtime.tables.table import bad_cell as bad_cell
 from lowmere.runtime.tables.times import TimeReader, unix_times_s
 
@@ -34,7 +35,7 @@ class Row:
 
     def get(self, column: str, parse: Callable[[str], T]) -> T:
         """As `text`, for a figure. `parse` is given it with a decimal point, however the file writes it."""
-        return self.text(column, lambda text: parse(self.table.number(text)))
+        return self.text(column, lambda text: parse(self.table.number(_without_unit(text, column))))
 
     def bad(self, column: str, problem: object) -> BadInput:
         """The error for one of this row's cells."""
@@ -49,9 +50,17 @@ def read_table(path: Path, columns: Sequence[str]) -> Table:
 
 
 def rows_of(table: Table) -> Iterator[Row]:
-    """The table's rows."""
+    """The table's rows, without a first one of units."""
     keys = list(map(column_key, table.header))
-    return (Row(table, number, dict(zip(keys, cells, strict=True))) for number, cells in table.rows())
+    for index, (number, cells) in enumerate(table.rows()):
+        if index or cells[0] or not is_row_of_units(cells):
+            yield Row(table, number, dict(zip(keys, cells, strict=True)))
+
+
+def _without_unit(text: str, column: str) -> str:
+    """A cell without the unit that ends its column's name, such as the kW of `50 kW` in `share_kw`."""
+    unit = column.rpartition("_")[2]
+    return re.sub(rf"(?i) ?{unit}$", "", text) if unit in ("kw", "kwh", "s", "h") else text
 
 
 def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:

@@ -2,6 +2,7 @@
 
 import csv
 import re
+import unicodedata
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -11,7 +12,7 @@ from pathlib import Path
 from lowmere.errors import UserError
 from lowmere.runtime.tables.numbers import Ambiguous, decimal_mark_of, plain_number
 
-MAX_BYTES = 64 * 10**6  # three years of minutes, and what a farm's computer has memory for
+MAX_BYTES = 32 * 10**6  # two years of minutes, and what a farm's computer has memory for
 MAX_COLUMNS = 50_000  # Home Assistant's download has one for each hour.
 LONGEST_PREAMBLE = 30  # lines before the columns' names
 DELIMITERS = ",;\t|"
@@ -36,6 +37,11 @@ def shortened(text: str) -> str:
 def column_key(name: str) -> str:
     """A column's name without its case and punctuation, so that `Cap (kW)` is `cap_kw`."""
     return "_".join(re.findall(r"[^\W_]+", name.lower()))
+
+
+def is_row_of_units(cells: Sequence[str]) -> bool:
+    """Whether the row under a header may hold units, as it has no figure at all."""
+    return not re.search("[0-9]", "".join(cells))
 
 
 def read_text(path: Path) -> str:
@@ -94,7 +100,8 @@ class Table:
                 if end > number and "".join(raw).count(self.delimiter) >= width - 1:
                     raise csv.Error("it runs on into the next row")
                 cells = [cell.strip() for cell in raw]
-                if not any(cells) or cells == self.header or (cells[0][:1] == "#" and len(cells) != width):
+                is_comment = len(cells) != width and "".join(cells[:1]).startswith(("#", "```"))
+                if not any(cells) or cells == self.header or is_comment:
                     continue
                 yield number, cells if len(cells) == width else self._widened(number, cells)
         except csv.Error as error:
@@ -106,6 +113,9 @@ class Table:
 
         `1,500` and `1.500` go by the file's other numbers. If none tells, `else_decimal` makes them 1.5.
         """
+        if self._has_only_decimal_points and text.isascii() and text.replace(".", "", 1).isdigit():
+            return text
+        text = unicodedata.normalize("NFKC", text)
         try:
             return plain_number(text, None)
         except Ambiguous:
@@ -113,6 +123,10 @@ class Table:
             if not mark and else_decimal and (self.delimiter == ";" or "." in text):
                 mark = "," if "," in text else "."
             return plain_number(text, mark)
+
+    @cached_property
+    def _has_only_decimal_points(self) -> bool:
+        return self.delimiter == "," and '"' not in self.text
 
     @cached_property
     def _decimal_mark(self) -> str | None:
