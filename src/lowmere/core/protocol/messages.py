@@ -29,7 +29,7 @@ SUM_FORMAT = 4
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
-    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
+    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown", "replaced"
 ]
 # No honest farm earns these rejections, so the sender is recorded as at fault, in these words.
 NAMED_FOR: dict[Reason, str] = {
@@ -116,7 +116,17 @@ class Rejected(Message, frozen=True):
 
 
 Fault = Literal[
-    "meter", "solar", "battery", "setpoint", "clock", "control", "check", "outcome", "disk", "logbook"
+    "meter",
+    "solar",
+    "battery",
+    "setpoint",
+    "clock",
+    "control",
+    "check",
+    "outcome",
+    "disk",
+    "logbook",
+    "duplicate",
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
