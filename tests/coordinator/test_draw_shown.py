@@ -31,6 +31,7 @@ STATUS = LiveStatus(
     increment_kw=77.0,
     releases_awards=True,
     sold_kw=300.0,
+    allowance_kw=100.0,
     reserves_kw={"guard_kw": 60.0, "absent_kw": 0.0, "meter_excess_kw": 33.0},
 )
 
@@ -38,7 +39,9 @@ STATUS = LiveStatus(
 def feeder(last_mean_kw: float = 1000.0, **changes) -> FeederHealth:
     status = replace(STATUS, **changes)
     means = {NOW - 1: MeasuredInterval(900, last_mean_kw, CAP_KW), NOW: MeasuredInterval(60, 1111, CAP_KW)}
-    live = live_draw(DrawRecord(1, 25, 0.0, 900 * NOW + 60, status, means, ()), 1, 0.0, 900 * NOW + 60, CAP_KW)
+    live = live_draw(
+        DrawRecord(1, 25, 0.0, 900 * NOW + 60, status, means, ()), 1, 0.0, 900 * NOW + 60, CAP_KW
+    )
     orders = OrdersInForce(False, False, None)
     counts = dict.fromkeys(("refusals", "late", "silent", "in_fallback", "other_software"), 0)
     quiet = {"overdue": False, "last": None, "progress": None, "reports": ReportCounts(), **counts}
@@ -65,7 +68,7 @@ def test_a_draw_with_no_meter_is_marked_as_the_farms_sum_and_each_reserve_is_nam
 
 
 def test_no_room_is_shown_while_charging_is_held():
-    assert "room to charge: 300 kW is awarded for this quarter-hour" in _draw_lines(feeder().live, False)
+    assert "room to charge: 100 kW with no grant, 300 kW awarded" in _draw_lines(feeder().live, False)
     (room,) = (line for line in _draw_lines(feeder().live, True) if line.startswith("room to charge"))
     assert "charging is held" in room and "kW" not in room
 
@@ -75,16 +78,24 @@ def test_export_is_shown_as_export_and_is_an_alarm_above_the_cap(mean_kw, is_ala
     shown = feeder(mean_kw, draw_kw=mean_kw)
     assert f"EXPORTING {-mean_kw:.0f} kW" in next(_draw_lines(shown.live, False))
     text = "north: from 00:45 it exported a mean of 1754 kW, more than its cap of 1500 kW."
-    assert alarms_of(shown) == alarms_of(for_viewers(shown)) == ({"export_over_cap": text} if is_alarm else {})
+    assert (
+        alarms_of(shown) == alarms_of(for_viewers(shown)) == ({"export_over_cap": text} if is_alarm else {})
+    )
 
 
 @pytest.mark.parametrize("source", ["farms", "meters"])
 def test_nothing_that_a_viewer_is_shown_follows_the_draw_within_a_quarter_hour(source):
     step = {"draw_kw": 1520.0, "mean_kw": 1130.0, "cut": 0.2, "increment_kw": 0.0, "over_cap_s": 4.0}
-    step |= {"discharge_kw": 9.0, "discharge": 0.1, "reserves_kw": STATUS.reserves_kw | {"meter_excess_kw": 1.0}}
+    step |= {
+        "discharge_kw": 9.0,
+        "discharge": 0.1,
+        "reserves_kw": STATUS.reserves_kw | {"meter_excess_kw": 1.0},
+    }
     before, after = feeder(source=source), feeder(source=source, **step)
     assert before != after and for_viewers(before) == for_viewers(after)
-    assert for_viewers(after).live.now.draw_kw == 1000 and b"1520" not in msgspec.json.encode(for_viewers(after))
+    assert for_viewers(after).live.now.draw_kw == 1000 and b"1520" not in msgspec.json.encode(
+        for_viewers(after)
+    )
     assert "as the last quarter-hour's mean" in next(_draw_lines(for_viewers(after).live, False))
 
 
@@ -100,7 +111,9 @@ def test_status_says_what_the_reserves_take_and_when_meters_would_pay(import_kw,
     roster = Feeder("north", CAP_KW, sites)
     room = unseen_room(roster)
     assert room.total_kw == pytest.approx(sum(room.parts_kw.values()), abs=0.3)
-    (line,) = (each for each in _feeder_lines(replace(feeder(), unseen=room), False) if "reserves take" in each)
+    (line,) = (
+        each for each in _feeder_lines(replace(feeder(), unseen=room), False) if "reserves take" in each
+    )
     assert "guard" in line and "losses 44 kW" in line and ("would pay" in line) == pays
     assert unseen_room(replace(roster, metered=True)) is None
     assert unseen_room(replace(roster, metered=True, meters=1)) == room

@@ -213,7 +213,7 @@ def test_a_cap_that_no_round_has_checked_voids_the_awards_and_the_last_rounds_wo
         coop.ask("caps", "add", "feeder", 400)
         expect(safety).to_contain_text("under a higher cap than the one in force")
         expect(safety).to_contain_text("At 50% of the cap now")
-        expect(signal).to_contain_text("The fallback allowance only")
+        expect(signal).to_contain_text("None is awarded")
         assert "under the EARLIER cap" in coop.run("status").stdout
 
 

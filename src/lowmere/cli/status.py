@@ -160,10 +160,11 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         yield f"reserved now: {'; '.join(reserves)}"
     if is_charging_held:
         yield "room to charge: none, since charging is held until `lowmere replicas confirm`"
-    elif now.firm_only or now.bold_room_kw is None:
-        yield "room to charge: the fallback allowance only"
+    elif now.bold_room_kw is None:
+        yield "room to charge: none is awarded while farms keep to their shares"
     else:
-        yield f"room to charge: {now.bold_room_kw:.0f} kW is awarded for this quarter-hour"
+        awarded = "and no award is released" if now.firm_only else f"{now.bold_room_kw:.0f} kW awarded"
+        yield f"room to charge: {now.firm_room_kw:.0f} kW with no grant, {awarded}"
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     if now.meters or now.source == "meters":
         meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]

@@ -268,6 +268,7 @@ class FeederController:
             discharge=max(sent.decision.discharge, 0.0) if sent else 0.0,
             releases_awards=bool(sent and sent.decision.releases_awards),
             sold_kw=self._sold_kw[_slot(now_s)],
+            allowance_kw=self._allowance_kw[_slot(now_s)],
             reserves_kw=sent.reserves_kw if sent else {},
             absent_farms=int(np.count_nonzero(self._sum.absent)) if self._sum and not self.is_metered else 0,
         )

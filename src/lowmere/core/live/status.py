@@ -39,4 +39,5 @@ class LiveStatus(Struct, frozen=True):
     releases_awards: bool = False
     sold_kw: float = 0.0  # the room that the last round sold in this interval
     reserves_kw: dict[str, float] = {}  # by name; none with two meters
+    allowance_kw: float = 0.0  # the most that all batteries may charge in this interval with no grant
     absent_farms: int = 0  # from the live sum of draws

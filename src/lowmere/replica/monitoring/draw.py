@@ -55,7 +55,9 @@ class DrawNow(Struct, frozen=True):
     discharge_kw: float | None  # that it asked for
     response_s: float  # that the signal allows for batteries to answer it
     firm_only: bool  # No award is released, so farms have only their fallback allowance.
-    bold_room_kw: float | None  # the awards for this interval; None if the cap or an order has voided them
+    # What all batteries may charge in this interval; None if a lower cap or an order has voided it.
+    firm_room_kw: float | None  # by their fallback allowances
+    bold_room_kw: float | None  # by their awards
     is_mean: bool = False  # `draw_kw` is the last whole interval's mean, as viewers are shown it.
 
 
@@ -172,6 +174,7 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         discharge_kw=status.discharge_kw if is_sent else None,
         response_s=status.response_s,
         firm_only=not status.releases_awards,
+        firm_room_kw=status.allowance_kw,
         bold_room_kw=status.sold_kw,
     )
 

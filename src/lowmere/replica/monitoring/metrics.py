@@ -99,6 +99,7 @@ DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that
     "signal_discharge_watts": ("The discharge that it asked for.", lambda now: _watts(now.discharge_kw)),
     "response_seconds": ("That the signal allows for batteries to answer it.", lambda now: now.response_s),
     "firm_only": ("1 if no award is released, only the fallback allowance.", lambda now: now.firm_only),
+    "firm_room_watts": ("What all batteries may charge with no grant.", lambda now: _watts(now.firm_room_kw)),
     "bold_room_watts": ("The awards for this interval.", lambda now: _watts(now.bold_room_kw)),
 }
 LAST_ROUND: Gauges[LastRound] = {

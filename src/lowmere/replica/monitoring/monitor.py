@@ -329,7 +329,7 @@ class Monitor:
         fence, orders = owner[1] if owner else None, feeder.orders
         live = live_draw(record, fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
         if live.now and (feeder.is_cap_unchecked or orders.to_share or orders.shares_until_round):
-            live = replace(live, now=replace(live.now, bold_room_kw=None))
+            live = replace(live, now=replace(live.now, firm_room_kw=None, bold_room_kw=None))
         return replace(feeder, live=live)
 
     async def _last_decision(self, client: Client, feeder_id: str, round: int) -> _LastDecision | None:

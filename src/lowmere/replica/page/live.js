@@ -120,8 +120,11 @@ const row = (words, value_kw) => h("p.row", h("span", words), h("b", kw(value_kw
 
 function roomToCharge(now, isHeld) {
   if (isHeld) return h("p.warn", "None, since charging is held.");
-  if (now.firm_only || now.bold_room_kw === null) return h("p", "The fallback allowance only.");
-  return row("Awarded", now.bold_room_kw);
+  if (now.bold_room_kw === null) return h("p", "None is awarded while farms keep to their shares.");
+  return [
+    row("With no grant", now.firm_room_kw),
+    now.firm_only ? h("p.warn", "No award is released.") : row("Awarded", now.bold_room_kw),
+  ];
 }
 
 function showSignal({ now, alarms }, unseen, isHeld) {
