@@ -61,10 +61,12 @@ class FeederModel:
         self.delay_s = np.full(farms, delay_s)
         # Its battery does nothing; it hears nothing; its line is down; its computer is.
         self.is_stalled, self.is_deaf, self.is_cut_off, self.is_off = np.zeros((4, farms), bool)
+        self.is_mute = np.zeros(farms, bool)  # It hears, but sends no report.
         self.hides = np.zeros(farms, bool)  # It reports the least that it can.
         self.meters, self.enrolled = dict.fromkeys(meters, sound), meters if enrolled is None else enrolled
         self.noise, self.meter_late_s, self.late_reports = noise, 0, 0.0
         self.meter_period_s, self.meter_gain = 5, 1.0
+        self.usual_rise = 1.0  # a farm's declared peak, over the load that it had at first
         self.has_owner, self.response_s = True, response_s
         self.draws_kw, self.charged_kw, self.caps_kw, self.told = [], [], [], set()
         self.power_kw, self.decision, self.decided_s = np.zeros(farms), None, -math.inf
@@ -95,14 +97,14 @@ class FeederModel:
             Site(f"farm-{n:03}", CAP_KW / len(self.want), Battery(4 * kw, kw, 1.0, 0.0), import_kw, 0.0)
             for n, (kw, import_kw) in enumerate(zip(self.battery_kw, self.import_kw, strict=True))
         )
-        feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=0.0)
+        self.feeder = feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=0.0)
         self.live.follow(CapsInForce(feeder, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(self.cap_kw))))
 
     def decide(self, award_kw=None, sold_kw=None):
-        """A round's outcome. Each farm has declared the load that it had at first."""
+        """A round's outcome."""
         if award_kw is not None:
             self.award_kw[:] = award_kw / len(self.award_kw)
-        usual_kw = dict(zip(self.live.site_ids, self._usual_kw.tolist(), strict=True))
+        usual_kw = dict(zip(self.live.site_ids, (self.usual_rise * self._usual_kw).tolist(), strict=True))
         state = CheckState(
             peaks={site_id: pack(np.full(DAY_PARTS, kw)) for site_id, kw in usual_kw.items()},
             highest_kw=usual_kw,
@@ -162,7 +164,9 @@ class FeederModel:
         if not self._sum or not self._sum.ranges.equals(ranges):
             self._sum = PlainSum(ranges, 0.005 * CAP_KW, self.rng)
         kw = np.where(self.hides, -1e6, self._sampled[:, ranges.quantity])
-        kw[self.is_cut_off | self.is_off | (self.rng.random(len(kw)) < self.late_reports)] = np.nan
+        kw[self.is_cut_off | self.is_off | self.is_mute | (self.rng.random(len(kw)) < self.late_reports)] = (
+            np.nan
+        )
         if not (reading := self._sum.tick(tick, self.now_s, kw)):
             return
         self.live.read_sum(self.now_s, reading)

@@ -1,133 +1,17 @@
-"""The owner's live loop against a simple feeder, one of whose meters fails at every kind of moment."""
+"""The live loop on a metered feeder, one of whose meters fails at every kind of moment."""
 
 from collections import deque
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
-from lowmere.core.grid.arrays import pack
-from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.for_feedback import feedback_inputs
-from lowmere.core.limits.settings import HOLDING_LEVEL
-from lowmere.core.limits.state import CheckState
-from lowmere.core.live.controller import FeederController
-from lowmere.core.live.interface import CapsInForce, RoundChecked
-from lowmere.core.live.reconciliation import Reconciliation
-from lowmere.core.protocol.signal import LIFE_S
+from lowmere.core.grid.arrays import unpack
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
 from tests.open_bugs import still_open
 
-CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge
-FIRST = 20_000 * DAY
-SETTLED = Reconciliation()
-
-
-class Plant:
-    """Load that is 30% over its usual level, so that bold charging alone would put the feeder at 115%."""
-
-    def __init__(self, reconciliation=SETTLED, load_kw=1.3 * IDLE_KW, hungry=1.0, goes_by=2, noise=0.01):
-        self.live, self.load_kw, self.hungry, self.noise = FeederController(), load_kw, hungry, noise
-        outlook = RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
-        self.live.follow(CapsInForce(Feeder("f", CAP_KW, (), metered=True, meters=goes_by), outlook))
-        self.decide(reconciliation)
-        self.now_s, self.level, self.expires_s = FIRST * 900.0, None, 0.0
-        self.draws_kw, self.charged_kw, self.firm_only, self.told = [], [], False, set()
-        self.meters = {"main": lambda kw: kw, "second": lambda kw: kw}
-        self.late_s, self._on_the_way, self._rngs = 5, deque(), {}
-
-    def decide(self, reconciliation):
-        rows = np.outer([IDLE_KW, BOLD_KW, BOLD_KW - FIRM_KW, FIRM_KW], np.ones(DAY))
-        self.live.follow(
-            RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows), reconciliation=reconciliation)))
-        )
-
-    def run(self, seconds):
-        for _ in range(seconds // 5):
-            self.charged_kw.append(self._battery_kw())
-            self.draws_kw.append(self.load_kw + self.charged_kw[-1])
-            for name, spoil in self.meters.items():
-                rng = self._rngs.setdefault(name, np.random.default_rng(len(self._rngs)))
-                kw = spoil(self.draws_kw[-1] * (0.99 + self.noise * rng.normal()))
-                if kw is not None:
-                    self._on_the_way.append((name, self.now_s, kw))
-            while self._on_the_way and self._on_the_way[0][1] + self.late_s <= self.now_s:
-                self.live.read(self.now_s, *self._on_the_way.popleft())
-            if sent := self.live.tick(self.now_s):
-                (self.level, self.firm_only), self.expires_s = sent, self.now_s + LIFE_S
-            self.told |= set(self.live.alarms(self.now_s))
-            self.now_s += 5
-        return self
-
-    def with_second(self, is_there):
-        if not is_there:
-            del self.meters["second"]
-        return self
-
-    @property
-    def has_signal(self):
-        return self.level is not None and self.now_s < self.expires_s
-
-    @property
-    def is_on_firm(self):
-        return not self.has_signal or self.firm_only
-
-    @property
-    def worst_mean_kw(self):
-        return np.reshape(self.draws_kw, (-1, 180)).mean(1).max()
-
-    def _battery_kw(self):
-        """On firm they give nothing back, unlike real farms, so that the loop alone must keep the cap."""
-        if not self.has_signal:
-            return self.hungry * FIRM_KW
-        span_kw = FIRM_KW if self.firm_only else BOLD_KW
-        level = 1.0 if self.level > HOLDING_LEVEL else self.level
-        return level * (self.hungry * span_kw if level > 0 else 0.7 * self.load_kw)
-
-
-def test_sound_meters_keep_the_feeder_just_under_its_cap():
-    plant = Plant().run(2700)
-    assert np.mean(plant.draws_kw[180:]) > 0.975 * CAP_KW and plant.worst_mean_kw < CAP_KW
-    assert not plant.told
-
-
-@pytest.mark.parametrize("goes_by", [1, 2])
-def test_one_meter_releases_nothing_beyond_firm_and_the_operator_is_told(goes_by):
-    plant = Plant(goes_by=goes_by).with_second(False).run(900)
-    assert max(plant.charged_kw) == FIRM_KW and plant.live.status(plant.now_s).firm_only
-    assert {each.kind for each in plant.told} == {AlarmKind.SECOND_METER_MISSING}
-    assert not plant.run(900).live.metering(FIRST + 2).is_reading
-
-
-def test_one_meter_still_scales_firm_charging_down():
-    plant = Plant(load_kw=900.0).with_second(False).run(1800)
-    assert plant.worst_mean_kw < CAP_KW and 50 < np.mean(plant.charged_kw[180:]) < 100
-
-
-def test_the_return_of_the_second_meter_does_not_release_all_of_bold_at_once():
-    plant = Plant().with_second(False).run(300)
-    plant.meters["second"] = lambda kw: kw
-    assert not plant.run(600).is_on_firm and max(plant.draws_kw) < 1.02 * CAP_KW
-
-
-def test_a_short_silence_of_both_meters_costs_only_its_own_length():
-    plant = Plant(hungry=0.0).run(300)
-    sound, plant.meters = plant.meters, {}
-    plant.run(15).meters = sound
-    plant.run(60).hungry = 1.0
-    assert np.mean(plant.run(180).draws_kw[-24:]) > 0.95 * CAP_KW and not plant.told
-
-
-@pytest.mark.parametrize("has_second", [True, False])
-@pytest.mark.parametrize("hungry", [1.0, 0.3, 0.0])
-def test_a_sudden_load_is_answered_within_30_s_whether_or_not_batteries_were_charging(hungry, has_second):
-    plant = Plant(hungry=hungry).with_second(has_second).run(1200)
-    plant.load_kw = 1.15 * CAP_KW
-    assert plant.run(35).draws_kw[-1] < CAP_KW
-    assert np.mean(plant.run(300).draws_kw[-60:]) < CAP_KW
-
-
+ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
+MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
 FAILURES = {
     "silent": lambda kw: None,
     "stuck": lambda kw: 900.0,
@@ -142,78 +26,107 @@ FAILURES = {
 }
 
 
-def blames_main(plant):
-    return any("feeder meter main" in each.text for each in plant.live.alarms(plant.now_s))
+def after(seconds, has_second=True, **options):
+    """A feeder whose meters read 1% low, with 1% of noise, and 5 s late."""
+    feeder = FeederModel(**{"noise": 0.01, "meters": BOTH[: 1 + has_second], "enrolled": BOTH} | options)
+    feeder.meter_gain, feeder.meter_late_s = 0.99, 5
+    feeder.run(seconds)
+    return feeder
+
+
+def blames_main(feeder):
+    return "feeder meter main" in feeder.alarm_text
+
+
+def test_sound_meters_keep_the_feeder_just_under_its_cap():
+    feeder = after(2700)
+    assert np.mean(feeder.draws_kw[900:]) > 0.975 * CAP_KW and feeder.worst_mean < 1
+    assert not feeder.told
+
+
+def test_one_meter_of_two_releases_no_award_and_the_operator_is_told():
+    feeder = after(900, has_second=False)
+    assert 0.95 * ALLOWANCE_KW < max(feeder.charged_kw) < ALLOWANCE_KW and not feeder.status.releases_awards
+    assert feeder.told == {AlarmKind.SECOND_METER_MISSING}
+
+
+def test_one_meter_of_two_still_holds_farms_under_their_allowances():
+    feeder = after(1800, has_second=False, load_kw=900.0)
+    assert feeder.worst_mean < 1 and 50 < np.mean(feeder.charged_kw[900:]) < 100
+
+
+def test_the_return_of_the_second_meter_releases_only_the_headroom():
+    feeder = after(300, has_second=False, noise=0.001)
+    feeder.meters["second"] = sound
+    assert feeder.run(600).max() < 1.02 and feeder.releases_awards
+
+
+def test_a_short_silence_of_both_meters_costs_only_its_own_length():
+    feeder = after(1)
+    feeder.want[:] = 0
+    feeder.run(300)
+    meters, feeder.meters = feeder.meters, {}
+    feeder.run(15)
+    feeder.meters = meters
+    feeder.run(60)
+    feeder.want[:] = 1
+    assert feeder.run(180)[-120:].mean() > 0.95 and not feeder.told
+
+
+@pytest.mark.parametrize("has_second", [True, False])
+@pytest.mark.parametrize("want", [1.0, 0.3, 0.0])
+def test_a_sudden_load_is_answered_within_30_s_whether_or_not_batteries_were_charging(want, has_second):
+    feeder = after(1, has_second, noise=0.001)
+    feeder.want[:] = want
+    feeder.run(1200)
+    feeder.set_load(1.15 * CAP_KW)
+    assert feeder.run(35)[-1] < 1 and feeder.run(300).mean() < 1
 
 
 @pytest.mark.parametrize("how", FAILURES)
-@pytest.mark.parametrize("into_s", [0, 5, 20, 60, 400, 850, 880, 895])
+@pytest.mark.parametrize("into_s", MOMENTS)
 def test_a_failing_meter_causes_no_breach_while_the_other_is_sound(how, into_s):
-    plant = Plant().run(900 + into_s)
-    plant.meters["main"] = FAILURES[how]
-    assert plant.run(2700 - into_s).worst_mean_kw < CAP_KW and min(plant.charged_kw) >= 0
-    assert not any("second" in each.text for each in plant.told)
-    assert blames_main(plant) or how == "frozen"  # which shows only once the draw changes
+    feeder = after(900 + into_s)
+    feeder.meters["main"] = FAILURES[how]
+    feeder.run(2700 - into_s)
+    assert feeder.worst_mean < 1 and "second" not in feeder.alarm_text
+    assert blames_main(feeder) or how == "frozen"  # which shows only once the draw changes
 
 
 @pytest.mark.parametrize("how", FAILURES)
-@pytest.mark.parametrize("into_s", [0, 5, 20, 60, 400, 850, 880, 895])
-def test_a_lone_failing_meter_sends_farms_to_firm_before_any_breach(how, into_s):
-    plant = Plant(goes_by=1).with_second(False).run(900 + into_s)
-    fails_alone_without_a_breach(plant, how, into_s)
-
-
-@pytest.mark.parametrize("how", FAILURES)
-@pytest.mark.parametrize("into_s", [0, 5, 20, 60, 400, 850, 880, 895])
-def test_so_does_one_that_fails_under_the_bold_allowance_as_the_other_is_lost(how, into_s):
-    plant = Plant().run(900 + into_s)
-    assert plant.charged_kw[-1] > FIRM_KW
-    fails_alone_without_a_breach(plant.with_second(False), how, into_s)
-
-
-def fails_alone_without_a_breach(plant, how, into_s):
-    plant.meters["main"] = FAILURES[how]
-    assert plant.run(45).is_on_firm
-    since = len(plant.charged_kw)
-    assert plant.run(2700 - 45 - into_s).is_on_firm and plant.worst_mean_kw < CAP_KW
-    assert max(plant.charged_kw[since:]) <= FIRM_KW
-    shown_kw = plant.live.status(plant.now_s).draw_kw
-    is_misled = shown_kw is None or shown_kw != pytest.approx(plant.draws_kw[-1], rel=0.1)
-    assert is_misled, "a fault that leaves the loop a true reading proves nothing"
-
-
-@pytest.mark.parametrize("how", ["silent", "stuck"])
-@pytest.mark.parametrize("into_s", [0, 5, 20, 60, 400, 850, 880, 895])
-def test_the_signal_is_withdrawn_when_a_lone_meter_stops(how, into_s):
-    plant = Plant(goes_by=1).with_second(False).run(900 + into_s)
-    plant.meters["main"] = FAILURES[how]
-    assert not plant.run(45).has_signal
-    assert not plant.run(2700 - 45 - into_s).has_signal and plant.worst_mean_kw < CAP_KW
+@pytest.mark.parametrize("into_s", MOMENTS)
+@pytest.mark.parametrize("had_second", [True, False])
+def test_a_meter_that_fails_with_no_other_reporting_releases_no_award(how, into_s, had_second):
+    feeder = after(900 + into_s, had_second)
+    assert (feeder.charged_kw[-1] > ALLOWANCE_KW) == had_second
+    feeder.meters = {"main": FAILURES[how]}
+    feeder.run(45)
+    since = len(feeder.charged_kw)
+    feeder.run(2700 - 45 - into_s)
+    assert feeder.worst_mean < 1 and max(feeder.charged_kw[since:]) <= ALLOWANCE_KW
+    assert not (feeder.has_signal and how in ("silent", "stuck"))
 
 
 @pytest.mark.parametrize("how", [each for each in FAILURES if each != "frozen"])
-def test_it_raises_an_alarm_and_is_used_again_once_it_is_sound(how):
-    plant = Plant().run(1200)
-    plant.meters["main"] = FAILURES[how]
-    assert "main" in plant.run(120).live.alarms(plant.now_s)[0].text
-    plant.meters["main"] = lambda kw: kw
-    assert not plant.run(120).is_on_firm and not plant.live.alarms(plant.now_s)
+def test_a_failing_meter_raises_an_alarm_and_is_used_again_once_it_is_sound(how):
+    feeder = after(1200)
+    feeder.meters["main"] = FAILURES[how]
+    feeder.run(120)
+    assert blames_main(feeder)
+    feeder.meters["main"] = sound
+    feeder.run(120)
+    assert feeder.releases_awards and not feeder.alarm_text
 
 
-@pytest.mark.parametrize("step", [0.08, -0.08])
-def test_a_frozen_meter_is_found_after_one_step_of_8_percent(step):
-    plant = Plant().run(1200)
-    plant.meters["main"] = FAILURES["frozen"]
-    plant.run(30).load_kw += step * CAP_KW
-    assert "main does not follow" in plant.run(120).live.alarms(plant.now_s)[0].text and plant.is_on_firm
-
-
-def test_a_frozen_meter_is_found_once_the_draw_changes_though_the_two_stay_close():
-    plant = Plant().run(1200)
-    plant.meters["main"] = FAILURES["frozen"]
-    for step_kw in 45, -90, 90, -45:
-        plant.run(30).load_kw += step_kw
-    assert "main does not follow" in plant.run(60).live.alarms(plant.now_s)[0].text and plant.is_on_firm
+@pytest.mark.parametrize("steps_kw", [[80], [-80], [45, -90, 90, -45]])
+def test_a_frozen_meter_is_found_once_the_load_changes(steps_kw):
+    feeder = after(1200)
+    feeder.meters["main"] = FAILURES["frozen"]
+    for step_kw in steps_kw:
+        feeder.run(30)
+        feeder.other_kw += step_kw
+    feeder.run(120)
+    assert "main does not follow" in feeder.alarm_text and not feeder.releases_awards
 
 
 @pytest.mark.parametrize(
@@ -222,64 +135,53 @@ def test_a_frozen_meter_is_found_once_the_draw_changes_though_the_two_stay_close
 def test_a_meter_that_jumps_about_causes_no_breach_by_making_a_steady_one_seem_frozen(
     load_kw, every_s, gains
 ):
-    plant = Plant(load_kw=load_kw, noise=0.0001).run(900)
-    plant.meters["main"] = lambda kw: kw * gains[int(plant.now_s // every_s) % 2]
-    assert plant.run(1800).worst_mean_kw < CAP_KW
+    feeder = after(900, load_kw=load_kw, noise=0.0001)
+    feeder.meters["main"] = lambda kw: kw * gains[int(feeder.now_s // every_s) % 2]
+    feeder.run(1800)
+    assert feeder.worst_mean < 1
 
 
 @pytest.mark.parametrize("frozen_kw", [700, 960])
 def test_a_meter_that_is_frozen_low_releases_nothing_when_the_sound_one_falls_silent(frozen_kw):
-    """With no signal, farms keep to what the last one had withheld."""
-    plant, rng = Plant(load_kw=900).run(900), np.random.default_rng(0)
-    plant.meters["main"] = lambda _: frozen_kw + 0.01 * rng.random()
-    for plant.load_kw in 900, 1100, 900:
-        plant.run(300)
-    assert plant.charged_kw[-1] < FIRM_KW / 2 and plant.live.status(plant.now_s).meters["main"] == "frozen"
-    plant.with_second(False)
-    while plant.run(5).has_signal:
-        assert plant.draws_kw[-1] < 1.02 * CAP_KW and len(plant.draws_kw) < 720
-    assert plant.run(300).live.status(plant.now_s).meters["main"] == "frozen" and not plant.has_signal
+    feeder = after(900, load_kw=900)
+    feeder.meters["main"] = lambda _: frozen_kw + 0.01 * feeder.rng.random()
+    for load_kw in 900, 1100, 900:
+        feeder.set_load(load_kw)
+        feeder.run(300)
+    assert feeder.status.meters["main"] == "frozen"
+    del feeder.meters["second"]
+    assert feeder.run(900).max() < 1.02 and feeder.status.meters["main"] == "frozen" and not feeder.has_signal
 
 
 @pytest.mark.parametrize("has_second", [True, False])
 @pytest.mark.parametrize("how", ["half", "reversed", "15% low", "a third"])
-def test_one_that_failed_while_the_draw_was_too_small_to_show_it(how, has_second):
-    plant = Plant(load_kw=20.0, hungry=0.0).with_second(has_second).run(300)
-    plant.meters["main"] = FAILURES[how]
-    plant.run(600).load_kw, plant.hungry = 1.3 * IDLE_KW, 1.0
-    assert plant.run(1800).worst_mean_kw < CAP_KW
-    assert blames_main(plant) if has_second else plant.is_on_firm
+def test_a_meter_that_failed_while_the_draw_was_too_small_to_show_it_causes_no_breach(how, has_second):
+    feeder = after(1, has_second)
+    feeder.want[:], feeder.other_kw = 0, -630.0
+    feeder.run(299)
+    feeder.meters["main"] = FAILURES[how]
+    feeder.run(600)
+    feeder.want[:], feeder.other_kw = 1, 0.0
+    feeder.run(1800)
+    assert feeder.worst_mean < 1 and (blames_main(feeder) if has_second else not feeder.releases_awards)
 
 
 @pytest.mark.parametrize("how", ["15% low", "a phase lost", "a third", "reversed"])
-def test_one_that_fails_during_a_silence(how):
-    plant = Plant().run(1000)
-    plant.meters["main"] = FAILURES["silent"]
-    plant.run(20).meters["main"] = FAILURES[how]
-    assert blames_main(plant.run(120)) and plant.run(1560).worst_mean_kw < CAP_KW
+def test_a_meter_that_fails_during_its_own_silence_is_found(how):
+    feeder = after(1000)
+    for failure, seconds in ("silent", 20), (how, 120):
+        feeder.meters["main"] = FAILURES[failure]
+        feeder.run(seconds)
+    assert blames_main(feeder) and feeder.run(1560).any() and feeder.worst_mean < 1
 
 
 def test_a_meter_that_reads_nine_times_too_high_is_not_believed_again_at_a_low_draw():
-    plant = Plant().run(900)
-    plant.meters["main"] = FAILURES["nine times"]
-    plant.run(900).load_kw, plant.hungry = 150.0, 0.0
-    assert min(plant.run(1800).charged_kw) >= 0 and plant.live.measured_kw(FIRST + 4).max() < CAP_KW
-
-
-def test_a_new_owner_does_not_blame_the_meter_when_the_last_owners_signal_lapses():
-    live = Plant().live
-    for index, kw in enumerate([980.0, 979.0, 620.0, 621.0, 622.0, 623.0, 624.0, 780.0]):
-        for name in "main", "second":
-            live.read(300.0 + 5 * index, name, 300.0 + 5 * index, kw)
-        assert live.status(300.0 + 5 * index).meters == {"main": None, "second": None}
-
-
-def test_a_new_owner_waits_a_moment_for_the_second_meter():
-    live = Plant().live
-    live.read(300.0, "main", 300.0, 980.0)
-    assert live.tick(300.0) is None
-    live.read(300.5, "second", 300.5, 980.0)
-    assert not live.tick(300.5).firm_only
+    feeder = after(900)
+    feeder.meters["main"] = FAILURES["nine times"]
+    feeder.run(900)
+    feeder.want[:], feeder.other_kw = 0, -500.0
+    feeder.run(1810)
+    assert min(feeder.charged_kw) >= 0 and unpack(feeder.live.measured(FIRST + 4).draw_kw).max() < CAP_KW
 
 
 @pytest.mark.parametrize("period_s", [1, 5])
@@ -289,76 +191,114 @@ def test_sound_meters_raise_no_alarm_on_steady_spiky_or_exporting_feeders(
     mean_kw, spike_kw, noises, period_s
 ):
     """They are 2% apart, and one is 3 s behind the other without saying so."""
-    live, rng, seconds = Plant().live, np.random.default_rng(1), 2 * 3600
-    is_on = np.cumsum(rng.random(seconds) < 1 / 20) % 2
-    draw_kw = mean_kw + spike_kw * is_on
+    live, rng, seconds = FeederModel().live, np.random.default_rng(1), 2 * 3600
+    draw_kw = mean_kw + spike_kw * (np.cumsum(rng.random(seconds) < 1 / 20) % 2)
     for second in range(3, seconds, period_s):
-        for name, gain, noise, lag in zip("ab", (0.99, 1.01), noises, (0, 3), strict=True):
+        for name, gain, noise, lag in zip(BOTH, (0.99, 1.01), noises, (0, 3), strict=True):
             live.read(second, name, second, draw_kw[second - lag] * rng.normal(gain, noise))
-        assert not live.tick(second).firm_only and not live.alarms(second)
+        assert live.tick(second).releases_awards and not live.status(second).alarms
 
 
-def test_a_late_meter():
-    plant = Plant().run(1200)
-    plant.late_s = 60
-    assert not plant.run(30).has_signal and not plant.run(570).has_signal
-    assert "late" in plant.live.alarms(plant.now_s)[0].text
+def test_a_new_owner_waits_a_moment_for_the_second_meter():
+    live, now_s = FeederModel().live, FIRST * 900.0
+    live.read(now_s, "main", now_s, 980.0)
+    assert not live.is_due(now_s)
+    live.read(now_s + 0.5, "second", now_s + 0.5, 980.0)
+    assert live.is_due(now_s + 0.5) and live.tick(now_s + 0.5).releases_awards
 
 
-def test_with_two_meters_the_higher_counts_and_one_may_fail():
-    plant = Plant()
-    plant.meters = {"low": lambda kw: 0.9 * kw, "main": lambda kw: kw}
-    assert plant.run(1800).worst_mean_kw < CAP_KW
-    plant.meters["low"] = FAILURES["half"]
-    assert not plant.run(1800).is_on_firm and plant.worst_mean_kw < CAP_KW
+def test_late_meters_give_no_signal():
+    feeder = after(1200)
+    feeder.meter_late_s = 60
+    feeder.run(40)
+    assert not feeder.has_signal and feeder.run(560).max() < 1 and not feeder.has_signal
+    assert "late" in feeder.alarm_text
 
 
-def test_a_meter_that_the_farms_contradict_is_not_used():
-    plant = Plant().run(900)
-    plant.decide(replace(SETTLED, short_kw=300.0))
-    assert plant.run(5).is_on_firm
+@pytest.mark.parametrize("is_taken_over", [False, True])
+@pytest.mark.parametrize("gain", [0.5, 2 / 3, 0.9])
+def test_the_lower_of_two_meters_releases_no_award_once_the_other_is_gone(gain, is_taken_over):
+    feeder = after(1200)
+    feeder.meters["second"] = lambda kw: gain * kw
+    feeder.run(1500)
+    assert "second reads less than another" in feeder.alarm_text and feeder.releases_awards
+    del (feeder.change_owner() if is_taken_over else feeder).meters["main"]
+    feeder.run(1800)
+    assert not feeder.releases_awards and feeder.worst_mean < 1 and blames_main(feeder)
 
 
-def test_an_interval_over_the_cap_is_shown():
-    plant = Plant(load_kw=5 * CAP_KW).run(910)
-    (alarm,) = plant.live.metering(FIRST + 1).alarms
-    assert "the cap of 1000 kW was breached: from 00:00" in alarm.text
+def test_sound_meters_are_steered_by_again_once_a_false_high_one_is_revoked():
+    feeder = FeederModel(meters=(*BOTH, "false"))
+    feeder.meters["false"] = lambda kw: 1.5 * kw
+    assert feeder.run(900)[-60:].max() < 0.7
+    feeder.live.enrol(BOTH)
+    assert feeder.run(90)[-10:].min() > 0.95 and not feeder.alarm_text
 
 
-def test_a_reading_that_came_after_the_last_tick_is_not_taken_for_silence():
-    plant = Plant().run(900)
-    plant.meters["main"] = FAILURES["15% low"]
-    plant.run(120).live.read(plant.now_s, "main", plant.now_s, 0.85 * plant.draws_kw[-1])
-    (alarm,) = plant.live.metering(FIRST + 1).alarms
-    assert "main reads less than another meter" in alarm.text
+@pytest.mark.parametrize("has_second", [True, False])
+@pytest.mark.parametrize("how", ["half", "a phase lost"])
+def test_a_new_owner_does_not_go_by_a_meter_that_fell(how, has_second):
+    feeder = after(1200)
+    feeder.meters = {"main": FAILURES[how]} | ({"second": sound} if has_second else {})
+    feeder.run(300)
+    feeder.change_owner().run(1200)
+    assert feeder.worst_mean < 1 and feeder.releases_awards == has_second
+    assert ("main" if has_second else "second") in feeder.alarm_text
+
+
+@pytest.mark.parametrize("has_second", [True, False])
+@pytest.mark.parametrize("part", [1 / 3, 1 / 2, 2 / 3])
+@pytest.mark.parametrize("over_s", [2, 3, 5])
+def test_a_fall_that_is_spread_over_several_readings_a_second_apart_causes_no_breach(
+    part, over_s, has_second
+):
+    feeder = FeederModel()
+    feeder.meter_period_s = 1
+    feeder.run(1200)
+    times_s = [feeder.now_s, feeder.now_s + over_s]
+    feeder.meters = {"main": lambda kw: kw * np.interp(feeder.now_s, times_s, [1, part])}
+    feeder.meters |= {"second": sound} if has_second else {}
+    feeder.run(1500)
+    assert feeder.releases_awards == has_second and feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("wild_kw", [2.1e6, -2.1e6, 1.7e308])
+def test_one_impossible_reading_changes_neither_the_signal_nor_the_hours_means(wild_kw):
+    feeder = after(1000)
+    feeder.meters["main"] = lambda kw: wild_kw
+    feeder.run(5)
+    feeder.meters["main"] = sound
+    assert feeder.run(600).min() > 0.9
+    feeder.run(2005)
+    assert unpack(feeder.live.measured(FIRST + 4).draw_kw) == pytest.approx(0.98 * CAP_KW, rel=0.02)
+
+
+def test_a_meter_that_gives_watts_for_kw_is_named_and_not_used():
+    feeder = after(900)
+    feeder.meters["main"] = lambda kw: 1000 * kw
+    feeder.run(90)
+    assert feeder.has_signal and not feeder.releases_awards
+    assert "main reads over 10 times the cap" in feeder.alarm_text
+
+
+def test_a_second_meter_that_comes_and_goes_costs_little_more_than_a_dead_one():
+    def charging_kw(every_s):
+        feeder = FeederModel(load_kw=330.0, allowance_kw=500.0, award_kw=650.0)
+        feeder.meters["second"] = lambda kw: None if feeder.now_s % every_s else kw
+        assert feeder.run(900).max() <= 1.005
+        return np.mean(feeder.charged_kw[100:])
+
+    assert charging_kw(every_s=20) > 0.8 * charging_kw(every_s=1e12)
 
 
 @pytest.mark.parametrize(
-    ("load_kw", "verdict"), [(900.0, "may have been breached"), (5000.0, "was breached")]
+    ("other_kw", "verdict"), [(250.0, "may have been breached"), (4000.0, "was breached")]
 )
-def test_a_breach_that_only_the_higher_of_two_meters_shows_is_told_as_doubtful(load_kw, verdict):
-    plant = Plant(load_kw=load_kw)
-    plant.meters["main"] = lambda kw: 1.5 * kw
-    plant._battery_kw = lambda: 0.0  # They are empty.
-    assert verdict in plant.run(910).live.metering(FIRST + 1).alarms[0].text
-
-
-@pytest.mark.xfail(
-    strict=True, reason="only a round can show an error that both meters share: known-issues.md"
-)
-@pytest.mark.parametrize("jump_kw", [0, 100], ids=["steady", "demand jumps"])
-def test_two_meters_that_read_low_together_cause_no_breach(jump_kw):
-    plant = Plant().run(900)
-    plant.meters = dict.fromkeys(plant.meters, FAILURES["15% low"])
-    plant.load_kw += jump_kw
-    assert plant.run(900).worst_mean_kw < CAP_KW
-
-
-def test_two_meters_that_read_low_together_give_the_readings_of_sound_ones_on_a_lighter_feeder():
-    low, sound = Plant(), Plant(load_kw=0.85 * 1.3 * IDLE_KW, hungry=0.85)
-    low.meters = dict.fromkeys(low.meters, FAILURES["15% low"])
-    assert 0.85 * np.array(low.run(1800).draws_kw) == pytest.approx(sound.run(1800).draws_kw)
-    assert sound.worst_mean_kw < CAP_KW < low.worst_mean_kw
+def test_a_breach_that_only_the_higher_of_two_meters_shows_is_told_as_doubtful(other_kw, verdict):
+    feeder = FeederModel()
+    feeder.meters["main"], feeder.other_kw, feeder.is_stalled[:] = lambda kw: 1.5 * kw, other_kw, True
+    feeder.run(910)
+    assert f"the cap of 1000 kW {verdict}: from 00:00" in feeder.live.measured(FIRST + 1).alarms[0].text
 
 
 def dated_as_new(late_s):
@@ -366,9 +306,22 @@ def dated_as_new(late_s):
     return lambda kw: readings_kw.append(kw) or readings_kw[0]
 
 
-@pytest.mark.parametrize("names", ["main", pytest.param("main second", marks=still_open("no date shows it"))])
-def test_gateways_that_hide_their_delay_do_not_make_the_feeder_swing(names):
-    plant = Plant().run(900)
-    plant.meters |= {name: dated_as_new(60) for name in names.split()}
-    plant.run(300).load_kw += 200
-    assert max(plant.run(1500).draws_kw[-180:]) < 1.05 * CAP_KW
+def behind_late_gateways(names, response_s=5.0):
+    feeder = after(900, response_s=response_s)
+    feeder.meters |= {name: dated_as_new(60) for name in names}
+    feeder.run(300)
+    feeder.other_kw += 200
+    return feeder, feeder.run(1500)[-900:]
+
+
+@pytest.mark.parametrize(
+    ("names", "response_s"),
+    [(BOTH[:1], 5), (BOTH, 60), pytest.param(BOTH, 5, marks=still_open("no date shows it"))],
+    ids=["one", "both, and the operator allows for it", "both"],
+)
+def test_gateways_that_hide_their_delay_do_not_make_the_feeder_swing(names, response_s):
+    assert behind_late_gateways(names, response_s)[1].max() < 1.05
+
+
+def test_two_gateways_that_hide_their_delay_cause_no_breach():
+    assert behind_late_gateways(BOTH)[0].worst_mean < 1

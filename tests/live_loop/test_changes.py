@@ -1,123 +1,158 @@
-"""The live loop through a change of owner, of cap and of price, on an evening that is heavier than usual."""
+"""No change of owner, cap, award, price or signal releases more than the measured room (SIG-4).
+
+The meters show load that no round has checked: fallback allowances alone would take the feeder to 122%.
+"""
 
 import numpy as np
 import pytest
 
-from lowmere.core.grid.arrays import pack
-from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.for_feedback import feedback_inputs
-from lowmere.core.limits.state import CheckState
-from lowmere.core.live.controller import Broadcast, FeederController
-from lowmere.core.live.interface import CapsInForce, RoundChecked
-from lowmere.core.protocol.signal import LIFE_S
+from lowmere.core.grid.site import DAY
+from tests.live_loop.feeder_model import BOTH, CAP_KW, CARRYING, FIRST, FeederModel
 
-CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
-FIRST = 20_000 * DAY
+with_one_meter_or_two = pytest.mark.parametrize("meters", [BOTH[:1], BOTH], ids=["one meter of two", "two"])
 
 
-class Evening:
-    """Batteries carry the load until power is cheap, and answer a level within a step of 5 s."""
-
-    def __init__(self, cheap_from=0, bold_kw=BOLD_KW):
-        self.prices = np.where(np.arange(2 * DAY) < cheap_from, 0.35, 0.06)
-        self.now_s, self.level, self.cap_kw, self.bold_kw = FIRST * 900.0, 0.0, CAP_KW, bold_kw
-        self._rng = np.random.default_rng(0)
-        self.change_owner()
-
-    def change_owner(self, resumes=True):
-        self.live = FeederController()
-        self.set_cap(self.cap_kw)
-        self.decide(self.bold_kw)
-        if resumes:
-            self.live.resume(self.now_s - 5 + LIFE_S, Broadcast(self.level), (0.0, self.bold_kw))
-
-    def set_cap(self, cap_kw):
-        self.cap_kw, prices = cap_kw, pack(self.prices)
-        outlook = RoundInputs(FIRST, FIRST, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
-        self.live.follow(CapsInForce(Feeder("f", CAP_KW, (), metered=True), outlook))
-
-    def decide(self, bold_kw, ends_fallback=False):
-        self.bold_kw, rows = bold_kw, np.outer([USUAL_KW, bold_kw, bold_kw, 0], np.ones(DAY))
-        self.live.follow(RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows))), ends_fallback))
-
-    def renew_signal(self):
-        if sent := self.live.tick(self.now_s):
-            self.level = sent.level
-
-    def run(self, seconds):
-        """The draw at each step."""
-        draws_kw = []
-        for _ in range(seconds // 5):
-            self.now_s += 5
-            is_cheap = self.prices[int(self.now_s // 900) - FIRST] < 0.1
-            battery_kw = self.level * (self.bold_kw if self.level > 0 else 500)
-            draws_kw.append(LOAD_KW + battery_kw if is_cheap else 0.2 * LOAD_KW)
-            for meter_id in "main", "second":
-                self.live.read(self.now_s, meter_id, self.now_s, draws_kw[-1] + self._rng.normal())
-            self.renew_signal()
-        return np.array(draws_kw)
+def night(meters=BOTH, award_kw=720.0, allowance_kw=555.0, other_kw=445.0, **options):
+    feeder = FeederModel(220.0, allowance_kw, award_kw, meters, BOTH, noise=0.001, **options)
+    feeder.other_kw = other_kw
+    return feeder
 
 
-@pytest.mark.parametrize("cap_kw", [CAP_KW, 500.0])
-def test_a_new_owner_goes_on_from_the_last_level_whether_it_charges_or_discharges(cap_kw):
-    evening = Evening()
-    evening.set_cap(cap_kw)
-    evening.run(200)
-    was = evening.level
-    evening.change_owner()
-    draws_kw = [*evening.run(5)]
-    assert evening.level <= was
-    draws_kw += [*evening.run(60)]
-    assert 0.95 * cap_kw < min(draws_kw) <= max(draws_kw) < cap_kw
+def fills_the_feeder_without_passing_the_cap(feeder, seconds=90):
+    draws = feeder.run(seconds)
+    assert draws.max() < 1.005 and draws[-1] > 0.95  # The loop may use up what the interval has left.
 
 
-def test_a_new_owner_that_finds_no_level_does_not_take_load_for_charging():
-    evening = Evening()
-    evening.run(200)
-    evening.change_owner(resumes=False)
-    draws_kw = evening.run(60)
-    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
+def silence(feeder, seconds):
+    meters, feeder.meters = feeder.meters, {}
+    draws = feeder.run(seconds)
+    feeder.meters = meters
+    return draws
 
 
-def test_the_cheap_hours_open_under_the_cap_and_are_used_within_a_minute():
-    evening = Evening(cheap_from=1)
-    evening.run(880)
-    assert evening.level == 1
-    assert evening.run(75).max() < CAP_KW
-    draws_kw = evening.run(60)
-    assert 0.95 * CAP_KW < draws_kw.min() <= draws_kw.max() < CAP_KW
+@pytest.mark.parametrize("cap_kw", [CAP_KW, 550.0])
+def test_a_new_owner_goes_on_from_what_batteries_do_whether_they_charge_or_discharge(cap_kw):
+    feeder = FeederModel(noise=0.001)
+    feeder.set_cap(cap_kw)
+    feeder.run(400)
+    draws = feeder.change_owner(inherits=False).run(120)
+    assert 0.95 < draws.min() <= draws.max() < 1.005
 
 
-def test_an_outcome_with_more_room_does_not_release_it_all_at_once():
-    evening = Evening(bold_kw=100)
-    evening.run(200)
-    assert evening.level == 1
-    evening.decide(BOLD_KW)
-    evening.renew_signal()
-    draws_kw = evening.run(60)
-    assert 0.95 * CAP_KW < draws_kw.min() <= draws_kw.max() < CAP_KW
+@with_one_meter_or_two
+@pytest.mark.parametrize("is_new_owner", [False, True])
+def test_a_signal_that_comes_back_does_not_release_what_the_last_one_withheld(meters, is_new_owner):
+    feeder = night(meters)
+    feeder.run(200)
+    assert silence(feeder, 50).max() < 1.005
+    fills_the_feeder_without_passing_the_cap(feeder.change_owner() if is_new_owner else feeder)
+
+
+@pytest.mark.parametrize("is_new_owner", [False, True])
+@pytest.mark.parametrize(("climbed_s", "silent_s"), [(200, 0), (10, 0), (20, 20)])
+def test_an_award_that_rises_adds_only_the_unused_headroom(is_new_owner, climbed_s, silent_s):
+    feeder = night(award_kw=200.0)
+    feeder.run(climbed_s)
+    (feeder.change_owner() if is_new_owner else feeder).decide(award_kw=720.0)
+    assert not silent_s or silence(feeder, silent_s).max() < 1.005
+    fills_the_feeder_without_passing_the_cap(feeder)
+
+
+@pytest.mark.parametrize("sold_kw", [0.0, 360.0, 1440.0])
+def test_a_wrong_figure_for_the_room_sold_releases_nothing_more(sold_kw):
+    feeder = night()
+    feeder.decide(sold_kw=sold_kw)
+    fills_the_feeder_without_passing_the_cap(feeder, 400)
+
+
+@with_one_meter_or_two
+@pytest.mark.parametrize("until_then", [0.0, CARRYING], ids=["idle", "carrying the load"])
+@pytest.mark.parametrize("start_s", [200, 899, 900])
+def test_batteries_that_all_start_at_once_take_only_the_headroom(meters, until_then, start_s):
+    """As when power turns cheap, farms leave their shares, or a cut ends."""
+    feeder = night(meters)
+    feeder.want[:] = until_then
+    feeder.run(start_s)
+    feeder.want[:] = 1
+    fills_the_feeder_without_passing_the_cap(feeder)
 
 
 def test_a_cap_that_is_cut_late_in_an_interval_is_held_at_once_and_is_no_breach_of_the_time_before():
-    evening = Evening()
-    evening.run(700)
-    evening.set_cap(600.0)
-    draws_kw = evening.run(195)
-    assert 0.9 * 600 < draws_kw[4:].min() <= draws_kw[4:].max() < 600
-    assert evening.live.status(evening.now_s).cap_kw == 600
-    evening.set_cap(CAP_KW)
-    draws_kw = evening.run(60)
-    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
-    assert not evening.live.metering(FIRST + 1).alarms
+    feeder = FeederModel(load_kw=680.0, noise=0.001)
+    feeder.run(700)
+    feeder.set_cap(600.0)
+    draws = feeder.run(195)
+    assert 0.9 < draws[20:].min() <= draws[20:].max() < 1.005 and feeder.status.cap_kw == 600
+    feeder.set_cap(CAP_KW)
+    fills_the_feeder_without_passing_the_cap(feeder, 60)
+    assert not feeder.live.measured(FIRST + 1).alarms
 
 
-def test_farms_leave_their_shares_without_all_charging_at_once():
-    evening = Evening()
-    evening.bold_kw = 0.0  # They charge nothing, whatever the level.
-    evening.run(200)
-    assert evening.level == 1
-    evening.decide(BOLD_KW, ends_fallback=True)
-    evening.renew_signal()
-    draws_kw = evening.run(60)
-    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
+@pytest.mark.parametrize("delay_s", [1, 30])
+def test_a_cut_that_was_announced_is_met_from_its_first_second(delay_s):
+    feeder = FeederModel(noise=0.001, delay_s=delay_s, response_s=delay_s + 4)
+    feeder.set_cap(np.where(np.arange(DAY) == 1, 0.8 * CAP_KW, CAP_KW))
+    draws = feeder.run(2000)
+    assert draws.max() < 1.005 and draws[-1] > 0.95
+
+
+@with_one_meter_or_two
+@pytest.mark.parametrize("load_kw", [0.99 * CAP_KW, 0.9 * CAP_KW, 0.5 * CAP_KW])
+@pytest.mark.parametrize("starts_s", [-20, -5, 5, 60, 3600], ids="{} s after the last signal".format)
+def test_batteries_that_start_as_the_signal_is_lost_keep_to_the_room_that_the_meters_showed(
+    meters, load_kw, starts_s
+):
+    feeder = night(meters, other_kw=load_kw - 220)
+    feeder.want[:] = 0
+    feeder.run(840)
+    for feeder.has_owner, feeder.want[:], seconds in (True, 1, -starts_s), (False, 0, starts_s):
+        if seconds > 0:
+            feeder.run(seconds)
+    feeder.has_owner, feeder.want[:] = False, 1
+    feeder.decide()  # No outcome lifts what the signal withheld.
+    assert feeder.run(1800).max() < 1.005
+
+
+@with_one_meter_or_two
+def test_batteries_climb_to_their_allowances_if_the_last_signal_found_room_for_them(meters):
+    feeder = night(meters, other_kw=200.0)
+    feeder.want[:] = 0
+    feeder.run(840)
+    feeder.has_owner, feeder.want[:] = False, 1
+    feeder.run(300)
+    assert feeder.charged_kw[-1] == pytest.approx(555.0, rel=0.01) and max(feeder.draws_kw) < CAP_KW
+
+
+@pytest.mark.parametrize("jump_s", [3 * 3600, 86_400])
+def test_a_breach_and_the_meters_outlast_a_jump_of_every_clock(jump_s):
+    live, now_s = FeederModel().live, FIRST * 900.0
+    now_s = measure(live, now_s, 1000, 1.1)
+    (breach,) = breaches(live)
+    now_s = measure(live, now_s + jump_s, 30, 0.9)
+    assert breaches(live) == [breach]
+    now_s = measure(live, now_s - jump_s, 1000, 0.9)
+    assert breaches(live) == [breach] and live.status(now_s).meters == dict.fromkeys(BOTH)
+    assert live.status(now_s).increment_kw > 0
+
+
+@pytest.mark.parametrize("measured_s", [900, 910])
+def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ended(measured_s):
+    last, live = FeederModel().live, FeederModel().live
+    now_s = measure(last, FIRST * 900.0, measured_s, 1.02)
+    now_s = measure(live, now_s - 110, 5, 0.5)
+    live.inherit(now_s, last.intervals, BOTH)
+    measure(live, now_s, 200, 0.5)
+    assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
+
+
+def measure(live, now_s, seconds, part_of_cap):
+    for _ in range(seconds // 5):
+        for meter_id in BOTH:
+            live.read(now_s, meter_id, now_s, part_of_cap * CAP_KW + now_s % 10 / 1e3)
+        live.tick(now_s)
+        now_s += 5
+    return now_s
+
+
+def breaches(live):
+    return [each.text for each in live.measured(FIRST + 4).alarms if each.kind == "cap_breached"]

@@ -1,25 +1,24 @@
-"""A farm takes a live signal only if it is genuine, fresh and made for the outcome that the farm runs."""
-
-import math
+"""A farm takes a live signal only if it is genuine and the newest, and dates it by its own uptime."""
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.control.grant import LIFE_S, NO_SIGNAL
+from lowmere.core.live.interface import Decision
+from lowmere.core.live.ledger import GRANT_LIFE_S
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.messages import Pong, Signal, shortened, to_farm
-from lowmere.core.protocol.outcome import Outcome
-from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.signal import LIFE_S, RESYNC_S, SignalReceiver, sign_signal
+from lowmere.core.protocol.messages import Pong, to_farm
+from lowmere.core.protocol.signal import COMMAND_LIFE_S, RESYNC_S, SignalReceiver, sign_signal, signal_of
+from lowmere.core.protocol.signal_messages import WHOLE
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
-OUTCOME = Outcome("north", 9, 0.0, 3600.0, 8, STARTING_POLICY, SafetyLimits(0, b"", b"", b"", b""))
 FENCE, AHEAD_S = 70, 5000.0  # The owner's uptime is this far ahead of the farm's.
+HOLD = Decision(0.0, 0.0, 0.0, 1.0, 5.0, 0.0, True)
 
 
-def signal(farm_s, level=0.5, fence=FENCE, round=9, version=8, feeder_id="north", key=KEY):
-    return sign_signal(feeder_id, Signal(round, version, fence, farm_s + AHEAD_S, level), key)
+def signal(farm_s, fence=FENCE, feeder_id="north", key=KEY, **fields):
+    return sign_signal(feeder_id, signal_of(HOLD._replace(**fields), fence, farm_s + AHEAD_S), key)
 
 
 @pytest.fixture
@@ -29,59 +28,55 @@ def farm():
     return receiver
 
 
-def test_it_lapses_within_30_s_of_being_issued_however_late_it_arrives(farm):
+def test_a_signal_lapses_within_30_s_of_being_issued_however_late_it_arrives(farm):
     farm.heard(120, signal(100))
-    assert farm.level(124, OUTCOME) == 0.5
-    assert farm.level(100 + LIFE_S, OUTCOME) is None and LIFE_S < 30
+    assert farm.held.is_fresh(124) and not farm.held.is_fresh(100 + LIFE_S)
+    assert LIFE_S < farm.commands_end_s - 100 == COMMAND_LIFE_S < GRANT_LIFE_S == 30
 
 
 def test_a_slow_pong_only_shortens_its_life(farm):
     farm.synchronised(Pong(90.0, FENCE, 100 + AHEAD_S))
     farm.heard(100, signal(100))
-    assert farm.level(114, OUTCOME) == 0.5 and farm.level(115, OUTCOME) is None
+    assert farm.held.issued_s == 90
 
 
-def test_one_dated_in_the_future_lives_no_longer(farm):
-    farm.heard(100, signal(9000))
-    assert farm.level(100 + LIFE_S, OUTCOME) is None
-
-
-def test_a_replay_neither_renews_it_nor_undoes_a_later_one(farm):
-    for each in signal(100, 1.0), signal(105, 0.2), signal(100, 1.0):
-        farm.heard(106, each)
-    assert farm.level(106, OUTCOME) == 0.2
-    farm.heard(129, signal(105, 0.2))
-    assert farm.level(131, OUTCOME) is None
-
-
-def test_a_withdrawal_ends_it_at_once(farm):
+def test_a_signal_that_a_slow_pong_dates_before_the_last_one_still_cuts_but_adds_nothing(farm):
     farm.heard(100, signal(100))
-    farm.heard(105, signal(105, None))
-    assert farm.level(105, OUTCOME) is None
+    farm.synchronised(Pong(80.0, FENCE, 100 + AHEAD_S))
+    farm.heard(110, signal(110, cut=1.0, increment=1.0))
+    assert 100 < farm.held.issued_s < 100.001 and (farm.held.cut, farm.held.increment) == (1, 0)
 
 
-@pytest.mark.parametrize("other", [{"round": 10}, {"version": 9}, {"fence": FENCE - 1}])
-def test_one_for_another_outcome_or_owner_is_not_used(farm, other):
-    farm.heard(100, signal(100, **other))
-    assert farm.level(100, OUTCOME) is None
+def test_a_signal_dated_in_the_future_lives_no_longer(farm):
+    farm.heard(100, signal(9000))
+    assert farm.held.issued_s == 100
 
 
-def test_a_new_owner_counts_once_it_has_answered_a_ping(farm):
-    farm.heard(100, signal(100, 0.5))
-    farm.heard(102, signal(102, 0.9, fence=FENCE + 1))
-    assert farm.needs_sync(102) and farm.level(102, OUTCOME) == 0.5
+def test_a_replay_neither_renews_a_signal_nor_undoes_a_later_one_even_after_a_faster_ping(farm):
+    for each in signal(100, increment=1.0), signal(105, cut=1.0), signal(100, increment=1.0):
+        farm.heard(106, each)
+    held = farm.held
+    farm.synchronised(Pong(110.0, FENCE, 109 + AHEAD_S))
+    farm.heard(129, signal(105, cut=1.0))
+    assert farm.held == held and (held.issued_s, held.cut) == (105, 1)
+
+
+def test_a_new_owner_counts_once_it_has_answered_a_ping_and_the_last_one_then_does_not(farm):
+    farm.heard(100, signal(100))
+    farm.heard(102, signal(102, FENCE + 1, cut=1.0))
+    assert farm.needs_sync(102) and farm.held.issued_s == 100
     farm.synchronised(Pong(102.0, FENCE + 1, 102 + AHEAD_S))
-    assert not farm.needs_sync(103) and farm.level(103, OUTCOME) == 0.9
-    farm.heard(104, signal(104, 1.0))
-    assert farm.level(104, OUTCOME) == 0.9
+    assert not farm.needs_sync(103) and farm.held.cut == 1
+    farm.heard(104, signal(104, increment=1.0))
+    assert farm.held.cut == 1
 
 
-def test_it_pings_again_before_the_clocks_can_drift_and_only_while_signals_come(farm):
+def test_a_farm_pings_again_before_the_clocks_can_drift_and_only_while_signals_come(farm):
     assert not farm.needs_sync(RESYNC_S + 1)
     farm.heard(RESYNC_S + 1, signal(RESYNC_S + 1))
     assert farm.needs_sync(RESYNC_S + 2)
     farm.heard(86_400, signal(86_400))
-    assert farm.level(86_400, OUTCOME) is None
+    assert not farm.held.is_fresh(86_400)
 
 
 @pytest.mark.parametrize(
@@ -89,23 +84,25 @@ def test_it_pings_again_before_the_clocks_can_drift_and_only_while_signals_come(
     [
         signal(100, key=Ed25519PrivateKey.generate()),
         signal(100, feeder_id="south"),
-        replace(signal(100), level=1.0),
-        replace(signal(50), issued_s=100 + AHEAD_S),
-        signal(100, 1.01),
-        signal(100, math.nan),
-        signal(math.inf),
+        *(replace(signal(100), **{name: 9}) for name in signal(100).__struct_fields__[:-2]),
+        replace(signal(100, releases_awards=False), releases_awards=True),
     ],
 )
-def test_a_forged_or_impossible_one_changes_nothing(farm, bad):
-    farm.heard(99, signal(99, 0.1))
-    with pytest.raises(Malformed):
-        farm.heard(100, bad)
-    assert farm.level(100, OUTCOME) == 0.1
-
-
-def test_a_signal_that_can_only_withhold_cannot_be_passed_off_as_one_that_releases(farm):
-    withholding = sign_signal("north", replace(signal(100), firm_only=True), KEY)
+def test_a_forged_signal_changes_nothing(farm, bad):
     with pytest.raises(Malformed, match="not signed"):
-        farm.heard(100, replace(withholding, firm_only=False))
-    farm.heard(100, to_farm(encode(shortened(withholding))))
-    assert farm.level(100, OUTCOME) == 0.5 and farm.is_firm_only
+        farm.heard(100, bad)
+    assert farm.held == NO_SIGNAL
+
+
+@pytest.mark.parametrize("fields", [{"increment": WHOLE + 1}, {"cut": -1}, {"discharge": -WHOLE - 1}])
+def test_a_signal_out_of_range_is_not_read(fields):
+    with pytest.raises(Malformed):
+        to_farm(encode(replace(signal(100), **fields)))
+
+
+def test_rounding_only_lowers_grants_and_a_signal_takes_under_100_bytes(farm):
+    data = encode(signal(100.01, cut=1 / 7, increment=1 / 7, discharge=-1 / 7, reading_age_s=1.2))
+    farm.heard(101, to_farm(data))
+    held = farm.held
+    assert held.increment < 1 / 7 < held.cut and held.discharge > -1 / 7 and held.reading_age_s == 2
+    assert held.issued_s <= 100.01 and len(data) < 100

@@ -23,7 +23,7 @@ from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNe
 from lowmere.core.live.ledger import Ledger
 from lowmere.core.live.means import HOLD_S, IntervalMeans, MeasuredInterval, breach_alarm
 from lowmere.core.live.meter_monitor import METER_ERROR
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.live.response_time import ResponseTimes
 from lowmere.core.live.status import LiveStatus
@@ -33,6 +33,8 @@ LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
 PAUSE_S = (
     2 * 3600.0
 )  # after a lapse, if the allowances don't fit. By then a cut-off farm keeps its share (P4).
+FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
+ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 SUM_LIFE_S = 1.2 * TICK_S
 EXCESS_LIFE_S = 30.0  # of a lone meter's word
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
@@ -122,10 +124,12 @@ class FeederController:
         if not self._sums or reading.quantity != self.quantity or len(reading.age) != len(self.site_ids):
             return
         self._sum = reading
-        if self.is_metered:
-            self._meters.gain_check.note_sum(now_s, reading, self._battery_kw, self._cap_kw[_slot(now_s)])
-        else:
+        if not self.is_metered:
             self._note_draw(now_s, *self._sums.draw_kw(reading))
+        elif (meters := self._meters.reading) and reading.taken_s - meters.oldest_s <= TICK_S:
+            self._meters.gain_check.note(
+                now_s, reading, meters.kw, self._battery_kw, self._cap_kw[_slot(now_s)]
+            )
 
     def read_excess(self, now_s: float, kw: float) -> None:
         """Take a lone meter's word that it reads this much more than the last sum. It only lowers grants."""
@@ -189,30 +193,51 @@ class FeederController:
         reached = self._battery_kw > 0 if connected is None else connected & (self._battery_kw > 0)
         # A cap that is about to fall is met in time.
         cap_kw = min(self._cap_kw[_slot(now_s)], self._cap_kw[_slot(now_s + response_s + PERIOD_S)])
+        slot, summed = _slot(now_s), self._fresh_sum(now_s)
         if self.is_metered and (reading := self._meters.look(now_s)):
-            (check := self._meters.gain_check).expire(now_s)
-            self.recipients = reached
-            draw_kw, oldest_s = max(reading.kw, reading.kw / check.gain), reading.oldest_s
-            unseen_kw = ledger.unseen_kw(oldest_s, response_s)
-            battery_kw = float(self._battery_kw @ self.recipients)
-            figures = draw_kw, draw_kw - reading.kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
-            seen, reserves_kw = Measurement(oldest_s, *figures), dict[str, float]()
-            releases_awards = reading.meters >= METERS_NEEDED and check.found_s == math.inf
-            charging_kw = summed.total_kw if (summed := self._fresh_sum(now_s)) else 0.0
-            pause_s = PAUSE_S * (draw_kw - charging_kw + self._allowance_kw[_slot(now_s)] > cap_kw)
-        elif not self.is_metered and self._sums and (summed := self._fresh_sum(now_s)):
-            excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
-            seen, reserves_kw = self._sums.measure(summed, _slot(now_s), ledger, response_s, excess_kw)
+            self.recipients, reserves_kw = reached, dict[str, float]()
+            unseen_kw = ledger.unseen_kw(reading.oldest_s, response_s)
+            seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
+        elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
+            excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
+            seen, reserves_kw = self._sums.measure(summed, slot, ledger, response_s, excess_kw)
+            parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             # A farm that loses the signal is reserved for with its allowance, so it need not pause.
-            oldest_s, pause_s, releases_awards = summed.taken_s - LATE_TICKS * TICK_S, 0.0, True
+            decision = Decision(*parts, now_s - summed.taken_s + LATE_TICKS * TICK_S, response_s, 0.0, True)
         else:
             return None
-        parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[_slot(now_s)], response_s)
-        decision = Decision(*parts, now_s - oldest_s, response_s, pause_s, releases_awards)
         ledger.note(now_s, decision.increment, self.recipients)
         self._sent = _Sent(now_s, decision, seen, reserves_kw)
         return decision
+
+    def _by_meters(
+        self,
+        now_s: float,
+        reading: MeterReading,
+        batteries: SumReading | None,
+        cap_kw: float,
+        unseen_kw: float,
+    ) -> tuple[Measurement, Decision]:
+        check, slot, response_s = self._meters.gain_check, _slot(now_s), self.responses.allowed_s
+        # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
+        sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
+        is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
+        sure_kw += is_alone * ALONE_MARGIN * cap_kw
+        draw_kw = max(sure_kw, sure_kw / check.steering_gain)
+        battery_kw = float(self._battery_kw @ self.recipients)
+        figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
+        seen = Measurement(reading.oldest_s, *figures)
+        # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
+        sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
+        cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
+        if check.wants_a_cut(now_s, cap_kw, response_s):
+            cut, increment = 1.0, 0.0
+        load_kw = draw_kw - (batteries.total_kw if batteries else 0.0)
+        pause_s = PAUSE_S if load_kw + self._allowance_kw[slot] > cap_kw else 0.0
+        releases_awards = reading.meters >= METERS_NEEDED and check.steering_gain == 1
+        age_s = now_s - reading.oldest_s
+        return seen, Decision(cut, increment, discharge, age_s, response_s, pause_s, releases_awards)
 
     def _fresh_sum(self, now_s: float) -> SumReading | None:
         last = self._sum
@@ -257,7 +282,7 @@ class FeederController:
             why_no_signal="" if sent else why,
             meters=self._meters.faults(now_s) if self.is_metered else {},
             alarms=self._alarms(now_s),
-            is_doubted=self._meters.gain_check.found_s <= now_s,
+            is_doubted=self._meters.gain_check.gain < 1,
             over_cap_s=0.0 if draw_kw is None else max(now_s - self._over_since_s, 0.0),
             response_s=self.responses.allowed_s,
             notices=self.responses.notices() + self._notices(now_s),

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
@@ -35,9 +36,16 @@ class FarmsSum:
         (draw_kw, lifted_kw), reserves_kw = self.draw_kw(reading), dict(self._reserved[1])
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
-        reserves_kw["beyond_listings_kw"] = float(reading.beyond_kw @ self._is_believed)
+        reserves_kw["beyond_listings_kw"] = self._beyond_kw(reading, absent)
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)
         reserve_kw += reserves_kw["meter_excess_kw"]
         seen = draw_kw, lifted_kw + carried_kw, reserve_kw, reading.noise_kw, unseen_kw, present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen), reserves_kw
+
+    def _beyond_kw(self, reading: SumReading, absent: Bools) -> float:
+        """A report tells of one more connection at most. A farm that tells that counts as it declared."""
+        if not reading.beyond_kw.any():
+            return 0.0
+        is_at_most = ~absent & (reading.beyond_kw >= self._bounds.import_kw)
+        return float(np.maximum(reading.beyond_kw, is_at_most * self._bounds.beyond_kw) @ self._is_believed)

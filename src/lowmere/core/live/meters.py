@@ -35,6 +35,7 @@ class MeterReading(NamedTuple):
     kw: float  # the highest
     disputed_kw: float  # of that: what a meter that is known to read lower does not show
     meters: int  # how many
+    frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
 
 
 class FeederMeters:
@@ -75,25 +76,27 @@ class FeederMeters:
             fresh = [each for each in self._monitors.values() if each.is_fresh(now_s)]
             for one in fresh:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
-        if reading := self.look(now_s):
-            self.gain_check.note_meters(reading.newest_s, reading.kw)
+        self.look(now_s)
 
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
-        times_s, figures_kw, lower_kw = [], [], math.inf
+        times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
         for meter_id, monitor in self._monitors.items():
             if (fault := monitor.fault(now_s)) is None:
                 self._sound_s[meter_id] = now_s
             elif fault == "lower":
                 lower_kw = min(lower_kw, monitor.kw)
             else:
+                frozen_kw = max(frozen_kw, monitor.kw) if fault == "frozen" else frozen_kw
                 continue
             times_s.append(monitor.measured_s)
             figures_kw.append(monitor.kw)
         self.reading = None
         if times_s:
             kw = max(figures_kw)
-            self.reading = MeterReading(min(times_s), max(times_s), kw, max(kw - lower_kw, 0.0), len(times_s))
+            self.reading = MeterReading(
+                min(times_s), max(times_s), kw, max(kw - lower_kw, 0.0), len(times_s), frozen_kw
+            )
         return self.reading
 
     def faults(self, now_s: float) -> dict[str, MeterFault | None]:
@@ -111,7 +114,7 @@ class FeederMeters:
             if fault and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
-        if now_s - self.gain_check.found_s >= ALARM_AFTER_S:
+        if self.gain_check.gain < 1:
             text = (
                 f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, "
                 "so they read low. Their reading is corrected, and farms keep to their fallback allowances"

@@ -4,9 +4,9 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
 
     aim       = cap * (1 - MARGIN - MARGIN_PER_S * d) - 4 * noise / sqrt(readings in an interval)
     excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -LIFT * cap)
-    cut       = 2**n * excess / room sold,                     n = cuts in a row that have left a clear excess
+    cut       = k * excess / room sold,     k = 1, or 2, 8, 32... as cuts in a row leave a clear excess
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
-    discharge = 2**m * sure excess / the batteries' kW,        m likewise; at most 0 until a whole cut shows
+    discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
 The sure excess leaves out the reserve, which bounds what may be there, and is no reason to empty batteries.
 journal/one-signal.md has the trials.
@@ -23,7 +23,7 @@ MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such
 LIFT = 0.01  # of the cap: the most by which the draw may pass the aim, to use what the interval has left
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
-_MOST_FACTOR = 1024.0
+_MOST_ESCALATIONS = 10
 
 
 class Measurement(NamedTuple):
@@ -44,18 +44,18 @@ def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
 
 
 class _Escalation:
-    """Doubles an answer each time that a reading shows the last one to have been too little."""
+    """Counts the answers in a row that readings have shown to be too little."""
 
     def __init__(self) -> None:
-        self._factor, self._doubled_s = 1.0, -math.inf
+        self._count, self._counted_s = 0, -math.inf
 
-    def factor(self, now_s: float, is_needed: bool, shown_s: float) -> float:
-        """`shown_s` is the time up to which the reading shows what was sent."""
+    def count(self, now_s: float, is_needed: bool, shown_s: float) -> int:
+        """With the one that is needed now. The reading shows what was sent up to `shown_s`."""
         if not is_needed:
-            self._factor, self._doubled_s = 1.0, -math.inf
-        elif shown_s >= self._doubled_s:
-            self._factor, self._doubled_s = min(2 * self._factor, _MOST_FACTOR), now_s
-        return self._factor
+            self._count, self._counted_s = 0, -math.inf
+        elif shown_s >= self._counted_s:
+            self._count, self._counted_s = min(self._count + 1, _MOST_ESCALATIONS), now_s
+        return self._count
 
 
 class Regulator:
@@ -89,15 +89,14 @@ class Regulator:
             self._is_discharging = False
         elif shown_s >= self._stopped_s and sure_kw > 0:
             self._is_discharging = True
-        factor = self._discharges.factor(now_s, self._is_discharging and sure_kw > clear_kw, shown_s)
-        discharge = max(factor / 2, 1.0) * sure_kw / battery_kw
+        count = self._discharges.count(now_s, self._is_discharging and sure_kw > clear_kw, shown_s)
+        discharge = max(2.0**count / 2, 1.0) * sure_kw / battery_kw
         if self._is_discharging:
             return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
         charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
-        cut = _within(
-            self._cuts.factor(now_s, excess_kw > clear_kw, shown_s) * excess_kw / charging_kw, 0.0, 1.0
-        )
+        count = self._cuts.count(now_s, excess_kw > clear_kw, shown_s)
+        cut = _within(max(4.0**count / 2, 1.0) * excess_kw / charging_kw, 0.0, 1.0)
         self._stopped_s = min(self._stopped_s, now_s) if cut == 1 else math.inf
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
@@ -115,9 +114,10 @@ class Regulator:
         over_kw = seen.draw_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
         self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
         self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
+        sure_lift = 0.0 if self._is_discharging else LIFT  # An overload is taken right down to the aim.
         return (
             self._over_kw + max(self._ahead / left_s, -LIFT * cap_kw),
-            self._surely_over_kw + max(self._surely_ahead / left_s, -LIFT * cap_kw),
+            self._surely_over_kw + max(self._surely_ahead / left_s, -sure_lift * cap_kw),
         )
 
 

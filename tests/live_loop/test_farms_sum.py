@@ -1,0 +1,151 @@
+"""The live loop on a feeder with fewer than two meters, which steers by the farms' live sum and a reserve."""
+
+import numpy as np
+import pytest
+
+from lowmere.alarms import AlarmKind
+from lowmere.core.limits.reserve import guard_for
+from lowmere.core.secagg.live.values import PlainSum, Quantity
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
+
+GUARD = guard_for(FeederModel(meters=()).feeder) / CAP_KW
+
+
+def unmetered(seconds=300, meters=(), **options):
+    feeder = FeederModel(**{"load_kw": 500.0, "allowance_kw": 100.0, "meters": meters} | options)
+    feeder.run(seconds)
+    return feeder
+
+
+def test_the_room_is_filled_up_to_the_guard_and_the_status_says_so():
+    feeder = unmetered(900)
+    status = feeder.status
+    assert np.mean(feeder.draws_kw[60:]) / CAP_KW == pytest.approx(0.99 - GUARD, abs=0.015)
+    assert status.source == "farms" and status.draw_kw == pytest.approx(feeder.draws_kw[-1], abs=30)
+    assert {name: kw for name, kw in status.reserves_kw.items() if kw} == {"guard_kw": GUARD * CAP_KW}
+    assert not status.alarms and not status.notices
+
+
+@pytest.mark.parametrize(("delay_s", "longest_s"), [(1, 30), (30, 60)])
+@pytest.mark.parametrize("into_s", [300, 305, 850])
+def test_a_rise_of_all_load_by_45_percent_is_answered_in_time(delay_s, longest_s, into_s):
+    feeder = unmetered(into_s, delay_s=delay_s, response_s=delay_s + 4)
+    feeder.set_load(1.45 * 500)
+    assert longest_over_s(feeder.run(1800 - into_s)) <= longest_s and feeder.worst_mean < 1
+
+
+def test_load_alone_over_the_cap_is_answered_with_discharge_down_to_the_cap_and_no_further():
+    feeder = unmetered(900)
+    feeder.set_load(1.2 * CAP_KW)
+    draws = feeder.run(900)
+    assert longest_over_s(draws, 1.02) <= 40 and 0.95 < draws.mean() < 1
+
+
+def test_a_reserve_stops_charging_but_asks_for_no_discharge():
+    feeder = unmetered(load_kw=900.0)
+    feeder.is_cut_off[:8] = True
+    feeder.run(600)
+    assert feeder.status.cut == 1 and feeder.status.absent_farms == 8 and min(feeder.charged_kw) >= 0
+
+
+def test_a_farm_that_hides_its_whole_connection_causes_no_overload():
+    feeder = unmetered()
+    feeder.hides[0], feeder.load_kw[0] = True, feeder.import_kw[0]
+    assert feeder.run(1500)[30:].max() < 1.02 and feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("how", ["is_cut_off", "is_off"])
+def test_absent_farms_at_their_bounds_with_one_at_its_connection_cause_no_overload(how):
+    feeder = unmetered()
+    getattr(feeder, how)[:7] = True
+    feeder.load_kw[:7] *= 1.28
+    feeder.load_kw[0] = feeder.import_kw[0]
+    assert longest_over_s(feeder.run(1500)) <= 30 and feeder.worst_mean < 1
+    assert feeder.status.reserves_kw["absent_kw"] > feeder.load_kw[1:7].sum()
+
+
+def test_an_absent_farm_is_sent_no_signal_though_it_is_connected():
+    feeder = unmetered()
+    feeder.is_mute[0] = True
+    feeder.run(90)
+    assert not feeder.live.recipients[0] and feeder.live.recipients[1:].all()
+    assert feeder.power_kw[0] <= 1.01 * feeder.allowance_kw[0]
+
+
+def test_a_new_owner_reserves_for_farms_whose_grants_may_be_live_until_they_have_lapsed():
+    feeder = unmetered()
+    feeder.is_cut_off[:9] = True
+    assert feeder.change_owner().run(15).max() < 1
+    assert feeder.status.reserves_kw["live_grants_kw"] == pytest.approx(feeder.battery_kw[:9].sum())
+    assert feeder.run(45).max() < 1 and feeder.status.reserves_kw["live_grants_kw"] == 0
+
+
+@pytest.mark.parametrize("late", [0.05, 0.3])
+def test_late_reports_give_no_room_away_twice(late):
+    feeder = unmetered(1, award_kw=1100.0, load_kw=200.0)
+    feeder.late_reports, peaks = late, []
+    for turn in range(40):
+        feeder.want[:] = turn % 2
+        peaks.append(feeder.run(60).max())
+    assert 0.8 < max(peaks) < 1 - GUARD + 0.03
+
+
+def test_with_no_sum_farms_fall_back_and_the_operator_is_told():
+    feeder = unmetered()
+    feeder.is_mute[:13] = True
+    feeder.run(31)
+    assert feeder.run(120).max() < 0.605 and feeder.status.draw_kw is None and feeder.status.cut is None
+    assert [each.kind for each in feeder.status.notices] == [AlarmKind.NO_LIVE_SUM]
+
+
+def test_load_beyond_a_listed_connection_is_reserved_for():
+    feeder = unmetered()
+    feeder.load_kw[:3] = 1.4 * feeder.import_kw[:3]
+    feeder.run(1500)
+    assert feeder.status.reserves_kw["beyond_listings_kw"] >= 0.4 * feeder.import_kw[:3].sum()
+    assert feeder.worst_mean < 1 and feeder.status.discharge_kw == 0
+
+
+@pytest.mark.parametrize("gain", [0.0, 0.5, 0.85, -1.0])
+def test_a_lone_meter_that_reads_low_raises_no_grant(gain):
+    feeder = unmetered(1, BOTH[:1])
+    feeder.meters["main"] = lambda kw: gain * kw
+    assert feeder.run(900)[60:].mean() == pytest.approx(0.99 - GUARD, abs=0.015)
+    assert feeder.told == {AlarmKind.SECOND_METER_MISSING}
+
+
+def test_a_lone_meter_lowers_grants_for_load_that_is_in_no_sum_but_asks_for_no_discharge():
+    feeder = unmetered(meters=BOTH[:1])
+    feeder.other_kw = 300.0
+    assert feeder.run(1500)[-300:].mean() > 0.95 and feeder.worst_mean < 1
+    feeder.meters["main"] = lambda kw: 9 * kw
+    feeder.run(300)
+    assert feeder.charged_kw[-1] == 0 and min(feeder.charged_kw) >= 0
+
+
+def test_a_lone_meter_that_is_silent_is_an_alarm():
+    feeder = unmetered(meters=BOTH[:1])
+    feeder.meters.clear()
+    feeder.run(150)
+    assert AlarmKind.METER_FAULT in feeder.told and feeder.releases_awards
+
+
+def test_an_owner_never_holds_both_a_meters_reading_and_a_sum_of_draws():
+    now_s, rng = FIRST * 900.0, np.random.default_rng(0)
+    lone = FeederModel(meters=BOTH[:1]).live
+    lone.read(now_s, "main", now_s, 777.0)
+    assert (
+        lone.ranges.quantity == Quantity.DRAW and lone.status(now_s).draw_kw is None and not lone.tick(now_s)
+    )
+    metered = FeederModel().live
+    metered.read_sum(now_s, PlainSum(lone.ranges, 0.0, rng).tick(0, now_s, np.full(20, 30.0)))
+    assert metered.ranges.quantity == Quantity.BATTERY and metered.status(now_s).draw_kw is None
+
+
+def test_a_second_meter_that_joins_or_is_revoked_changes_what_steers_without_an_overload():
+    feeder = unmetered(meters=BOTH[:1])
+    feeder.meters["second"] = feeder.meters["main"]
+    feeder.live.enrol(BOTH)
+    assert 0.97 < feeder.run(120).max() < 1.005 and feeder.status.source == "meters"
+    feeder.live.enrol(BOTH[:1])
+    assert feeder.run(120)[-30:].max() < 1 - GUARD + 0.02 and feeder.status.source == "farms"

@@ -1,0 +1,72 @@
+"""Two meters that read low together, found by the live sum of battery power."""
+
+import numpy as np
+import pytest
+
+from lowmere.alarms import AlarmKind
+from tests.live_loop.feeder_model import BOTH, CARRYING, FeederModel, sound
+
+
+def reading_low(feeder, gain):
+    feeder.meters = dict.fromkeys(BOTH, lambda kw: gain * kw)
+    return feeder
+
+
+def is_found(feeder):
+    return AlarmKind.METER_READS_LOW in feeder.told
+
+
+@pytest.mark.parametrize("gain", [0.85, 0.75, 0.5])
+@pytest.mark.parametrize("jump_kw", [0, 100], ids=["steady", "demand jumps"])
+def test_meters_that_begin_to_read_low_together_are_found_in_minutes_and_cause_no_breach(gain, jump_kw):
+    feeder = FeederModel()
+    feeder.run(900)
+    reading_low(feeder, gain).other_kw += jump_kw
+    feeder.run(300)
+    assert is_found(feeder) and not feeder.releases_awards
+    feeder.run(600 + 2 * 3600)
+    assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("gain", [0.9, 0.85, 0.75, 0.5])
+@pytest.mark.parametrize("others_kw", [0.0, 300.0], ids=["members alone", "beside load that is no member's"])
+def test_meters_that_have_always_read_low_are_found_when_charging_starts(gain, others_kw):
+    feeder = reading_low(FeederModel(load_kw=650.0 - others_kw), gain)
+    feeder.other_kw, feeder.want[:] = others_kw, 0
+    feeder.run(900)
+    feeder.want[:] = 1
+    feeder.run(300)
+    assert is_found(feeder) and feeder.status.is_doubted
+    feeder.run(1500)
+    assert feeder.worst_mean < 1
+
+
+def test_meters_whose_error_no_jump_has_shown_are_tested_once_the_feeder_has_been_full_for_half_an_hour():
+    feeder = FeederModel()
+    feeder.run(900)
+    reading_low(feeder, 0.9).other_kw += 110  # The reading stays as it was.
+    feeder.run(1200)
+    assert is_found(feeder) and feeder.run(1800).max() < 1
+
+
+def test_sound_meters_pass_that_test_with_one_cut():
+    draws = FeederModel().run(3500)[60:]
+    assert 10 <= np.count_nonzero(draws < 0.9) <= 30
+
+
+def test_mended_meters_are_cleared_by_the_next_hours_test():
+    feeder = reading_low(FeederModel(), 0.75)
+    feeder.run(300)
+    feeder.meters = dict.fromkeys(BOTH, sound)
+    assert feeder.run(4200)[-60:].min() > 0.95 and not feeder.alarm_text
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sound_meters_are_not_accused_while_loads_jump_and_batteries_start_stop_and_follow_them(seed):
+    feeder, rng = FeederModel(noise=0.01, seed=seed), np.random.default_rng(seed)
+    feeder.late_reports = 0.05
+    for _ in range(200):
+        feeder.want[:] = np.where(rng.random(20) < rng.random(), 1.0, rng.choice([0.0, CARRYING]))
+        feeder.set_load(rng.uniform(500, 800))
+        feeder.run(int(rng.integers(20, 200)))
+    assert not feeder.told
