@@ -21,7 +21,9 @@ ONE, CAP_KW, FIRM_KW, DEEP_KW, SHALLOW_KW, LOAD_KW = "farm-03", 900.0, 700.0, 40
 @pytest.fixture(params=[False, True], ids=["no meter", "metered"])
 def world(request) -> World:
     world = World(import_kw=80, export_kw=0)
-    feeder = replace(world.terms.feeder, cap_kw=CAP_KW, firm_cap_kw=FIRM_KW, metered=request.param, design_rise=0.1)
+    feeder = replace(
+        world.terms.feeder, cap_kw=CAP_KW, firm_cap_kw=FIRM_KW, metered=request.param, design_rise=0.1
+    )
     world.terms = RoundConfig.of(SETTINGS, feeder)
     world.take_over()
     world.play(1)

@@ -4,15 +4,13 @@ import math
 
 import numpy as np
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import StandaloneFarm, local_update
-from lowmere.core.protocol.messages import SUM_FORMAT, MaskedShare, MaskTotal, Unmask, from_farm, to_farm
+from lowmere.core.protocol.messages import SUM_FORMAT, MaskedShare, MaskTotal, Unmask
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Attempted, Verified
 from lowmere.learning.update import flaw
@@ -83,9 +81,7 @@ def test_the_total_of_two_keepers_that_are_not_yet_upgraded_does_not_outvote_the
 
     def other_total(site_id, message):
         is_older = site_id in older and isinstance(message, MaskTotal)
-        return [
-            as_before(replace(message, total=bytes(len(message.total)))) if is_older else message
-        ]
+        return [as_before(replace(message, total=bytes(len(message.total)))) if is_older else message]
 
     world.network = other_total
     evidence = world.play()

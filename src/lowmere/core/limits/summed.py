@@ -1,15 +1,17 @@
 """What each farm puts in the hourly secure sum: 268 values from its own last seven days.
 
-No value is one reading. A day's values are each farm's highest demand in 90 minutes, so their sum bounds
-every quarter-hour, but can't be set against a meter or the live sum to show a farm that one of them lacks.
+No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
+quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
+farm that the live sum lacked. Where it was away, a farm therefore counts as at least its usual peak.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, slots_from
-from lowmere.core.grid.history import WEEK_DAYS, Week
+from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.peaks import possible_demand_kw
@@ -43,18 +45,25 @@ class Summed(NamedTuple):
 NOBODY = Summed(**LAYOUT.unpack(np.zeros(LAYOUT.length)))
 
 
-def farms_values(site: Site, week: Week, now: int, bids: Bids | None, shadow_kw: float = 0.0) -> Floats:
+def farms_values(
+    site: Site, week: Week, now: int, bids: Bids | None, shadow_kw: float, absences: Iterable[tuple[int, int]]
+) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
     At a time of day with no sound reading, as after a lost disk, it is at its connection on every day.
     `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
+    Each of its `absences` is a first interval, and the one after the last.
     """
     by_slot, load_kw = slots_from(-now), week.demand_kw - week.solar_kw
     days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
-    coming_kw = load_kw[:, :BID_SPAN]
-    rooms_kw = bids.rooms_kw(coming_kw).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
+    rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
+    hidden_kw, oldest = load_kw.flatten(), now - WEEK
+    for first, end in absences:
+        away = slice(max(first - oldest, 0), max(end - oldest, 0))
+        hidden_kw[away] = hidden_kw[away].clip(week.demand_kw.mean(0).max())
+    mean_kw = hidden_kw.reshape(WEEK_DAYS, DAY).mean(0)
     return LAYOUT.pack(
-        load_kw=load_kw.mean(0)[by_slot],
+        load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
-        bid_kw=coming_kw.mean(0) + rooms_kw,
+        bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
     )

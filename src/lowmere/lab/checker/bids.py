@@ -35,14 +35,14 @@ class BidBounds:
         """`headroom` is by slot, from the outcome that the farm held when it bid."""
         self._now, self._battery_kw = now, battery.kw
         self._days_kw = meter.loads_kw(now)[:, :BID_SPAN]
-        self._usual_kw = self._days_kw.mean(0)
+        self._usual_kw, self._hiding_kw = self._days_kw.mean(0), meter.hiding_kw(now)[:BID_SPAN]
         rates = np.outer(CEILINGS, headroom[slots_of_bids(now)]).clip(0, OPEN)
         self.most_kw = (np.vstack([np.full(BID_SPAN, OPEN), rates]) * battery.kwh).clip(max=battery.kw)
 
     def draws_kw(self, bids_kw: Floats) -> Floats:
         """The week's mean draw if each of these bids is awarded."""
         draws_kw: Floats = (self._days_kw + self._rooms_kw(bids_kw[:, None], self._days_kw)).mean(1)
-        return draws_kw
+        return draws_kw + self._hiding_kw
 
     def tighten(self, draws_kw: Floats) -> None:
         """Lowers the bounds to the highest bids whose draws are no more than these."""

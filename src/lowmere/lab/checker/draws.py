@@ -75,7 +75,7 @@ class Draws:
         true_kw = values_kw.copy()  # It stands where the traces are no guide.
         now, step_kw = self._archive.start_of(check.round), steps.astype(np.float64) * UNIT_KW
         if is_honest:
-            true_kw[LOAD] = meter.mean_load_kw(now)
+            true_kw[LOAD] = meter.mean_load_kw(now) + np.roll(meter.hiding_kw(now), now)
             true_kw[DAYS] = meter.demands_kw(now).reshape(-1, BLOCK).max(1)
             self._fill_from_bids(true_kw, layout, bids, step_kw, draw.connection.import_kw)
             true_kw = true_kw.clip(lows * UNIT_KW, (lows + TOP_LEVEL * steps) * UNIT_KW)

@@ -311,6 +311,7 @@ class FarmHistory:
             return
         self._drew.add(draw.round)
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
+        self._meter.absences = disk.absences if disk else ()
         bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
         self._shares.judge(check, draw, self._meter, bids)
         if evidence and evidence.attempts == draw.attempt:

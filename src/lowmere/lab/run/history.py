@@ -63,6 +63,7 @@ class OnDisk(Struct, frozen=True, array_like=True):
     outlook_now: int | None
     keeper_answer: tuple[int, int, bytes]
     check_answer: tuple[int, int, bytes] = (0, 0, b"")
+    absences: tuple[tuple[int, int], ...] = ()
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
@@ -315,9 +316,8 @@ class HistoryRecorder:
     def _on_disk(self) -> OnDisk:
         saved = self._disk.load()
         outcome = self._history.name(saved.outcome) if saved.outcome else None
-        return OnDisk(
-            outcome, saved.outlook.now if saved.outlook else None, saved.keeper_answer, saved.check_answer
-        )
+        now = saved.outlook.now if saved.outlook else None
+        return OnDisk(outcome, now, saved.keeper_answer, saved.check_answer, saved.absences)
 
     def _stamp(self) -> tuple[str, float]:
         return self._site_id, time.time()

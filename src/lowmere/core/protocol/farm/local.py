@@ -1,6 +1,7 @@
 """What a farm computes from its own readings. This is where limits, control and learning meet."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -133,9 +134,11 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     return bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
 
 
-def check_vector(farm: LocalFarm, now: int, bids: Bids | None = None) -> Floats:
+def check_vector(
+    farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[int, int]] = ()
+) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
-    return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw)
+    return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw, absences)
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:

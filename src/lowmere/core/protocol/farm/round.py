@@ -6,8 +6,10 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.bids import Bids
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm import local
@@ -42,6 +44,7 @@ LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
 # Intervals for which a farm repeats its reward and violation. They are of the last 24 hours, so their change
 # from one hour to the next would give away that hour's draw (P5).
 SCORE_SPAN = DAY
+MOST_ABSENCES = 84  # as many as a week of hourly rounds can have
 
 
 class FarmRound:
@@ -96,7 +99,7 @@ class FarmRound:
         """The farm's values for the check, in kW, masked for the secure sum."""
         trust, outlook = self._trust, self._limits.outlook
         validate_check(check)
-        if check.sum_format != SUM_FORMAT:  # An owner of 0.1.0 would name this farm for its answer.
+        if check.sum_format != SUM_FORMAT:  # That owner would name this farm for its answer.
             return Reaction()
         # A farm that is behind takes part: the candidate is a whole policy, and it may be waiting for one.
         if (
@@ -127,6 +130,7 @@ class FarmRound:
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
         saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
+        saved = replace(saved, absences=self._absences(outlook.now))
         saved = replace(
             saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
         )
@@ -144,6 +148,20 @@ class FarmRound:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
             self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
+    def _absences(self, now: int) -> tuple[tuple[int, int], ...]:
+        """The stretches between two of its draws in which a round was decided without it, in the last week.
+
+        The live sum has probably lacked it for some of each. With no round, there was no live sum either.
+        """
+        trust, last = self._trust, self._trust.saved.check_answer[0]
+        absences = [each for each in trust.saved.absences if each[1] > now - WEEK - DAY]
+        if (
+            0 < last < trust.heard_round
+            and (first := int(trust.timetable.start_of(last) // INTERVAL_S)) < now
+        ):
+            absences.append((first, now))
+        return tuple(absences[-MOST_ABSENCES:])
+
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:
         """Its bids. They hold for the round, since any attempt may decide it."""
         battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
@@ -155,7 +173,7 @@ class FarmRound:
         # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, outlook.now, self._bids)
+        values = self._check_vector(battery, outlook.now, self._bids, self._absences(outlook.now))
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

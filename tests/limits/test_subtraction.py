@@ -1,0 +1,63 @@
+"""The hourly sums less the live sum must not show the load of a farm that the live sum lacked (P5)."""
+
+import numpy as np
+import pytest
+
+from lowmere.core.grid.history import WEEK, MeterHistory
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
+from lowmere.lab.fleet.folder import with_connections
+from lowmere.lab.fleet.synthetic import generate
+from tests.protocol.world import FIRST, World
+
+ONE = "farm-03"
+
+
+def explained(true_kw, *seen_kw):
+    """The part of the farm's variance from day to day that the best mix of what was seen accounts for."""
+    true_kw, *seen_kw = ((kw - kw.mean(0)).ravel() for kw in map(np.array, (true_kw, *seen_kw)))
+    fitted_kw = np.transpose(seen_kw) @ np.linalg.lstsq(np.transpose(seen_kw), true_kw)[0]
+    return 1 - np.var(true_kw - fitted_kw) / np.var(true_kw)
+
+
+def attack(knows_of_its_absence):
+    """The largest of 30 farms is away for a day, on each of 14. No sum has noise, and no battery runs."""
+    fleet = with_connections(generate(30, days=21, seed=0))
+    demand_kw, solar_kw = np.nan_to_num(fleet.demand_kw), np.nan_to_num(fleet.solar_kw)
+    load_kw, target = demand_kw - solar_kw, int(demand_kw.mean(1).argmax())
+    true_kw, means_kw, days_kw = [], [], []
+    for end in range(WEEK + DAY, load_kw.shape[1] + 1, DAY):
+        now, summed_kw, live_kw = fleet.first_interval + end, 0, 0
+        for row, site_id in enumerate(fleet.site_ids):
+            history = MeterHistory.of(site := fleet.site(site_id))
+            history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
+            week, absences = history.week_before(now), [(now - DAY, now)] * (row == target)
+            summed_kw += farms_values(site, week, now, None, 0.0, absences * knows_of_its_absence)
+            live_kw += (week.demand_kw - week.solar_kw) * np.array([1] * 6 + [row != target])[:, None]
+        summed = LAYOUT.unpack(summed_kw)
+        true_kw.append(load_kw[target, end - DAY : end])
+        means_kw.append(7 * np.roll(summed["load_kw"], -now) - live_kw.sum(0))
+        days_kw.append((summed["days_kw"][-1] - live_kw[-1].reshape(-1, BLOCK).max(1)).repeat(BLOCK))
+    return explained(true_kw, means_kw, days_kw)
+
+
+def test_a_farm_that_was_away_can_not_be_read_from_later_sums():
+    hidden, plain = attack(True), attack(False)
+    assert hidden < 0.25 and plain > 0.9
+
+
+@pytest.mark.parametrize("is_round_held", [True, False])
+def test_a_farm_hides_the_hours_around_a_round_that_was_held_without_it_even_after_a_reboot(is_round_held):
+    world = World()
+    world.play(1)
+    card = world.identities[ONE].card
+    if is_round_held:
+        world.owner.participants.left(world.now, ONE)
+        world.play(2)
+        world.owner.joined(world.now, card)
+    assert ONE in world.play(3).checked
+    world.farms[ONE] = world.boot(ONE)
+    world.owner.joined(world.now, card)
+    assert ONE in world.play(4).checked
+    assert world.disks[ONE].absences == ((FIRST, FIRST + 8),) * is_round_held
+    assert not world.disks["farm-04"].absences
