@@ -16,10 +16,8 @@ EMPTY = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
 
 
 def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_hears_an_outcome():
-    world = World()
-    world.terms = RoundConfig.of(
-        SETTINGS, replace(world.terms.feeder, cap_kw=3000)
-    )  # so fallback could charge
+    world = World(import_kw=100, export_kw=0)
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # room for an allowance
     world.take_over()
     world.play(1)
     old = world.disks[ONE]
