@@ -68,7 +68,7 @@ def test_a_draw_with_no_meter_is_marked_as_the_farms_sum_and_each_reserve_is_nam
 
 
 def test_no_room_is_shown_while_charging_is_held():
-    assert "room to charge: 100 kW with no grant, 300 kW awarded" in _draw_lines(feeder().live, False)
+    assert "room to charge: at most 100 kW with no grant, 300 kW awarded" in _draw_lines(feeder().live, False)
     (room,) = (line for line in _draw_lines(feeder().live, True) if line.startswith("room to charge"))
     assert "charging is held" in room and "kW" not in room
 

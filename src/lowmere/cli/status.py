@@ -164,7 +164,7 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         yield "room to charge: none is awarded while farms keep to their shares"
     else:
         awarded = "and no award is released" if now.firm_only else f"{now.bold_room_kw:.0f} kW awarded"
-        yield f"room to charge: {now.firm_room_kw:.0f} kW with no grant, {awarded}"
+        yield f"room to charge: at most {now.firm_room_kw:.0f} kW with no grant, {awarded}"
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     if now.meters or now.source == "meters":
         meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]

@@ -122,7 +122,7 @@ function roomToCharge(now, isHeld) {
   if (isHeld) return h("p.warn", "None, since charging is held.");
   if (now.bold_room_kw === null) return h("p", "None is awarded while farms keep to their shares.");
   return [
-    row("With no grant", now.firm_room_kw),
+    row("With no grant, at most", now.firm_room_kw),
     now.firm_only ? h("p.warn", "No award is released.") : row("Awarded", now.bold_room_kw),
   ];
 }
