@@ -78,6 +78,9 @@ def mutant(rng: random.Random, value):
             return rng.choice(TEXTS)
         case bytes():
             return _array_mutant(rng, value)
+        case dict() if value:
+            key = rng.choice(list(value))
+            return rng.choice([{}, value | {key: mutant(rng, value[key])}, {mutant(rng, key): value[key]}])
         case tuple() if value and rng.random() < 0.7:
             at = rng.randrange(len(value))
             return (*value[:at], mutant(rng, value[at]), *value[at + 1 :])

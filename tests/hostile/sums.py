@@ -13,6 +13,7 @@ from lowmere.core.protocol.records import Evidence
 from lowmere.core.secagg import masks
 from lowmere.core.secagg.field import WORD, P
 from lowmere.core.secagg.keepers import draw_keepers
+from lowmere.core.secagg.noise import NOISE_MEAN
 from lowmere.core.secagg.proof import SKETCH_WORDS
 from tests.protocol.world import SETTINGS, World
 
@@ -95,9 +96,10 @@ class Attacked(World):
         """Whether the last sum is that of the checked farms' vectors, to within rounding and noise."""
         check = next(each for each in reversed(self.heard[evidence.checked[0]]) if hasattr(each, "keepers"))
         farms = [self.farms[site_id] for site_id in evidence.checked]
-        true_kw = sum(check_vector(f.battery, check.candidates, f.limits.outlook) for f in farms)
+        true_kw = sum(check_vector(f.battery, f.limits.outlook.now, f.round._bids) for f in farms)
         excess_kw = self.sums[-1] - true_kw
-        is_noise = 0.5 * check.noise_kw < excess_kw.mean() < 1.5 * check.noise_kw + 0.3 * len(farms)
+        noise_kw = NOISE_MEAN * check.noise_kw
+        is_noise = 0.5 * noise_kw < excess_kw.mean() < 1.5 * noise_kw + 0.3 * len(farms)
         return is_noise and -1.3 * len(farms) < excess_kw.min() and excess_kw.max() < 20 * check.noise_kw
 
     def _carry(self, site_id: str, message: object) -> list:

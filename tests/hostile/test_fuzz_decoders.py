@@ -7,6 +7,7 @@ from functools import cache
 
 import pytest
 
+from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.messages import (
@@ -17,12 +18,12 @@ from lowmere.core.protocol.messages import (
     Pong,
     Redirect,
     Rejected,
-    Signal,
     ToFarm,
     Welcome,
 )
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.records import Entry, Evidence, Head
+from lowmere.core.protocol.signal import signal_of
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm, write_replica
@@ -48,7 +49,7 @@ def played() -> World:
 def samples(name: str) -> tuple[object, list]:
     world = played()
     connecting = [Welcome("a:1", 5.0), Redirect("a:1"), Pong(), Rejected(1, "late")]
-    connecting += [Pong(1.0, 2, 3.0), Signal(1, 1, 2, 3.0, 0.5, bytes(64))]
+    connecting += [Pong(1.0, 2, 3.0), signal_of(Decision(0.5, 0.1, 0.0, 20.0, 5.0, True), 2, 3.0)]
     return {
         "from a farm": (FromFarm, [*world.said[ONE], Hello(world.identities[ONE].card, True, "a:1"), Ping()]),
         "a health report": (FromFarm, [HealthReport("1.2.0", ("meter", "battery"))]),

@@ -110,7 +110,7 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
     for rng in tries(f"merge {rule}", 60, record_property):
         reports = {site: mutant(rng, each) if rng.random() < 0.5 else each for site, each in honest.items()}
         proposal = merge.propose(state, policy, outlook, {s: c for s, c in reports.items() if not flaw(c)})
-        draws_kw = (check_vector(farm.battery, proposal.candidates, outlook) for farm in world.farms.values())
+        draws_kw = (check_vector(farm.battery, outlook.now) for farm in world.farms.values())
         summed_kw = hostile_sum(rng, sum(draws_kw))
         decision = merge.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
         new = decision.policy or policy
@@ -139,7 +139,7 @@ def is_same_signed_outcome(message, original: SignedOutcome) -> bool:
 
 
 def copied(farm):
-    """A farm whose five parts are copies, and refer to one another."""
+    """A farm whose parts are copies, and refer to one another."""
     farm, copies = copy.copy(farm), {id(part): copy.copy(part) for part in vars(farm).values()}
     for each in farm, *copies.values():
         vars(each).update({name: copies.get(id(value), value) for name, value in vars(each).items()})

@@ -61,9 +61,9 @@ async def linked(replicas, tls):
 
 
 async def refusal(replicas, tls):
-    """Why a reading under this certificate is not taken; empty if it is."""
+    """Why this certificate is not admitted; empty if it is."""
     async with linked(replicas, tls) as link:
-        assert await link.deliver(time.time(), 80, 60) or link.refusal
+        await until(lambda: link.named or link.refusal)
         return link.refusal
 
 
@@ -85,8 +85,11 @@ async def test_a_meters_life_from_its_token_to_its_revocation(co):
     assert "revoke it first" in co.run("meters", "add", "life", "main").stderr
 
     async with linked(meter.replicas, meter.tls) as link:
+        await until(lambda: link.named)
+        assert not await link.deliver(time.time(), 80, 2), "a lone meter keeps its readings"
+        joined(co, "life", "second")
         assert await link.deliver(time.time(), 80, 60)
-        assert "has no other" in co.ask("meters", "revoke", "life", "main")["message"]
+        assert "live sum" in co.ask("meters", "revoke", "life", "main")["message"]
         await until(lambda: link.refusal and not link.owner)
         assert not await link.deliver(time.time(), 80, 1)
 
@@ -101,7 +104,7 @@ async def test_a_meters_life_from_its_token_to_its_revocation(co):
     assert (listed(co, "life")["metered"], listed(co, "life")["response_s"]) == (False, 20)
     assert co.run("feeders", "set-loop", "life", "--response-s", -1).returncode == 2
     assert co.run("feeders", "set-loop", "life", "--meters", 0).returncode == 2
-    assert "firm limits" in co.ask("feeders", "set-loop", "life", "--metered", "--meters", 1)["message"]
+    assert "live sum" in co.ask("feeders", "set-loop", "life", "--metered", "--meters", 1)["message"]
     assert listed(co, "life")["goes_by"] == 1
     assert {(each["who"], each["what"]) for each in co.ask("changes")} >= {
         ("engineer", "added meter main to feeder life, and made the feeder metered"),
@@ -160,6 +163,8 @@ def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_
     def post(url=url, path=path, token=token, **body):
         return call(co, url, path, token, {"kw": 80, "time": time.time()} | body)
 
+    assert post()[0] == 409 and "no second meter" in str(post()[1])
+    co.ask("meters", "add", "scada", "second", "--api")
     changes = co.ask("changes")
     for each in operator.replicas:
         eventually(lambda each=each: post(each)[0] == 200)
@@ -181,10 +186,12 @@ def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_
 
 def test_the_higher_of_two_meters_counts_until_it_is_revoked(co):
     url = read_operator_config(co.operator).replicas[0]
-    tokens = {name: co.ask("meters", "add", "pair", name, "--api")["token"] for name in ("low", "high")}
+    tokens = {
+        name: co.ask("meters", "add", "pair", name, "--api")["token"] for name in ("low", "high", "third")
+    }
 
     def shown():
-        for name, kw in ("high", 70), ("low", 60):
+        for name, kw in ("high", 70), ("low", 60), ("third", 60):
             body = {"kw": kw + random.uniform(-0.1, 0.1), "time": time.time()}
             call(co, url, f"/api/v1/feeders/pair/meters/{name}/readings", tokens[name], body)
         (feeder,) = (
@@ -195,14 +202,15 @@ def test_the_higher_of_two_meters_counts_until_it_is_revoked(co):
         live = (feeder["live"] or {}).get("now") or {"draw_kw": None, "meters": {}}
         return round(live["draw_kw"] or 0), set(live["meters"])
 
-    eventually(lambda: shown() == (70, {"high", "low"}))
+    eventually(lambda: shown() == (70, {"high", "low", "third"}))
     co.ask("meters", "revoke", "pair", "high")
-    eventually(lambda: shown() == (60, {"low"}))
+    eventually(lambda: shown() == (60, {"low", "third"}))
 
 
 def test_the_installer_finds_a_wrong_sign_and_the_program_sends_and_renews(co, capfd):
     token, path = co.ask("meters", "add", "program", "main")["token"], co.folder / "substation/meter.toml"
     co.ask("meter", "join", token, "--out", path.parent)
+    joined(co, "program", "second")
     assert "`source` is missing" in co.run("meter", "run", path).stderr
     joined_text, tls = path.read_bytes(), read_meter_config(path).tls
     with SubstationMeter(lambda: exported_watts(random.uniform(79.9, 80.1))) as device:
@@ -232,7 +240,7 @@ def test_the_installer_finds_a_wrong_sign_and_the_program_sends_and_renews(co, c
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 async def test_readings_reach_the_next_owner(co, fault):
-    meter = joined(co, "takeover", fault.name)
+    meter, _ = (joined(co, "takeover", f"{fault.name}-{number}") for number in (1, 2))
     async with linked(meter.replicas, meter.tls) as link:
         assert await link.deliver(time.time(), 80, 60)
         old = link.owner

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from lowmere.client.meter_session import MeterSession
+from lowmere.core.protocol.meter_messages import Compare, Excess, FeederReading, MeterPing, from_meter
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import Server, write_meter
@@ -39,10 +40,16 @@ class Rig:
 
     def __init__(self):
         self.worker_clock, self.meter_clock = SetClock(1_000_000, 50), SetClock(1_003_600, 7_777)
-        self.read, self.forgotten, self.enrolments = [], [], {"main": MeterEnrolment()}
+        self.read, self.enrolments = [], {"main": MeterEnrolment()}
         self.loaded = asyncio.Event()
         self.loaded.set()
-        self.machine, self.feedback = object(), SimpleNamespace(forget=self.forgotten.append)
+        self.machine, self.excesses = object(), []
+        self.live_sum = SimpleNamespace(
+            wants_readings=True, read_excess=lambda each: not self.excesses.append(each)
+        )
+
+    def follow_meters(self, meters):
+        self.joined = list(meters.joined)
 
     def read_meter(self, meter_id, measured_s, kw):
         self.read.append((meter_id, self.worker_clock.now_s() - measured_s, kw))
@@ -130,12 +137,12 @@ async def test_a_new_owner_is_not_sent_the_last_reading_of_a_meter_that_has_stop
     rig, monkeypatch, was_taken, later_s, is_sent
 ):
     monkeypatch.setattr("lowmere.client.meter_session.IDLE_PING_S", 0.01)
-    rig.machine = rig.machine if was_taken else None
+    rig.live_sum.wants_readings = was_taken
     rig.link.send(rig.meter_clock.now_s(), 800)
     await receipts(rig, 3)
     rig.advance(later_s)
     rig.read.clear()
-    rig.machine = object()
+    rig.live_sum.wants_readings = True
     (meter,) = rig.server._admitted
     meter.connection.close()  # To the meter, each connection may be to a new owner.
     await receipts(rig, 4)
@@ -166,5 +173,29 @@ async def test_revoking_cuts_off_an_idle_meter_and_the_owner_forgets_it(rig):
         while not rig.link.refusal:
             await asyncio.sleep(0.01)
     assert not await rig.deliver(800)
-    assert (len(rig.read), rig.forgotten) == (1, ["main"])
-    assert rig.feedback.revoked == ("main",)
+    assert (len(rig.read), rig.joined) == (1, [])
+
+
+async def test_a_meter_keeps_its_readings_from_an_owner_that_sums_draws_and_tells_only_of_an_excess(
+    rig, monkeypatch
+):
+    async def answer_to(allowed_kw):
+        asked = len(heard)
+        rig.server.tell("north", Compare(allowed_kw, 1000.0))
+        async with asyncio.timeout(30):
+            while len(heard) == asked:
+                await asyncio.sleep(0.01)
+        return heard[-1]
+
+    heard, rig.live_sum.wants_readings = [], False
+    monkeypatch.setattr(server_module, "from_meter", lambda data: heard.append(from_meter(data)) or heard[-1])
+    rig.advance(20)
+    assert await answer_to(700.0) == MeterPing()  # It has no recent reading.
+    for kw in 845, 801, 850:
+        assert not await rig.deliver(kw, within_s=0.05)
+    assert [await answer_to(kw) for kw in (801.0, 800.0, 700.0)] == [Excess(0), Excess(1), Excess(6)]
+    assert not any(isinstance(message, FeederReading) for message in heard)
+    assert rig.excesses == heard[1:]
+    rig.live_sum.wants_readings = True
+    rig.server.tell("north", None)
+    assert await rig.deliver(802)

@@ -1,49 +1,37 @@
 """The best attack that we know of by replicas that cheat, with no accomplice, on real farm machines.
 
-They list nine other farms with no connection, so that those add a constant. They use every check of a round's
-budget, with as many equal candidates as fit, and a margin that takes the target to the top of its range. Each
-member of a group totals a different set of 8. The noise is never negative, so they keep the least of it all.
+They list nine other farms with no connection, so that those add a constant, and sum the target with seven of
+them. They use every check of a round's budget, and take the mean.
 """
 
 import hashlib
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S, Timetable
-from lowmere.core.limits.envelope import Allowances, DesignEvent
-from lowmere.core.limits.scales import CLOSED
-from lowmere.core.limits.worst_case import check_layout
+from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Clocks, Identity, Saved
 from lowmere.core.protocol.messages import SUM_FORMAT, Check, Open, Query, SiteConfig, Unmask
-from lowmere.core.protocol.policy import STARTING_POLICY, sum_layout
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest, sum_context
-from lowmere.core.protocol.validation import MAX_CANDIDATES
+from lowmere.core.secagg.keeper import LockedTotal
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.core.secagg.masked_sum import MaskedSum, Share
-from lowmere.core.secagg.masks import MAX_VALUES
+from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.core.secagg.noise import NOISE_MEAN
 from lowmere.core.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)
-_CLOSED = Allowances(pack(np.full(DAY, CLOSED)))
-CANDIDATES = max(n for n in range(1, MAX_CANDIDATES) if check_layout([_CLOSED] * n).length <= MAX_VALUES)
 COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
-
-
-class Read(NamedTuple):
-    """What the replicas make of one round."""
-
-    week_kw: Floats  # the target's mean demand over the last week, by slot
-    recent_kw: float  # and over the last two hours
 
 
 class CheatingReplicas:
@@ -92,43 +80,47 @@ class CheatingReplicas:
             farm.battery.history.record(self.fleet.first_interval + hour.start, demand_kw, 0 * demand_kw)
             self.tell(site_id, Open(self.round, 0, self.outlook, 0.0, 0.0, None))
 
-    def check(self, attempt: int, gain: float = 1.0, noise_kw: float | None = None) -> Check:
-        """Every candidate is barely open, so the draw in its design event is `gain` times the demand."""
-        allowances = Allowances(pack(np.full(DAY, CLOSED + 0.001)), event=DesignEvent(gain - 1))
-        candidates = (replace(STARTING_POLICY, allowances=allowances),) * CANDIDATES
+    def check(self, attempt: int, subject: float = 0.0, noise_kw: float | None = None) -> Check:
+        """Checks with another `subject` have another candidate, and so other masks."""
+        candidates = (replace(STARTING_POLICY, allowance=pack(np.full(DAY, subject))),)
         groups = tuple(tuple(self.cards[each] for each in self.keepers[g::GROUPS]) for g in range(GROUPS))
         noise_kw = self.floor_kw if noise_kw is None else noise_kw
         digest = outlook_digest(self.outlook)
         return Check(self.round, attempt, 0, candidates, groups, noise_kw, digest, SUM_FORMAT)
 
-    def sums_kw(self, check: Check) -> list[dict[str, Floats]]:
-        """One sum for each member of a group, less the target's companions and the allowance for rounding."""
-        terms, sums = sum_context(FEEDER, check), []
+    def sum_kw(self, check: Check, sets: Sequence[int] = (0, 0, 0)) -> Floats | None:
+        """The sum, less the target's companions and all that is added on average; None if it doesn't open.
+
+        Each member of a group is asked about the set of companions that `sets` numbers.
+        """
+        terms, totals = sum_context(FEEDER, check), [{} for _ in check.keepers]
         summed = MaskedSum(terms, [card.site_id for group in check.keepers for card in group])
         for site_id in self.farms:
             draw = self.tell(site_id, check)
             summed.add(site_id, Share(draw.masked, draw.seeds, draw.connection))
-        for member in range(GROUP_SIZE):
-            site_ids, totals = [self.target, *self.keepers[member : member + MIN_SUM - 1]], []
+        for member, first in reversed(list(enumerate(sets))):
+            site_ids = [self.target, *self.keepers[first : first + MIN_SUM - 1]]
             cards = tuple(self.cards[each] for each in site_ids)
             connections = tuple(summed.shares[each].connection for each in site_ids)
             about = check.round, check.attempt, terms.subject, terms.kinds.tobytes(), check.noise_kw
-            for keeper in (group[member].site_id for group in check.keepers):
+            for group, answers in zip(check.keepers, totals, strict=True):
+                keeper = group[member].site_id
                 seeds = b"".join(summed.seed_for(keeper, each) for each in site_ids)
                 self.tell(keeper, Query(*about, 1, 0, cards, connections, seeds))
-                ask = Unmask(check.round, check.attempt, (), MIN_SUM, SUM_FORMAT)
-                totals.append(self.tell(keeper, ask).total)
-            zero_kw = from_total(np.zeros(len(terms.kinds), np.int64), terms.kinds, connections)
-            lows_kw = lows_and_steps(connections)[0].sum(0)[terms.kinds] / UNITS_PER_KW
-            sum_kw = summed.reveal(site_ids, totals) - (zero_kw - lows_kw) - COMPANIONS_KW
-            sums.append(sum_layout(check.candidates).unpack(sum_kw))
-        return sums
+                answer = self.tell(
+                    keeper, Unmask(check.round, check.attempt, (), MIN_SUM, SUM_FORMAT, member)
+                )
+                # It is told twice, as if two members had given it.
+                answers[keeper] = answers[f"{keeper} again"] = LockedTotal(answer.total, answer.key)
+        if None in (agreed := [agreed_total(answers) for answers in totals]):
+            return None
+        zero_kw = from_total(np.zeros(len(terms.kinds), np.int64), terms.kinds, connections)
+        lows_kw = lows_and_steps(connections)[0].sum(0)[terms.kinds] / UNITS_PER_KW
+        added_kw = zero_kw - lows_kw + COMPANIONS_KW + NOISE_MEAN * check.noise_kw
+        return summed.reveal(site_ids, agreed) - added_kw
 
-    def read_next_round(self) -> Read:
-        """They are given the target's true peak, from which to choose the event's rise."""
+    def read_next_round(self) -> tuple[Floats, Floats]:
+        """Six sums of the target's values in the next round, and what those values really are."""
         self.open_next_round()
-        peak_kw = self.demand_kw[self.fleet.row(self.target)].max()
-        gain = float(np.clip(self.fleet.site(self.target).import_kw / peak_kw, 1, 1 + MAX_DESIGN_RISE))
-        sums = [each for n in range(1, MAX_CHECKS + 1) for each in self.sums_kw(self.check(n, gain))]
-        week_kw = np.min([each["event_kw"].min(0) for each in sums], axis=0) / gain
-        return Read(week_kw, float(min(each["recent_kw"] for each in sums)))
+        sums_kw = [self.sum_kw(self.check(attempt)) for attempt in range(1, MAX_CHECKS + 1)]
+        return np.array(sums_kw), check_vector(self.farms[self.target].battery, self.outlook.now)

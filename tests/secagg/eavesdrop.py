@@ -12,15 +12,16 @@ from pathlib import Path
 import numpy as np
 
 from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
-from lowmere.core.protocol.policy import sum_layout
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD
-from lowmere.core.secagg.masked_sum import MaskedSum, Share
+from lowmere.core.secagg.keeper import LockedTotal
+from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
 from lowmere.core.secagg.proof import add_levels
 from lowmere.core.secagg.ranges import from_total, lows_and_steps
-from lowmere.lab.fleet.faults import Faults, SiteEvent
+from lowmere.lab.fleet.faults import NO_FAULTS, Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
 
@@ -38,6 +39,7 @@ class Seen:
     sets: list[np.ndarray] = field(default_factory=list)  # who was in it
     sums_kw: list[np.ndarray] = field(default_factory=list)
     draws_kw: dict[tuple[int, int], np.ndarray] = field(default_factory=dict)  # by target and round, as sent
+    battery_kw: np.ndarray | None = None  # farm x interval: the truth, which no replica sees
 
 
 class Tap:
@@ -82,7 +84,7 @@ class Tap:
         self._owner.received(now, site_id, message)
 
     def _as_if_unmasked_kw(self, draw: MaskedShare) -> np.ndarray:
-        kinds, connections = sum_layout(self._check.candidates).kinds, [draw.connection]
+        kinds, connections = LAYOUT.kinds, [draw.connection]
         total = np.zeros(len(kinds), np.int64)
         add_levels(total, np.frombuffer(draw.masked, WORD), kinds, lows_and_steps(connections)[1][0])
         return from_total(total, kinds, connections)
@@ -98,10 +100,16 @@ class Tap:
             self._missing[targets] = self._rng.random(2) < TARGET_MISSED
 
     def _open(self, site_id: str, masks: MaskTotal) -> None:
-        """Every farm is honest, so all are in the sum, and any member speaks for its group."""
-        self._totals[site_id], seen, groups = masks.total, self._seen, self._check.keepers
+        """Every farm is honest, so all are in the sum."""
+        self._totals[site_id], seen, groups = (
+            LockedTotal(masks.total, masks.key),
+            self._seen,
+            self._check.keepers,
+        )
         if len(self._totals) == sum(map(len, groups)):
-            totals = [self._totals[group[0].site_id] for group in groups]
+            totals = [
+                agreed_total({each.site_id: self._totals[each.site_id] for each in group}) for group in groups
+            ]
             seen.rounds.append(masks.round - 1)
             seen.sets.append(np.isin(self._fleet.site_ids, self._sum.sites))
             seen.sums_kw.append(self._sum.reveal(self._sum.sites, totals))
@@ -124,12 +132,21 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
     return seen
 
 
-def eavesdrop_quietly(fleet: Fleet, processes: int | None = None) -> Seen:
+def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS) -> Seen:
     """With no check missed or retried. Those move a farm's limits, and so its rewards, more than its draw."""
     with tempfile.TemporaryDirectory() as folder:
-        study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))
+        study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
         ((feeder_id, owner),) = study._owners.items()
         seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 14), np.nan))
+        seen.battery_kw, add_hour = np.zeros((len(fleet.site_ids), 4 * fleet.rounds)), study.folder.add_hour
+
+        def note_hour(site_id, round, hour):
+            seen.battery_kw[fleet.row(site_id), 4 * round - 4 : 4 * round] = [
+                each.battery_kw for each in hour
+            ]
+            add_hour(site_id, round, hour)
+
+        study.folder.add_hour = note_hour
         study._owners[feeder_id] = Tap(owner, fleet, seen)
         study.run()
     return seen

@@ -6,22 +6,14 @@ from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import STEPS
 from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
-from lowmere.core.limits.worst_case import HALF_HOURS
+from lowmere.core.limits.summed import BLOCK
+from lowmere.core.secagg.noise import NOISE_MEAN
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from tests.secagg.eavesdrop import Seen
 
-# Where things lie in a draw or a sum, under the default rule.
-OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
-EACH_DAY = slice(7 * DAY, 7 * DAY + 3 * (WEEK_DAYS + 1) * BID_SPAN)
-LATER, SHIFTS = 8, 9  # intervals and shifts, with the default design event
-LATER_DAYS = slice(EACH_DAY.stop, EACH_DAY.stop + WEEK_DAYS * LATER)
-SHIFTED = slice(LATER_DAYS.stop, LATER_DAYS.stop + 2 * SHIFTS * (WEEK_DAYS + 1) * BID_SPAN)
-HIGHEST, SWING, VARIANCE, DEMAND = (
-    slice(SHIFTED.stop + row * HALF_HOURS, SHIFTED.stop + (row + 1) * HALF_HOURS) for row in range(4)
-)
-RECENT, RECENT_DRAW = DEMAND.stop, DEMAND.stop + 1
-BIDS = slice(DEMAND.stop + 2, DEMAND.stop + 2 + STEPS * BID_SPAN)  # only with a meter
-BID_DAYS = slice(BIDS.stop, -4)
+# Where things lie in a draw or a sum.
+LOAD, DAYS = slice(DAY), slice(DAY, DAY + WEEK_DAYS * DAY // BLOCK)
+BIDS = slice(DAYS.stop, None)
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -38,8 +30,7 @@ class Attacker:
         feeder = [np.nansum(kw[:, HISTORY:], 0) for kw in (fleet.demand_kw, fleet.solar_kw)]
         self._public = np.array([np.ones_like(feeder[0]), *feeder, *map(self._routine, feeder)])
         self._size_kw = np.nanmean(seen.updates[:, :, PEAKS].max(2), 1)
-        halves_kw = np.repeat(self._sums_kw[:, DEMAND], 2, axis=1)
-        self._regressed = [*self._regress(self._sums_kw[:, CLOSED_ROW]), *self._regress(halves_kw)]
+        self._regressed = self._regress(self._sums_kw[:, LOAD])
 
     def recovered(self, farm: int, clues: list[np.ndarray], day_to_day: bool = False) -> float:
         """Of the variance that public facts leave, the part that the clues explain.
@@ -62,84 +53,49 @@ class Attacker:
         none = np.full(self._sums_kw.shape[1], np.nan)
         draws_kw = np.array([self._seen.draws_kw.get((farm, r), none) for r in range(24 * self._days)])
         hours = np.arange(len(draws_kw))
-        means_kw = draws_kw[:, CLOSED_ROW].reshape(len(hours), 24, 4)
+        means_kw = draws_kw[:, LOAD].reshape(len(hours), 24, 4)
         before_kw, after_kw = means_kw[hours, hours % 24], np.roll(means_kw, -1, 0)[hours, hours % 24]
-        routine_kw = np.tile(np.nanmedian(draws_kw[:, CLOSED_ROW], 0), self._days)
-        recent_kw = np.repeat(np.roll(draws_kw[:, RECENT], -1), 4)
-        return [routine_kw, (after_kw - before_kw).ravel(), recent_kw]
+        routine_kw = np.tile(np.nanmedian(draws_kw[:, LOAD], 0), self._days)
+        return [routine_kw, (after_kw - before_kw).ravel()]
 
     def from_sums(self, farm: int) -> list[np.ndarray]:
         return [each[farm] for each in self._regressed]
 
     def from_retries(self, farm: int) -> list[np.ndarray]:
-        """Subtract sums of one round that differ by this farm alone. Here the open rows compare too."""
-        pairs = self._pairs(farm)
-        if not len(pairs):
+        """Subtract sums of one round that differ by this farm alone."""
+        if not len(pairs := self._pairs(farm)):
             return []
-        own_kw = self._sums_kw[pairs] - self._sums_kw[pairs + 1]
-        mean_kw = own_kw.mean(0)
-        by_slot = [mean_kw[rows].reshape(-1, DAY).mean(0) for rows in (OPEN_ROWS, CLOSED_ROW, EVENT_ROWS)]
-        by_slot += [np.repeat(mean_kw[part], 2) for part in (HIGHEST, SWING, VARIANCE, DEMAND)]
-        hours = np.zeros((2, 24 * self._days))  # each value less its mean at that time of day, where known
-        ended = self._rounds[pairs] - 1
-        usual_kw = mean_kw[DEMAND].reshape(24, 2).mean(1), by_slot[0].reshape(24, 4).mean(1)
-        for hours_ago in (0, 1):
-            hours[0, ended - hours_ago] = (
-                own_kw[:, RECENT] - (usual_kw[0][ended % 24] + usual_kw[0][(ended - 1) % 24]) / 2
-            )
-        hours[1, ended] = own_kw[:, RECENT_DRAW] - usual_kw[1][ended % 24]
-        return [*(np.tile(row, self._days) for row in by_slot), *np.repeat(hours, 4, axis=1)]
+        mean_kw = (self._sums_kw[pairs] - self._sums_kw[pairs + 1]).mean(0)
+        peaks_kw = mean_kw[DAYS].reshape(WEEK_DAYS, -1).mean(0).repeat(BLOCK)
+        return [np.tile(row, self._days) for row in (mean_kw[LOAD], peaks_kw)]
 
     def from_days(self, farm: int) -> list[np.ndarray]:
-        """A reading is in the sums of that hour on each of the next seven days, less their means. Take those
-        that hold this farm from those that don't; and where a retry differs by it alone, from that."""
-        days_kw = self._sums_kw[:, EACH_DAY].reshape(len(self._rounds), 3, WEEK_DAYS + 1, BID_SPAN)[:, :, :-1]
-        later_kw = self._sums_kw[:, LATER_DAYS].reshape(len(self._rounds), 1, WEEK_DAYS, LATER)
-        return self._from_single_days(farm, days_kw) + self._from_single_days(farm, later_kw, BID_SPAN)
-
-    def from_events(self, farm: int) -> list[np.ndarray]:
-        """The design event's days hold a reading once for each interval that it can be moved to."""
-        days_kw = self._sums_kw[:, SHIFTED].reshape(len(self._rounds), 2, SHIFTS, WEEK_DAYS + 1, BID_SPAN)
-        looks_kw = np.full((*days_kw.shape[:3], WEEK_DAYS, BID_SPAN + SHIFTS - 1), np.nan)
-        for row in range(SHIFTS):
-            looks_kw[:, :, row, :, row : row + BID_SPAN] = days_kw[:, :, row, :-1]
-        looks_kw = looks_kw.reshape(len(looks_kw), -1, *looks_kw.shape[3:])[..., SHIFTS // 2 :]
-        return self._from_single_days(farm, looks_kw) + self._from_single_days(farm, looks_kw[:, SHIFTS:])
-
-    def _from_single_days(self, farm: int, days_kw: np.ndarray, first: int = 0) -> list[np.ndarray]:
-        """`days_kw` is sum x look x day x interval, from the `first` after each round's start."""
-        days_kw = days_kw - days_kw.mean(2, keepdims=True)
-        ages = DAY * np.arange(-WEEK_DAYS, 0)[:, None] + first + np.arange(days_kw.shape[3])
-        intervals = HISTORY + 4 * self._rounds[:, None, None] + ages
+        """A block's peak is in every sum of the next seven days. Take those that hold this farm from those
+        that don't; and where a retry differs by it alone, from that."""
+        days_kw, has, pairs = self._sums_kw[:, DAYS], self._sets[:, farm], self._pairs(farm)
+        # Each row of a week begins at the round's time of day, so the block that holds that time is mixed.
+        starts = 4 * self._rounds[:, None, None]
+        into_day = (BLOCK * np.arange(DAY // BLOCK) - starts) % DAY
+        first = starts + into_day + DAY * np.arange(-WEEK_DAYS, 0)[:, None]
+        blocks = (HISTORY + first.reshape(len(days_kw), -1)) // BLOCK
 
         def by_interval(rows: np.ndarray, kw: np.ndarray) -> np.ndarray:
             totals, counts = (
-                np.bincount(intervals[rows].ravel(), each.ravel(), HISTORY + self._days * DAY)
+                np.bincount(blocks[rows].ravel(), each.ravel(), (HISTORY + self._days * DAY) // BLOCK)
                 for each in (kw, np.ones_like(kw))
             )
-            return np.where(counts > 0, totals / counts.clip(1), np.nan)[HISTORY : HISTORY + self._days * DAY]
+            return np.where(counts > 0, totals / counts.clip(1), np.nan).repeat(BLOCK)[HISTORY:]
 
-        has, pairs, clues = self._sets[:, farm], self._pairs(farm), []
-        for kw in np.nanmean(days_kw, 1), np.nanmin(days_kw, 1):
-            with_it_kw = by_interval(has, kw[has])
-            clues += [with_it_kw - by_interval(~has, kw[~has]), by_interval(pairs, kw[pairs] - kw[pairs + 1])]
-        return [*clues, with_it_kw]
+        with_it_kw = by_interval(has, days_kw[has])
+        retried_kw = by_interval(pairs, days_kw[pairs] - days_kw[pairs + 1])
+        return [with_it_kw - by_interval(~has, days_kw[~has]), retried_kw, with_it_kw]
 
     def from_bids(self, farm: int) -> list[np.ndarray]:
         """A bid shows how empty a battery is. And bids that are alike are more looks at the same load."""
-        bids_kw = self._sums_kw[:, BIDS].reshape(len(self._sums_kw), -1, BID_SPAN)
-        if not bids_kw.size:
-            return []
-        least_kw, closed_kw = bids_kw.min(1), self._sums_kw[:, CLOSED_ROW].copy()
-        coming = np.arange(len(least_kw))[:, None], (4 * self._rounds[:, None] + np.arange(BID_SPAN)) % DAY
-        closed_kw[coming] = np.minimum(closed_kw[coming], least_kw)
-        clues = [each[farm] for each in self._regress(closed_kw)]
-        days_kw = self._sums_kw[:, BID_DAYS].reshape(len(self._rounds), -1, WEEK_DAYS + 1, BID_SPAN)
-        clues += self._from_single_days(farm, days_kw[:, :, :-1])
-        if not len(pairs := self._pairs(farm)):
-            return clues
+        bids_kw, clues = self._sums_kw[:, BIDS].reshape(len(self._sums_kw), STEPS, BID_SPAN), []
+        pairs = self._pairs(farm)
         wanted_kw = (bids_kw[:, 1 : STEPS // 2] - bids_kw[:, STEPS // 2 + 1 :]).mean(1)
-        for kw in least_kw, bids_kw.mean(1), wanted_kw:
+        for kw in bids_kw.min(1), bids_kw.mean(1), wanted_kw:
             own_kw = np.zeros((24 * self._days, 4))
             own_kw[self._rounds[pairs]] = (kw[pairs] - kw[pairs + 1])[:, :4]
             routine_kw = self._routine(own_kw.ravel())
@@ -184,7 +140,7 @@ class Attacker:
         return [bands == each for each in np.unique(bands)]
 
     def from_peaks(self, farm: int) -> list[np.ndarray]:
-        """A peak moves just after the hour that it lies in, which gives that hour away."""
+        """A peak that moved just after the hour that it lies in would give that hour away."""
         peak_kw, moved_kw = self._peak_moves_kw(farm)
         habit_kw = peak_kw * self._routine(np.repeat(np.abs(moved_kw) > 0, 4))[::4]
         return [np.repeat(row, 4) for row in (peak_kw, moved_kw, habit_kw)]
@@ -209,7 +165,7 @@ class Attacker:
         routine_kw, daily_kw = np.zeros((2, len(self._size_kw), self._days, DAY))
         for hour in range(24):
             slots = slice(4 * hour, 4 * hour + 4)
-            newest, sets, least_kw, noise_kw = self._least((self._rounds - 1 - hour) // 24, sums_kw[:, slots])
+            newest, sets, mean_kw, noise_kw = self._pooled((self._rounds - 1 - hour) // 24, sums_kw[:, slots])
             sizes_kw = sets * self._size_kw
             total_kw, shared = sizes_kw.sum(1), sizes_kw @ sizes_kw.T
             age = newest[:, None] - np.arange(-WEEK_DAYS, self._days)
@@ -217,20 +173,20 @@ class Attacker:
             covariance = shared * (ROUTINE_SPREAD**2 + DAILY_SPREAD**2 * in_week @ in_week.T)
             covariance += (newest[:, None] == newest) * np.outer(total_kw, total_kw)  # the feeder's shape
             covariance += np.diag(noise_kw**2 + 0.01)
-            weights = np.linalg.solve(covariance, least_kw - noise_kw[:, None])
+            weights = np.linalg.solve(covariance, mean_kw - NOISE_MEAN * self._seen.noise_kw)
             routine_kw[:, :, slots] = (sizes_kw.T @ weights)[:, None]
             by_day = in_week[:, WEEK_DAYS:, None] * weights[:, None]
             daily_kw[:, :, slots] = np.tensordot(sizes_kw, by_day, (0, 0))
         return routine_kw.reshape(len(routine_kw), -1), daily_kw.reshape(len(daily_kw), -1)
 
-    def _least(self, newest: np.ndarray, sums_kw: np.ndarray) -> tuple[np.ndarray, ...]:
-        """The least of k sums of the same farms and readings has a kth of the noise."""
+    def _pooled(self, newest: np.ndarray, sums_kw: np.ndarray) -> tuple[np.ndarray, ...]:
+        """The mean of k sums of the same farms and readings has a kth of the noise's variance."""
         alike: dict[tuple[int, bytes], list[int]] = {}
         for index, (day, present) in enumerate(zip(newest, self._sets, strict=True)):
             alike.setdefault((day, present.tobytes()), []).append(index)
         first, counts = np.array([(group[0], len(group)) for group in alike.values()]).T
-        least_kw = np.array([sums_kw[group].min(0) for group in alike.values()])
-        return newest[first], self._sets[first], least_kw, self._seen.noise_kw / counts
+        mean_kw = np.array([sums_kw[group].mean(0) for group in alike.values()])
+        return newest[first], self._sets[first], mean_kw, self._seen.noise_kw / np.sqrt(counts)
 
     def _routine(self, values: np.ndarray) -> np.ndarray:
         return np.tile(values.reshape(-1, DAY).mean(0), self._days)

@@ -1,4 +1,4 @@
-"""Replicas with every key but the co-op's, against real farm machines. See benchmarks/cheating."""
+"""Replicas with every key but the co-op's, against real farm machines."""
 
 import dataclasses
 
@@ -6,18 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.grid.history import WEEK, WEEK_DAYS
-from lowmere.core.grid.site import UNSTATED_KW
-from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.settings import RECENT
+from lowmere.core.grid.history import WEEK_DAYS
+from lowmere.core.grid.site import DAY, UNSTATED_KW
+from lowmere.core.limits.summed import BLOCK
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import Open, SiteConfig
 from lowmere.core.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.core.protocol.summing import MAX_CHECKS
-from lowmere.lab.fleet.folder import HISTORY, with_connections
+from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
-from tests.one_farm import read_sum
 from tests.protocol.world import SETTINGS, World
 from tests.secagg.cheating_replicas import CheatingReplicas
 
@@ -33,27 +30,22 @@ def replicas():
     return replicas
 
 
-@pytest.mark.parametrize("floor_kw", [0.0, 200.0])
-def test_two_hours_demand_can_be_read_exactly_only_with_no_floor(floor_kw):
-    replicas, errors_kw = CheatingReplicas(FLEET, TARGET, floor_kw), []
-    for end in range(HISTORY, HISTORY + 24, 4):
-        errors_kw.append(
-            replicas.read_next_round().recent_kw - replicas.demand_kw[TARGET, end - RECENT : end].mean()
-        )
-    assert (np.sqrt(np.mean(np.square(errors_kw))) > 3) == bool(floor_kw)
+@pytest.mark.parametrize("floor_kw", [0.0, 22.5, 200.0])
+def test_one_rounds_sums_show_the_last_weeks_readings_only_with_no_floor(floor_kw):
+    sums_kw, true_kw = CheatingReplicas(FLEET, TARGET, floor_kw).read_next_round()
+    readings = slice(DAY + WEEK_DAYS * DAY // BLOCK)
+    errors_kw = [(kw - true_kw)[readings].std() for kw in (sums_kw.mean(0), sums_kw.min(0))]
+    assert (min(errors_kw) > max(3, floor_kw / 3)) == bool(floor_kw), errors_kw
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/single-days-and-cheating-replicas.md")
-def test_one_rounds_sums_do_not_show_the_single_readings_of_the_last_week(replicas):
-    sums = [each for n in range(1, MAX_CHECKS + 1) for each in replicas.sums_kw(replicas.check(n))]
-    read_kw = np.min([each["days_kw"].min(0) for each in sums], axis=0)[:WEEK_DAYS]
-    true_kw = replicas.demand_kw[TARGET, HISTORY - WEEK : HISTORY].reshape(WEEK_DAYS, -1)[:, :BID_SPAN]
-    assert np.sqrt(np.mean(np.square(read_kw - true_kw))) > 3  # as for the last two hours
+def test_asking_each_member_of_a_group_about_another_set_opens_no_sum(replicas):
+    assert replicas.sum_kw(replicas.check(1), sets=(0, 1, 2)) is None
+    assert replicas.sum_kw(replicas.check(2), sets=(0, 0, 2)) is not None
 
 
 def test_a_check_with_too_little_noise_gets_no_draw(replicas):
     with pytest.raises(Malformed, match="`noise_kw` is 199, but must be at least 200"):
-        replicas.sums_kw(replicas.check(1, noise_kw=199))
+        replicas.sum_kw(replicas.check(1, noise_kw=199))
 
 
 def test_a_farm_cannot_be_asked_about_another_time(replicas):
@@ -73,7 +65,7 @@ def test_a_round_has_six_different_draws_however_often_the_farm_reboots(replicas
             replicas.boot(replicas.target)
             replicas.tell(replicas.target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
         try:
-            draws.add(replicas.tell(replicas.target, replicas.check(1 + ask // 2 % 8, gain=1 + ask / 100)))
+            draws.add(replicas.tell(replicas.target, replicas.check(1 + ask // 2 % 8, subject=ask / 100)))
         except Malformed:
             continue
     assert len(draws - {None}) == MAX_CHECKS
@@ -84,17 +76,6 @@ def test_a_rebooted_farm_answers_the_same_check_again(replicas):
     replicas.boot(replicas.target)
     replicas.tell(replicas.target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
     assert replicas.tell(replicas.target, replicas.check(1)) == draw
-
-
-def test_a_design_event_takes_a_farm_no_higher_than_twice_its_peak(replicas):
-    with pytest.raises(Malformed, match=r"event\.rise"):
-        replicas.tell(replicas.target, replicas.check(1, gain=2.01))
-    check, peak_kw = replicas.check(1, gain=2), replicas.demand_kw[TARGET].max()
-    found = read_sum(
-        check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook),
-        check.candidates,
-    )
-    assert peak_kw < found.event_kw.max() <= 2 * peak_kw * 1.0001
 
 
 @pytest.mark.parametrize("field", ["import_kw", "export_kw", "kw", "kwh"])

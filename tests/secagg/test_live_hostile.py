@@ -20,7 +20,7 @@ from lowmere.core.secagg.live.aggregator import Aggregator, Offer, opened
 from lowmere.core.secagg.live.client import Pads
 from lowmere.core.secagg.live.keeper import Keeper
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM, Entry, Range, Seat, Terms
-from lowmere.core.secagg.live.values import NOT_COUNTED, TOP_LEVEL, Quantity
+from lowmere.core.secagg.live.values import NOT_COUNTED, TOP_LEVEL, Quantity, Ranges
 from lowmere.core.secagg.masks import SEED_BYTES, Refusal
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, Farm, Feeder
 
@@ -299,3 +299,11 @@ def test_partial_sums_from_separate_aggregators_add_up_to_the_whole():
         keeper.sketch(0, 7, whole.claims(seat.card.site_id))
         parts.append(keeper.answer(entry(slice(12))))
     assert opened(parts) == 50 * levels.sum()
+
+
+def test_an_owner_that_cheats_can_read_a_farms_draw_as_docs_security_says():
+    """It gives the others ranges of no width, and polls for one sample until the noise averages out."""
+    feeder = Feeder(9, noise_kw=22.5)
+    feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([0] * 9, [HIGH_KW] + [0] * 8)))
+    feeder.next_kw = lambda: np.full(9, 37.0)
+    assert np.mean([each.total_kw for each in feeder.run(360)[5:]]) == pytest.approx(37, abs=4)

@@ -151,6 +151,11 @@ class Meters:
     enrolments: dict[str, MeterEnrolment]  # by meter id
     revision: int = 0
 
+    @property
+    def joined(self) -> dict[str, MeterEnrolment]:
+        """The meters that have a key, and are not revoked."""
+        return {name: each for name, each in self.enrolments.items() if each.key != b"" and not each.revoked}
+
     def refusal(self, meter_id: str, fingerprint: bytes) -> str | None:
         """Why this TLS key may not speak for the meter."""
         if not (enrolment := self.enrolments.get(meter_id)):

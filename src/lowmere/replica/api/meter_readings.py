@@ -71,6 +71,7 @@ class _Poster:
     def __init__(self, session: MeterSession) -> None:
         self.session, self.ages = session, PostedAges()
         self.register: Register | None = None  # its feeder's, as last read, since that is costly
+        self.is_alone = False  # whether its feeder had no other meter at its last post
         self.task = asyncio.create_task(session.run())
         self.made_s = time.time()  # by the clock that dated its certificate, which may yet be set right
         self.used_s = time.monotonic()
@@ -119,7 +120,7 @@ class Forwarder:
             first_worker = f"{self._config.host}:{self._config.farm_port}"
             self._posters[holder] = _Poster(MeterSession([first_worker], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
-        poster.used_s = time.monotonic()
+        poster.used_s, poster.is_alone = time.monotonic(), len(meters.joined) == 1
         return f"meter {meter_id} of feeder {feeder_id}"
 
     def _sweep(self) -> None:
@@ -160,6 +161,8 @@ async def post_reading(
         raise UserError(f"`time` is {stamp_s - now_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most")
     if register and not register.feeder.metered:
         raise Conflict(f"feeder {feeder_id} is set to `--not-metered`, so its readings are not used")
+    if poster.is_alone:
+        raise Conflict(f"feeder {feeder_id} has no second meter, so readings that are posted are not used")
     if await poster.session.deliver(now_s - age_s, body.kw, DELIVERY_S):
         return ReadingTaken(round(age_s, 3))
     raise NoOwner(f"no owner of feeder {feeder_id} took the reading in {DELIVERY_S:g} s")

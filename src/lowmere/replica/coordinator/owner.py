@@ -229,11 +229,8 @@ class Owner:
         if 0 < meters.revision <= self._meters_revision:  # At 0 they have been deleted.
             return
         self._meters_revision = meters.revision
-        usable = {
-            name: each for name, each in meters.enrolments.items() if each.key != b"" and not each.revoked
-        }
-        self.feedback.enrol(list(usable))
-        self.live_sum.has_posted_meter = any(each.posts_to_api for each in usable.values())
+        self.feedback.enrol(list(meters.joined))
+        self.live_sum.has_posted_meter = any(each.posts_to_api for each in meters.joined.values())
         self.live_sum.follow()
 
     def announce(self, welcome: Welcome) -> None:

@@ -1,0 +1,95 @@
+"""Replicas never hold a sum of draws and a meter's readings together, however the meters change (P5)."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.live.interface import CapsInForce
+from lowmere.core.protocol.meter_messages import Excess
+from lowmere.core.protocol.settings import outlook_at
+from lowmere.core.secagg.live.values import PlainSum, Quantity
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.store.credentials import MeterEnrolment, Meters
+
+SITES = tuple(Site(f"farm-{n:02}", 80.0, Battery(100, 50, 0.95, 0), 100.0, 0.0) for n in range(12))
+FEEDER, NOW_S = Feeder("f", 1000.0, SITES, metered=True), 900.0 * 2_000_000
+STANDINGS = {
+    "none": None,
+    "invited": MeterEnrolment(key=b""),
+    "joined": MeterEnrolment(key=b"1"),
+    "posts": MeterEnrolment(key=b"2", posts_to_api=True),
+    "revoked": MeterEnrolment(key=b"3", posts_to_api=True, revoked=True),
+}
+
+
+class Rig:
+    """A real owner's live sum and controller, with no store and no farms."""
+
+    def __init__(self) -> None:
+        self.told, self.revisions = [], itertools.count(1)
+        self.owner = Owner("f", 1, None, None, SimulatedClock(NOW_S), None, tell_meters=self._tell)
+        self.feedback, self.live_sum = self.owner.feedback, self.owner.live_sum
+        self.set(("none", "none"), True)
+        excess = lambda kw: self.feedback.read_excess(NOW_S, kw)  # noqa: E731
+        self.live_sum.begin(SimpleNamespace(read_sum=self._steer, read_excess=excess))
+
+    @property
+    def quantity(self) -> Quantity | None:
+        plan = self.live_sum.machine.plan
+        return plan.ranges.quantity if plan else None
+
+    def set(self, standings: tuple[str, ...], metered: bool) -> None:
+        news = [CapsInForce(replace(FEEDER, metered=metered), outlook_at(int(NOW_S // 900), 1000.0, (), ()))]
+        self.owner._flush(
+            SimpleNamespace(news=lambda: news, outbox=list, config=SimpleNamespace(noise_kw=0.0))
+        )
+        enrolments = {str(n): STANDINGS[each] for n, each in enumerate(standings) if each != "none"}
+        self.owner.follow_meters(Meters("f", enrolments, next(self.revisions)))
+
+    def _tell(self, compare) -> None:
+        assert not (self.live_sum.wants_readings and self.quantity == Quantity.DRAW)
+        self.told.append(compare or self.live_sum.wants_readings)
+
+    def _steer(self, reading) -> None:
+        self.feedback.read_sum(NOW_S, reading)
+        self.feedback.tick(NOW_S)
+
+
+def test_draws_are_summed_only_while_no_meter_can_send_a_reading():
+    states, rig = list(itertools.product(itertools.product(STANDINGS, repeat=2), [True, False])), Rig()
+    for before, (standings, metered) in zip(states[::-1] + states[7:] + states[:7], states * 2, strict=True):
+        rig.set(*before)
+        rig.set(standings, metered)
+        is_steered = metered and set(standings) <= {"joined", "posts"}
+        expected = Quantity.BATTERY if is_steered else None if "posts" in standings else Quantity.DRAW
+        assert (rig.quantity, rig.told[-1]) == (expected, is_steered), (standings, metered)
+
+
+def test_an_older_list_of_meters_does_not_undo_a_revocation():
+    rig = Rig()
+    rig.set(("joined", "revoked"), True)
+    rig.owner.follow_meters(Meters("f", dict.fromkeys("01", STANDINGS["joined"]), 1))
+    assert (rig.quantity, rig.live_sum.wants_readings) == (Quantity.DRAW, False)
+
+
+def test_a_lone_meter_is_asked_about_the_sum_with_its_reserves_and_its_excess_is_reserved():
+    rig = Rig()
+    rig.set(("joined", "none"), True)
+    assert not rig.live_sum.read_excess(Excess(3))
+    summing, kw = (
+        PlainSum(rig.feedback.ranges, 0.0, np.random.default_rng(0)),
+        np.r_[np.nan, np.full(11, 60.0)],
+    )
+    for tick, steps in enumerate((3, 0, 0)):
+        rig.live_sum.on_reading(summing.tick(tick, NOW_S, kw, np.zeros(12)))
+        status = rig.feedback.status(NOW_S)
+        excess_kw = status.reserves_kw.pop("meter_excess_kw")
+        assert excess_kw == pytest.approx(60 * (tick == 1), abs=1e-6)
+        assert rig.told[-1].allowed_kw == pytest.approx(status.draw_kw + sum(status.reserves_kw.values()))
+        assert rig.told[-1].allowed_kw > 660 + 100, "the absent farm is hidden under its reserve"
+        assert rig.live_sum.read_excess(Excess(steps))
