@@ -85,7 +85,7 @@ def test_whatever_a_keeper_sends_the_owner_loses_no_tick_and_stays_in_its_range(
 def test_a_lone_meters_question_and_answer_are_read_or_malformed(record_property):
     for rng in tries("lone meter", 3000, record_property):
         with contextlib.suppress(Malformed):
-            if isinstance(asked := to_meter(encoded_mutant(rng, Compare(800.0, 900.0), 0.3)), Compare):
+            if isinstance(asked := to_meter(encoded_mutant(rng, ("Compare", 800.0, 900.0), 0.3)), Compare):
                 answer = Excess(excess_steps(rng.choice([0.0, 850.0, -1e300, 1e300]), asked))
                 assert from_meter(encode(answer)) == answer
         with contextlib.suppress(Malformed):

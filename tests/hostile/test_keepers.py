@@ -222,7 +222,7 @@ def test_garbage_that_two_keepers_agree_on_refuses_the_round_tightens_the_limit_
     evidence = world.play(2)
     assert evidence.version is None
     assert "implausible" in evidence.verdict.alarms[0].text
-    assert (unpack(evidence.limit.allowance) < unpack(before.limit.allowance)).all()
+    assert before.limit.cleared and not evidence.limit.cleared
     assert (unpack(evidence.limit.fallback_allowance) <= unpack(before.limit.fallback_allowance)).all()
     assert all(farm.outcome.limit == evidence.limit for farm in world.farms.values())
 

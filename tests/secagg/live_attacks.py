@@ -95,11 +95,11 @@ class LiveView:
         return clues
 
     def from_later_sums(self, farm: int) -> list[np.ndarray]:
-        """A farm that was away from the live sum is in the hourly sums that follow. Take one from the other."""
+        """A farm that was away from the live sum is in the hourly sums that follow. Take the difference."""
         seen, live_kw = self._seen, self._quarters(self._mended_kw(but=farm))
         is_away = self._quarters(self.ages[:, farm] == NOT_COUNTED) == 1
         rounds, is_whole, sums_kw = np.array(seen.rounds), np.all(seen.sets, 1), np.array(seen.sums_kw)
-        # A slot's mean over the week changes once a day, by a seventh of its new reading less that week's first.
+        # A slot's mean over the week changes once a day, by a seventh of its new reading less the oldest.
         changes_kw = np.zeros(len(live_kw))
         for hour in range(len(live_kw) // 4):
             before, after = (is_whole & (rounds > hour - n) & (rounds <= hour - n + 24) for n in (24, 0))

@@ -156,6 +156,13 @@ def test_a_farm_cannot_report_or_answer_for_another():
     assert {feeder.error_kw(each) for each in feeder.readings} == {0}
 
 
+def test_garbage_that_two_keepers_agree_on_is_no_reading():
+    feeder = Feeder(noise_kw=22.5)
+    for liar in feeder.keepers()[0][:2]:
+        liar.tamper = only(TickAnswer, lambda answer: replace(answer, total=answer.tick * 7919**2 % P))
+    assert not feeder.run(20)
+
+
 def test_a_keeper_that_restarts_again_and_again_forces_one_deal():
     feeder, hostile = with_a_hostile_keeper(24)
     for _ in range(120):

@@ -1,13 +1,14 @@
 """The live sum's machines together, under honest faults: every sum is exact, and few are lost."""
 
+import copy
 from collections import Counter
 
 import numpy as np
 import pytest
-from tests.secagg.live_rig import HIGH_KW, LOW_KW, Feeder
 
 from lowmere.core.protocol.live_sum.epoch import SumPlan
-from lowmere.core.protocol.live_sum.messages import Deal, Report, TickEntry
+from lowmere.core.protocol.live_sum.messages import Deal, Report, StockQuery, TickAnswer, TickEntry
+from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM
 from lowmere.core.secagg.live.values import (
@@ -20,6 +21,7 @@ from lowmere.core.secagg.live.values import (
     Ranges,
     SumReading,
 )
+from tests.secagg.live_rig import HIGH_KW, LOW_KW, Feeder
 
 
 def assert_exact(feeder: Feeder) -> None:
@@ -120,6 +122,31 @@ def test_a_new_owner_has_a_sum_within_five_seconds_of_the_farms_coming(missing):
     assert feeder.error_kw(first) == 0
 
 
+def test_keepers_that_hold_the_last_owners_epoch_do_not_answer_the_next_owner_from_it():
+    feeder = Feeder()
+    feeder.run(3.5)
+    feeder.new_owner()
+    for farm in feeder.farms:
+        feeder.connect(farm)
+    for farm in feeder.keepers()[0][:2]:  # A twin answers the new query, so they keep only the old epoch.
+        twin = copy.copy(farm.machine)
+        twin._kept, twin._begun = {}, set()
+        farm.hear = lambda told, hear=farm.hear, twin=twin: (
+            twin.received(0, told) if isinstance(told, StockQuery) else hear(told)
+        )
+    feeder.log = []
+    assert not feeder.run(1.5)
+    assert sum(isinstance(message, TickAnswer) for _, message in feeder.log) == 2 * 7
+
+
+def test_a_keeper_that_is_away_for_two_minutes_costs_no_deal():
+    feeder = Feeder(24)
+    feeder.run(40)
+    feeder.disconnect(keeper := feeder.keepers()[0][0])
+    feeder.after(120, lambda: feeder.connect(keeper))
+    assert (len(feeder.run(60)), feeder.owner.deals) == (60, 1)
+
+
 def test_two_keepers_of_a_group_that_restart_cost_no_more_than_a_tick():
     feeder = Feeder(24)
     feeder.run(5.8)
@@ -130,13 +157,13 @@ def test_two_keepers_of_a_group_that_restart_cost_no_more_than_a_tick():
     assert_exact(feeder)
 
 
-def test_two_keepers_of_a_group_that_fall_silent_are_replaced_after_two_ticks():
+def test_two_keepers_of_a_group_that_fall_silent_are_replaced_before_grants_lapse():
     feeder = Feeder(24)
     feeder.run(5.8)
     for farm in feeder.keepers()[0][:2]:
         farm.is_silent = True
     feeder.run(30)
-    assert longest_gap_s(feeder) < 3.3 * TICK_S
+    assert longest_gap_s(feeder) < LIFE_S
     assert feeder.owner.deals == 2
     assert_exact(feeder)
 

@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +23,9 @@ from lowmere.core.protocol.live_sum.messages import (
 from lowmere.core.secagg.live.aggregator import Aggregator, Batch, Offer, agreed, opened
 from lowmere.core.secagg.live.shares import STOCKS_PER_FARM, Entry, Range, Seat, SharedPads, Terms
 from lowmere.core.secagg.live.values import (
+    MOST_NOISE,
     NOT_COUNTED,
+    TOP_LEVEL,
     Ranges,
     SumReading,
     ages_at,
@@ -37,8 +39,8 @@ from lowmere.core.secagg.ranges import Integers
 BATCH_WAIT_S = 1.0  # from a batch's first stock, for those of the other farms that were dealt to
 FAILED_TICKS = 2  # in a row, after which a group is taken to have failed
 # A keeper's missed or false answers count for this much less with each tick. It is unreliable above the
-# second figure, which six misses in a row reach, and so does missing every other tick.
-MISS_DECAY, MOST_MISSES = 0.9, 4.5
+# second figure, which 15 misses in a row reach: a reconnection of two minutes is not worth a deal.
+MISS_DECAY, MOST_MISSES = 0.95, 10.5
 
 Send = Callable[[list[str], LiveToFarm], None]
 
@@ -98,14 +100,9 @@ class Epoch:
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
 
     @property
-    def stocks(self) -> int:
-        """How many stocks have passed."""
-        return len(self._passed)
-
-    @property
-    def is_checking(self) -> bool:
-        """Whether stocks have yet to be put to the keepers, or a batch has yet to have any pass."""
-        return bool(self._offers) or not all(batch.passed.any() for batch in self._queried)
+    def farms(self) -> int:
+        """How many farms have a stock that has passed."""
+        return len({site_id for site_id, _ in self._passed})
 
     def greet(self, site_id: str, ready: Ready) -> None:
         """Send a farm all that it lacks: when the epoch is dealt, and whenever the farm connects."""
@@ -198,6 +195,10 @@ class Epoch:
         if was_open or len(totals) < len(self._groups):
             return None
         units, plan = opened([self._aggregator.partial_sum(asked.entry), *totals]), self.plan
+        # Two keepers that lie together open garbage, which is mostly far outside what the farms could report.
+        most = TOP_LEVEL * (plan.ranges.high_kw - plan.ranges.low_kw)[asked.ages != NOT_COUNTED].sum()
+        if abs(units - most / 2) > most / 2 + TOP_LEVEL * (MOST_NOISE * plan.noise_kw + 1):
+            return None
         return reading_of(
             plan.ranges, plan.noise_kw, answer.tick, asked.taken_s, units, asked.ages, asked.beyond
         )
@@ -226,10 +227,10 @@ class Epoch:
         """The keepers that have often been silent or wrong."""
         return [keeper for keeper in self.seats if self._misses[keeper] > MOST_MISSES]
 
-    def has_failed(self, present: Mapping[str, Seat]) -> bool:
-        """Whether a group has stopped agreeing, or too many of its keepers have left or restarted."""
-        seated = ([each for each in group if present.get(each) == self.seats[each]] for group in self._groups)
-        return max(self._failures) >= FAILED_TICKS or min(map(len, seated)) < QUORUM
+    def has_failed(self, is_there: Callable[[Seat], bool]) -> bool:
+        """Whether a group has stopped agreeing, or too few of its keepers are still there."""
+        fewest = min(sum(map(is_there, group)) for group in self.terms.groups)
+        return max(self._failures) >= FAILED_TICKS or fewest < QUORUM
 
     def _range(self, site_id: str) -> Range:
         place, ranges = self._places[site_id], self.plan.ranges

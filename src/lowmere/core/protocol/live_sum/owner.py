@@ -4,9 +4,10 @@ It stores nothing. A new owner deals a new epoch, which takes three round trips.
 """
 
 import math
+import zlib
 from collections import deque
 
-from lowmere.core.protocol.live_sum.epoch import Epoch, SumPlan
+from lowmere.core.protocol.live_sum.epoch import BATCH_WAIT_S, Epoch, SumPlan
 from lowmere.core.protocol.live_sum.messages import (
     LiveFromFarm,
     LiveToFarm,
@@ -24,7 +25,7 @@ from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Sum
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
-GATHER_S = 3.0  # before a deal, for farms that are still connecting, unless all are here
+GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
 RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
 OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
 # Each deal costs every farm 15 KB. So one is earned every five minutes, and this many can be saved up.
@@ -134,13 +135,15 @@ class OwnerLiveSum:
         return next((epoch for epoch in self.epochs if epoch.terms.epoch == number), None)
 
     def _begin_polling(self, now_s: float, epoch: Epoch) -> None:
-        """Poll at once when stocks have passed after a failure, since every grant is about to lapse."""
-        if self._is_urgent and epoch is self.epochs[-1] and epoch.stocks >= MIN_SUM and not epoch.is_checking:
-            self._is_urgent, self._poll_due_s = False, min(self._poll_due_s, now_s)
-            self._poll(now_s)
+        """Poll early when stocks have passed after a failure, since every grant is about to lapse."""
+        if self._is_urgent and epoch is self.epochs[-1] and (farms := epoch.farms) >= MIN_SUM:
+            wait_s = 0.0 if farms >= len(self._answering()) else 2 * BATCH_WAIT_S
+            self._poll_due_s = min(self._poll_due_s, now_s + wait_s)
+            self.advance(now_s)
 
     def _poll(self, now_s: float) -> None:
         self._count_ticks(now_s)
+        self._is_urgent = self._is_urgent and self.epochs[-1].farms < MIN_SUM
         for epoch in self.epochs:
             epoch.end_tick()
         self._polled_s, self._close_due_s, self._awaited = now_s, now_s + REPORT_WAIT_S, set(self._present)
@@ -163,13 +166,13 @@ class OwnerLiveSum:
         elif not self.epochs[0].ask(self.tick, self._polled_s):
             self._close_due_s = now_s + REPORT_WAIT_S if self._awaited else math.inf
             return
-        self._close_due_s, self._is_urgent = math.inf, self._is_urgent and len(self.epochs) > 1
+        self._close_due_s = math.inf
 
     def _is_time_to_switch(self) -> bool:
         if len(self.epochs) < 2:
             return False
         old, new = self.epochs
-        if old.has_failed(self._present) or self.tick >= new.terms.first_tick + OVERLAP_TICKS - 1:
+        if old.has_failed(self._is_there) or self.tick >= new.terms.first_tick + OVERLAP_TICKS - 1:
             return True
         return not ((old.ages(self.tick) <= LATE_TICKS) & (new.ages(self.tick) == NOT_COUNTED)).any()
 
@@ -177,7 +180,7 @@ class OwnerLiveSum:
         if not self.plan or len(self._present) < MIN_SUM or not self._needs_deal(now_s, self.plan):
             self._deal_due_s = math.inf
             return
-        is_whole = len(self._present) >= len(self.plan.site_ids)
+        is_whole = len(self._present) >= GATHERED * len(self.plan.site_ids)
         earned_s = self._deals_spent_until_s - (MOST_DEALS - 1) * DEAL_EVERY_S
         self._deal_due_s = max(min(self._deal_due_s, now_s if is_whole else now_s + GATHER_S), earned_s)
         if now_s >= self._deal_due_s:
@@ -189,7 +192,7 @@ class OwnerLiveSum:
             return True
         newest = self.epochs[-1]
         is_ending = self.tick >= newest.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
-        if is_ending or newest.plan is not plan or newest.has_failed(self._present):
+        if is_ending or newest.plan is not plan or newest.has_failed(self._is_there):
             return True
         # Better keepers can wait, so that one farm can't use up the deals that a failure would need.
         is_weak = len(newest.seats) < _KEEPERS or bool(newest.unreliable())
@@ -209,9 +212,11 @@ class OwnerLiveSum:
         self._deals_spent_until_s = max(self._deals_spent_until_s, now_s) + DEAL_EVERY_S
         self.deals, self._is_urgent = (
             self.deals + 1,
-            not self.epochs or self.epochs[0].has_failed(self._present),
+            not self.epochs or self.epochs[0].has_failed(self._is_there),
         )
-        terms = Terms(self._fence, self.deals, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
+        # A keeper may still hold another owner's epoch, and must not take it for this one.
+        name = zlib.crc32(f"{self._fence} {self.deals} {self.tick}".encode())
+        terms = Terms(self._fence, name, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
         self.epochs[1:] = [epoch := Epoch(terms, plan, self._send)]
         for site_id, seat in self._present.items():
             epoch.greet(site_id, Ready(seat.nonce, ()))
@@ -225,7 +230,7 @@ class OwnerLiveSum:
 
         Once farms connect to several replicas, this is where each group must be spread over those.
         """
-        eligible = {site_id for site_id, tick in self._heard.items() if tick >= self.tick - 1}
+        eligible = self._answering()
         while True:
             spare = max(len(eligible) - _KEEPERS, 0)
             passed_over = [each for each in reversed(self._to_pass_over()) if each in eligible][:spare]
@@ -238,6 +243,15 @@ class OwnerLiveSum:
             if not unusable:
                 return groups
             eligible -= unusable
+
+    def _answering(self) -> set[str]:
+        """The farms that answered the last poll or this one. A line can fail long before that is noticed."""
+        return {site_id for site_id, tick in self._heard.items() if tick >= self.tick - 1}
+
+    def _is_there(self, seat: Seat) -> bool:
+        """Whether a keeper is answering polls, and has not restarted."""
+        site_id = seat.card.site_id
+        return self._present.get(site_id) == seat and self._heard[site_id] >= self.tick - 1
 
     def _send(self, site_ids: list[str], message: LiveToFarm) -> None:
         self._outbox.append((site_ids, message))

@@ -24,14 +24,14 @@ from lowmere.core.secagg.live.shares import (
     Terms,
     binding,
 )
-from lowmere.core.secagg.live.values import TOP_LEVEL
+from lowmere.core.secagg.live.values import MOST_NOISE, TOP_LEVEL
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import QUORUM
 from lowmere.core.secagg.masks import MAX_NOISE_KW, SEED_BYTES
 from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge, holds, weights_for
 
-_MOST_NOISE = int(6 * MAX_NOISE_KW * TOP_LEVEL)  # in the sum's units
-MOST_SPAN_KW = (P - 2 * _MOST_NOISE) // TOP_LEVEL  # of all ranges together, or a sum could wrap round
+_NOISE_ROOM = int(MOST_NOISE * MAX_NOISE_KW * TOP_LEVEL)  # in the sum's units
+MOST_SPAN_KW = (P - 2 * _NOISE_ROOM) // TOP_LEVEL  # of all ranges together, or a sum could wrap round
 
 
 class Offer(NamedTuple):
@@ -148,4 +148,4 @@ def agreed(answers: Iterable[int]) -> int | None:
 
 def opened(parts: Iterable[int]) -> int:
     """The noisy sum of span * level, given every partial sum and each group's agreed total."""
-    return (sum(parts) + _MOST_NOISE) % P - _MOST_NOISE
+    return (sum(parts) + _NOISE_ROOM) % P - _NOISE_ROOM

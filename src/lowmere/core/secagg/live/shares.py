@@ -46,7 +46,7 @@ class Terms(Struct, frozen=True, array_like=True):
     """One epoch. Every seed is bound to all of this."""
 
     fence: int  # of the owner that dealt it
-    epoch: Tick  # counts that owner's deals
+    epoch: Tick  # its name in other messages
     first_tick: Tick
     quantity: Quantity
     noise_kw: Annotated[float, Meta(ge=0, le=MAX_NOISE_KW)]

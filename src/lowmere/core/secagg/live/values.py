@@ -28,6 +28,7 @@ CARRY_TICKS = 18
 NOT_COUNTED = 255  # as an age
 BEYOND_STEPS = 4  # Load beyond a connection is told as 1/8, 1/4, 1/2 or all of that connection.
 NOISE_WORDS = 4  # for each group of keepers; twelve uniform numbers add up to a bell with a variance of 1
+MOST_NOISE = GROUPS * NOISE_WORDS // 2  # times its deviation, either way
 
 
 class Quantity(IntEnum):
