@@ -15,11 +15,11 @@ setup: .venv/installed
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps -e .
 	@touch $@
 
-# From 16:00, through a congested evening, until the batteries have spent its charge in the next dear hours.
-# The faults file kills the feeder's owner at 21:20, while batteries charge by its signal.
+# A feeder with no meter, from 19:00, through a congested evening, until the batteries have spent its charge.
+# The faults file kills the feeder's owner at 21:20, in mid-tick, while batteries charge by its signal.
 demo: setup
-	$(BIN)/lowmere fleet out/demo-fleet --sites 24 --spiky --meter --start-hour 16 --seed 1 --force
-	$(BIN)/lowmere simulate out/demo-fleet --faults examples/demo-faults.json --rounds 27 --farms-per-process 24 --out out/demo-run
+	$(BIN)/lowmere fleet out/demo-fleet --sites 16 --start-hour 19 --seed 1 --force
+	$(BIN)/lowmere simulate out/demo-fleet --faults examples/demo-faults.json --rounds 24 --out out/demo-run
 	$(BIN)/lowmere report out/demo-run
 
 # Every rule, with and without the check, on three kinds of fleet: about 4 minutes on 32 cores.

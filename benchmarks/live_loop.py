@@ -3,7 +3,7 @@
 Each row is a study in which every farm's `BatteryController.turn` is given every sample, as on a real farm.
 So it plans on the mean so far, validates its meter, and measures and reports its battery's response time.
 Only the hardware differs, except in the unregulated rows, which show that a breach would be seen.
-Exits 1 on a breach where `response_s` allows for the batteries.
+Exits 1 on a breach in any other row.
 """
 
 import argparse
@@ -13,11 +13,9 @@ import sys
 import tempfile
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import groupby, product
 from pathlib import Path
-from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -26,33 +24,19 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
+from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.regulator import Regulator
 from lowmere.core.protocol.farm.machine import Clocks
-from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.folder import HISTORY, Fleet, read_fleet, with_connections
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
-from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SimulatedMeters
-from lowmere.lab.plant.site import (
-    DEMAND,
-    EFFICIENCY,
-    FLICKER_KW,
-    IN,
-    IS_BELIEVED,
-    KWH,
-    OUT,
-    POWER,
-    SOLAR,
-    STORED,
-    run_battery,
-)
+from lowmere.lab.plant import site as plant
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS, feeder_loads
 from lowmere.lab.run.accounting import Accounting
-from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.summary import Summary
-from lowmere.lab.study.farms import FarmBatch, StudyFarm
+from lowmere.lab.study.farms import StudyFarm
 from lowmere.lab.study.study import Study, StudyOptions
 
 CHANCES = Chances(late=0.04, reconnect=0.04, duplicate=0.05, stale_base=0.02)
@@ -65,20 +49,16 @@ class Setup(NamedTuple):
     ramp_s: int  # and from then until it is there, however small the change
     response_s: float  # the feeder's setting
     switches: bool = True  # False keeps each load steady within an interval, as `lowmere study` does
-    is_regulated: bool = True  # False holds the signal at 1, to show that these cases need the loop
-
-    @property
-    def is_matched(self) -> bool:
-        return self.is_regulated and self.response_s >= STEP_S + self.late_s + self.ramp_s
+    is_regulated: bool = True  # False grants everything at every step, to show that these cases need the loop
 
 
 SETUPS = {
-    "steady": Setup(0, 0, 5, switches=False),
-    "prompt": Setup(0, 0, 5),
-    "slow": Setup(20, 10, 35),
-    "slow-set-as-prompt": Setup(20, 10, 5),
-    "prompt-set-as-slow": Setup(0, 0, 35),
-    "slow-unregulated": Setup(20, 10, 35, is_regulated=False),
+    "steady": Setup(0, 0, 10, switches=False),
+    "prompt": Setup(0, 0, 10),
+    "slow": Setup(10, 10, 30),
+    "slow-set-as-prompt": Setup(10, 10, 10),
+    "prompt-set-as-slow": Setup(0, 0, 30),
+    "slow-unregulated": Setup(10, 10, 30, is_regulated=False),
 }
 
 
@@ -86,39 +66,35 @@ class Hardware:
     """One farm's load, whose machines switch every few minutes, and its battery, which may answer late."""
 
     def __init__(self, farm: StudyFarm, setup: Setup, swing: float, rng: np.random.Generator) -> None:
-        self.farm, self._swing, self._rng = farm, swing * setup.switches, rng
+        self.controller, self._swing, self._rng = farm.machine.battery, swing * setup.switches, rng
         ramp_steps = setup.ramp_s // STEP_S
         weights = np.convolve([0.5, 0.5], np.ones(ramp_steps) / ramp_steps) if ramp_steps else [1.0]
         self._weights = np.append(weights, np.zeros(setup.late_s // STEP_S))  # oldest command first
         self._commands_kw = deque(np.zeros(len(self._weights)), len(self._weights))
         self.loads_kw, self.powers_kw = np.zeros((2, STEPS))  # at each step of the interval in progress
 
-    def step(self, now_s: float) -> float:
-        """The kW that it draws beyond its trace until the next step."""
-        (interval, into_s), site, controller = (
-            divmod(int(now_s), INTERVAL_S),
-            self.farm.site,
-            self.farm.machine.battery,
-        )
-        if not into_s:
-            site.begin(site.reading(interval))
-            site.note_version(self.farm.machine, Clocks(now_s, now_s))
+    def step(self, now_s: float, row: np.ndarray, signal: HeardSignal) -> float:
+        """The kW that it draws beyond its trace until the next step. `row` is its site's, in the study."""
+        index, controller = int(now_s) % INTERVAL_S // STEP_S, self.controller
+        if not index:
             is_on = (self._rng.integers(2) + (self._rng.random(15) < 0.25).cumsum()) % 2
             factors = np.repeat(1 + self._swing * (2 * is_on - 1), STEPS // 15)
-            self.loads_kw = site.row[DEMAND] * factors / factors.mean() - site.row[SOLAR]
-        row, index = site.row, into_s // STEP_S
-        grid_kw = self.loads_kw[index] + row[POWER] + FLICKER_KW * (index % 2)
-        command = controller.turn(Clocks(now_s, now_s), DeviceSample(grid_kw, *row[[SOLAR, POWER, STORED]]))
-        controller.response.commanded(now_s, command.setpoint_kw, COMMAND_TIMEOUT_S)
+            self.loads_kw = row[plant.DEMAND] * factors / factors.mean() - row[plant.SOLAR]
+        grid_kw = self.loads_kw[index] + row[plant.POWER] + plant.FLICKER_KW * (index % 2)
+        sample = DeviceSample(grid_kw, *row[[plant.SOLAR, plant.POWER, plant.STORED]])
+        controller.signal.held = signal
+        command = controller.turn(Clocks(now_s, now_s), sample)
+        controller.response.commanded(now_s, command.setpoint_kw, 2 * STEP_S)
         self._commands_kw.append(command.setpoint_kw)
         # Nothing but its commands keeps a battery from discharging into the grid.
-        power_kw, row[STORED] = run_battery(
-            self._weights @ self._commands_kw, np.inf, *row[[STORED, KWH, EFFICIENCY]], STEP_S
+        battery = row[[plant.STORED, plant.KWH, plant.EFFICIENCY]]
+        power_kw, row[plant.STORED] = plant.run_battery(
+            self._weights @ self._commands_kw, np.inf, *battery, STEP_S
         )
-        row[POWER] = self.powers_kw[index] = power_kw
-        row[IN if power_kw > 0 else OUT] += abs(power_kw) / STEPS
-        row[IS_BELIEVED] = command.is_tracked
-        return power_kw + float(np.nan_to_num(self.loads_kw[index] - row[DEMAND] + row[SOLAR]))
+        row[plant.POWER] = self.powers_kw[index] = power_kw
+        row[plant.IN if power_kw > 0 else plant.OUT] += abs(power_kw) / STEPS
+        row[plant.IS_BELIEVED] = command.is_tracked
+        return power_kw + float(np.nan_to_num(self.loads_kw[index] - row[plant.DEMAND] + row[plant.SOLAR]))
 
 
 class HardwareStudy(Study):
@@ -126,46 +102,55 @@ class HardwareStudy(Study):
 
     def run_with(self, setup: Setup, swing: float) -> Summary:
         self.powers_kw: list[float] = []  # of all batteries, at each step
+        self.draws_kw: list[float] = []  # the feeder's true draw, likewise
         self.saving = 0.0  # billed step by step, so that a late battery's exports earn only the export price
         self.spilt_kwh = 0.0  # discharged into the grid
-        batch = FarmBatch(self._fleet, list(self._identities.values()), self._faults.seed)
-        rng = np.random.default_rng(self._options.seed)
-        self._hardware = {site_id: Hardware(farm, setup, swing, rng) for site_id, farm in batch.farms.items()}
-        for metered, farm in product(self._metered.values(), batch.farms.values()):
-            farm.machine.battery.signal = metered.signal
-        in_process = SimpleNamespace(call=lambda method, *arguments: method(batch, *arguments))
-        with patch("lowmere.lab.study.study.forked_batches", lambda *_: nullcontext(in_process)):
-            return self.run()
+        (self._live,), (self._load,) = self.live.values(), feeder_loads(self._fleet, self._faults).values()
+        self._is_regulated, rng = setup.is_regulated, np.random.default_rng(self._options.seed)
 
-    def _run_hour(self, batches: object, round: int) -> None:
-        first, ((feeder_id, outcome),) = first_interval_of(self._fleet, round), self._outcomes.items()
-        if metered := self._metered.get(feeder_id):
-            metered.follow(outcome)
-        for interval in range(first, first + INTERVALS_PER_HOUR):
-            if metered:
-                self._run.add_signal(feeder_id, interval, metered.run_interval(interval, self._step))
-            else:
-                for now_s in range(interval * INTERVAL_S, (interval + 1) * INTERVAL_S, STEP_S):
-                    self._step(float(now_s))
-            self.powers_kw += sum(each.powers_kw for each in self._hardware.values()).tolist()
-            for site_id, each in self._hardware.items():
-                each.farm.site.end(each.farm.machine, interval, each.farm.site.row)
-                self._feedback[feeder_id].responses.report(
-                    site_id, each.farm.machine.battery.response.reported_s
+        def install_hardware(round: int) -> None:
+            if not round:
+                self._hardware = [
+                    Hardware(self.farms[each.site_id], setup, swing, rng) for each in self._live.sites
+                ]
+
+        with patch("lowmere.lab.study.live_feeder.step_sites", self._step_sites):
+            return self.run(install_hardware)
+
+    def _step_sites(
+        self,
+        _: object,
+        rows: np.ndarray,
+        heard: np.ndarray,
+        now_s: float,
+        is_linked: np.ndarray,
+        is_draw: bool,
+    ) -> tuple[float, np.ndarray]:
+        added_kw, reports_kw = 0.0, np.full(len(rows), np.nan)
+        for farm, (hardware, site) in enumerate(zip(self._hardware, self._live.sites, strict=True)):
+            signal = HeardSignal(*heard[farm, :-1].tolist(), bool(heard[farm, -1]))
+            if not self._is_regulated:
+                signal = signal._replace(
+                    issued_s=now_s, cut=0.0, increment=1.0, discharge=-1.0, releases_awards=True
                 )
-                self._bill(each, interval - self._fleet.first_interval)
-        for site_id, each in self._hardware.items():
-            self._run.add_hour(site_id, round, each.farm.site.take_hour())
+            added_kw += hardware.step(now_s, rows[farm], signal)
+            if is_linked[farm] and (live_kw := hardware.controller.live_kw(now_s)):
+                reports_kw[farm] = live_kw[not is_draw]
+            self._live.controller.responses.report(site.site_id, hardware.controller.response.reported_s)
+            if (now_s + STEP_S) % INTERVAL_S == 0:
+                self._bill(
+                    hardware, site.battery.wear_per_kwh, int(now_s) // INTERVAL_S - self._fleet.first_interval
+                )
+        self.powers_kw.append(float(rows[:, plant.POWER].sum()))
+        self.draws_kw.append(self._load.idle_kw(now_s) + added_kw)
+        return added_kw, reports_kw
 
-    def _step(self, now_s: float, *_signal: object) -> float:
-        return sum(each.step(now_s) for each in self._hardware.values())
-
-    def _bill(self, hardware: Hardware, column: int) -> None:
+    def _bill(self, hardware: Hardware, wear_per_kwh: float, column: int) -> None:
         idle_kw, power_kw = np.nan_to_num(hardware.loads_kw), hardware.powers_kw
         draws_kw = np.array([idle_kw, idle_kw + power_kw])
         prices = np.where(draws_kw > 0, self._fleet.import_price[column], self._fleet.export_price[column])
-        (idle, run), wear = (prices * draws_kw).sum(1), hardware.farm.machine.site.battery.wear_per_kwh
-        self.saving += (idle - run + wear * power_kw.clip(max=0).sum()) * STEP_S / 3600
+        idle, run = (prices * draws_kw).sum(1)
+        self.saving += (idle - run + wear_per_kwh * power_kw.clip(max=0).sum()) * STEP_S / 3600
         self.spilt_kwh += (-power_kw - idle_kw.clip(min=0)).clip(min=0).sum() * STEP_S / 3600
 
 
@@ -205,45 +190,24 @@ def study(given: argparse.Namespace, case: tuple[str, int, str, str, int]) -> Re
     feeder = replace(fleet.feeders[0], response_s=setup.response_s, metered=bool(meters), meters=meters or 2)
     fleet = dataclasses.replace(fleet, feeders=(feeder,))
     # It ends as cheap hours begin. Ending after them would count less charging as more saving.
-    options = StudyOptions(24 * given.evenings + CHEAP_HOUR, seed=seed)
-    regulation = nullcontext() if setup.is_regulated else patch.object(Regulator, "next_level", _full_level)
-    draws_kw: list[float] = []
-    with tempfile.TemporaryDirectory(prefix="lowmere-") as out, regulation, _recording(draws_kw):
+    options = StudyOptions(24 * given.evenings + CHEAP_HOUR, seed=seed, processes=1)
+    with tempfile.TemporaryDirectory(prefix="lowmere-") as out:
         run = HardwareStudy(fleet, Path(out), options, Faults(seed, CHANCES))
         summary = run.run_with(setup, given.swing)
-        signalled = (
-            pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy() if meters else np.zeros(DAY)
-        )
+        signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy()
     added_kw = np.reshape(run.powers_kw, (-1, STEPS)).mean(1)
     draw_kw = Accounting(fleet, len(added_kw)).idle_kw[0] + added_kw
     is_cheap = np.arange(len(signalled)) % DAY >= CHEAP_HOUR * INTERVALS_PER_HOUR
     peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[is_cheap]
-    is_over = (kw > feeder.cap_kw and added > 0 for kw, added in zip(draws_kw, run.powers_kw, strict=False))
+    is_over = (
+        kw > feeder.cap_kw and added > 0 for kw, added in zip(run.draws_kw, run.powers_kw, strict=True)
+    )
     longest_s = STEP_S * max((len(list(steps)) for over, steps in groupby(is_over) if over), default=0)
     return Result(summary.breaches, peak, longest_s, cheap.mean(), run.spilt_kwh, run.saving)
 
 
-def _recording(draws_kw: list[float]) -> AbstractContextManager[object]:
-    """Notes the true draw at each step. Only the meters know it: they add a step in load of their own."""
-    read = SimulatedMeters.read
-
-    def read_and_note(
-        meters: SimulatedMeters, now_s: float, added_kw: float
-    ) -> list[tuple[str, float, float]]:
-        readings = read(meters, now_s, added_kw)
-        draws_kw.append(meters.true_kw)
-        return readings
-
-    return patch.object(SimulatedMeters, "read", read_and_note)
-
-
-def _full_level(regulator: Regulator, *_: object) -> float:
-    regulator.level = 1.0
-    return regulator.level
-
-
 def main(given: argparse.Namespace) -> bool:
-    """Prints a row for each fleet, meter count, shock and setup. False if a matched setup had a breach."""
+    """Prints a row for each fleet, meter count, shock and setup. False if a regulated one had a breach."""
     rows, is_safe = list(product(given.fleets, given.meters, given.shocks, given.setups)), True
     print(
         f"{'fleet':<8}{'meters':<8}{'shock':<15}{'hardware':<20}{'breaches':>9}{'peak':>8}"
@@ -256,7 +220,7 @@ def main(given: argparse.Namespace) -> bool:
             breaches, peaks, longest_s, signalled, spilt_kwh, savings = zip(*each_seed, strict=True)
             if name == given.setups[0]:
                 first_saving = sum(savings)
-            is_safe &= not (SETUPS[name].is_matched and any(breaches))
+            is_safe &= not (SETUPS[name].is_regulated and any(breaches))
             print(
                 f"{Path(kind).name:<8}{meters:<8}{shock:<15}{name:<20}{sum(breaches):>9}"
                 f"{max(peaks):>8.1%}{max(longest_s):>9}{np.mean(signalled):>8.0%}"
