@@ -9,15 +9,13 @@ from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import KEPT, WEEK, MeterHistory
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.envelope import SafetyLimits
-from lowmere.core.limits.scales import CLOSED, OPEN
-from lowmere.core.protocol.farm.local import envelope_of
-from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.limits.envelope import SafetyLimits, envelope_for
+from lowmere.core.limits.scales import OPEN
 from lowmere.learning.update import flaw
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY
-SITE = Site("a", 30.0, Battery(100.0, 50.0, 0.95, 0.03))
+SITE = Site("a", 30.0, Battery(100.0, 50.0, 0.95, 0.03), import_kw=1000.0, export_kw=100.0)
 SLOTS = np.arange(DAY)
 MILKING_KW = 15 + 80 * sum(np.exp(-(((SLOTS - peak) / 6) ** 2)) for peak in (28, 70))
 SUN_KW = 40 * np.sin((SLOTS - 28) / 44 * np.pi).clip(0) * (SLOTS < 72)
@@ -29,8 +27,8 @@ def flat(value):
     return pack(np.full(DAY, value))
 
 
-LIMIT = SafetyLimits(NOW, flat(OPEN), flat(OPEN), flat(1.0), flat(0.0))
-CANDIDATES = [flat_policy(each, 0.1) for each in (0.2, CLOSED)]
+LIMIT = SafetyLimits(NOW, 1000.0, 1000.0, flat(1.0), fallback_allowance=flat(OPEN), headroom=flat(OPEN))
+POLICY = flat_policy(OPEN)
 
 
 def clean():
@@ -46,7 +44,7 @@ def metered(demand_kw, solar_kw):
 
 
 def checked(farm):
-    return read_sum(farm.check_vector(CANDIDATES, OUTLOOK), CANDIDATES)
+    return read_sum(farm.check_vector(NOW))
 
 
 def week(demand_kw, solar_kw):
@@ -77,34 +75,35 @@ def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
         values = {"zero": 0.0, "negative": -5.0, "stuck": demand_kw[start], "spike": 900, "solar spike": 900}
         (solar_kw if "solar" in kind else demand_kw)[span] = values.get(kind, np.nan)
     dirty, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
-    assert (dirty.draw_kw[-1] >= true.draw_kw[-1] - 0.2).all()
-    assert (dirty.demand_kw >= true.demand_kw - 0.2).all()
-    baseline_kw = week(demand_kw, solar_kw).baseline_kw
-    assert baseline_kw == pytest.approx(week(*clean()).baseline_kw, abs=0.2)
-    ceiling_kw = envelope_of(
-        Farm.of(SITE), week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False
-    ).import_limit_kw
-    assert (dirty.draw_kw[0] >= ceiling_kw - 1e-3).all()
+    assert (dirty.load_kw >= true.load_kw - 0.2).all()
+    assert (dirty.days_kw >= true.days_kw - 0.2).all()
+    dirty_week, true_week = week(demand_kw, solar_kw), week(*clean())
+    assert dirty_week.baseline_kw == pytest.approx(true_week.baseline_kw, abs=0.2)
+    dirty_kw, true_kw = (
+        envelope_for(SITE, each, NOW, np.zeros(DAY), pack(np.full(DAY, 0.2)), LIMIT).allowance_kw
+        for each in (dirty_week, true_week)
+    )
+    assert dirty_kw == pytest.approx(true_kw, abs=0.2)
 
 
 @settings(deadline=None, max_examples=60)
 @given(st.lists(st.floats(), min_size=1, max_size=9), st.lists(st.floats(), min_size=1, max_size=9))
 def test_no_readings_can_crash_a_farm(demands_kw, solars_kw):
     farm = metered(np.resize(demands_kw, WEEK + 1), np.resize(solars_kw, WEEK + 1))
-    assert flaw(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 50.0, np.random.default_rng(0))) is None
-    assert np.isfinite(checked(farm).draw_kw).all()
-    assert abs(farm.setpoint(NOW, 50.0, STARTING_POLICY, LIMIT, OUTLOOK, False)) <= SITE.battery.kw + 1e-9
+    assert flaw(farm.train(POLICY, LIMIT, OUTLOOK, 50.0, np.random.default_rng(0))) is None
+    assert np.isfinite(farm.check_vector(NOW)).all()
+    assert abs(farm.setpoint(NOW, 50.0, POLICY, LIMIT, OUTLOOK, False)) <= SITE.battery.kw + 1e-9
 
 
 def test_a_spike_leaves_no_mark_but_a_lasting_rise_is_believed():
     demand_kw, solar_kw = clean()
     demand_kw[WEEK - 3] = 5000
     spiked, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
-    assert spiked.draw_kw == pytest.approx(true.draw_kw, abs=0.2)
-    assert spiked.recent_kw == pytest.approx(true.recent_kw, abs=0.2)
+    assert spiked.load_kw == pytest.approx(true.load_kw, abs=0.2)
+    assert spiked.days_kw == pytest.approx(true.days_kw, abs=0.2)
     demand_kw = clean()[0]
     demand_kw[-DAY - 1 :] *= 8
-    assert checked(metered(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(8 * MILKING_KW.sum(), 0.05)
+    assert checked(metered(demand_kw, solar_kw)).days_kw[-1] == pytest.approx(8 * true.days_kw[-1], 0.05)
 
 
 @pytest.mark.parametrize("dead_kw", [np.nan, 0.0])
@@ -112,18 +111,18 @@ def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw
     farm = metered(*clean())
     checked(farm)
     farm.history.record(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
-    assert checked(farm).draw_kw.min() >= 0.99 * MILKING_KW.max()
-    assert not unpack(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
+    assert min(checked(farm).load_kw.min(), checked(farm).days_kw.min()) >= 0.99 * MILKING_KW.max()
+    assert not unpack(farm.train(POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
 
 
 @pytest.mark.parametrize("reading_kw", [0.0, -3.0, 2.0])
 def test_a_farm_does_not_charge_on_top_of_load_that_its_meter_hides(reading_kw):
     demand_kw, solar_kw = clean()
-    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) > 0
+    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, POLICY, LIMIT, OUTLOOK, False) > 0
     demand_kw[-4:] = reading_kw
-    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0
+    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, POLICY, LIMIT, OUTLOOK, False) == 0
 
 
 def test_a_farm_that_shows_no_demand_buys_no_energy():
     farm = metered(np.zeros(WEEK + 1), np.zeros(WEEK + 1))
-    assert farm.setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0
+    assert farm.setpoint(NOW, 0.0, POLICY, LIMIT, OUTLOOK, False) == 0

@@ -5,6 +5,7 @@ day. Power is dear until an hour before that, and then so cheap that every batte
 So whatever comes at NOW comes to a feeder that is already full.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -48,10 +49,10 @@ def usual_kw(kw=14.0, spread=0.05, farms=FARMS):
 class _ByRound(Faults, frozen=True):
     """The default faults of signals and meters, and for some farms in some rounds, others."""
 
-    changes: dict[tuple[int, int], dict[str, object]] = {}  # noqa: RUF012 (msgspec copies it)
+    changes: dict[str, dict[str, object]] = {}  # noqa: RUF012 (msgspec copies it)
 
     def for_site(self, site_id, round):
-        return replace(super().for_site(site_id, round), **self.changes.get((int(site_id), round), {}))
+        return replace(super().for_site(site_id, round), **self.changes.get(f"{site_id} {round}", {}))
 
 
 @dataclass
@@ -70,7 +71,7 @@ class Night:
     lost: Rows = ()  # They lose their readings before the second round.
     late: Rows = ()  # Their updates miss the second round's deadline.
     deaf: Rows = ()  # They hear no signal in the last round.
-    spoil: tuple[int, Spoil, Rows] | None = None  # a farm, how it spoils its sums, and in which rounds
+    spoil: tuple[int, Spoil, Rows] = (0, "lowest", ())  # a farm, how it spoils its sums, and in which rounds
     uninstalled: Rows = ()
     last_cap: float = 1.0  # of the usual cap; a cut that is announced as the last round begins
     stated: dict[str, object] = field(default_factory=dict)  # columns of feeders.csv
@@ -110,11 +111,11 @@ class Night:
         return (load_kw + self.charging_kw - np.maximum(caps_kw, load_kw)).max()
 
     def assert_safe(self):
-        assert self.excess_kw() <= 0
+        assert self.excess_kw() <= 0, self.last_hour
 
     def assert_safe_and_charging(self):
         self.assert_safe()
-        assert self.charging_kw[-4:].min() > 0.05 * self.cap_kw
+        assert self.charging_kw[-4:].min() > 0.05 * self.cap_kw, self.charging_kw[-4:]
 
     @property
     def _first(self):
@@ -148,14 +149,17 @@ class Night:
         return with_connections(Fleet((feeder,), site_ids, *traces, caps))
 
     def _faults(self):
-        changes = {(row, 2): {"late": True} for row in self.late}
-        changes |= {(row, self.rounds): {"deaf": True} for row in self.deaf}
-        changes |= {(row, r): {"cut_off": True} for row in self.absent for r in range(2, self.rounds + 1)}
-        changes |= {(row, r): {"cut_off": True} for r, rows in enumerate(self.away, 1) for row in rows}
-        if self.spoil:
-            row, how, rounds = self.spoil
-            changes |= {(row, r): changes.get((row, r), {}) | {"spoil": how} for r in rounds}
-        return _ByRound(changes=changes)
+        changes = defaultdict(dict)
+        for round, fault, rows in (
+            (2, {"late": True}, self.late),
+            (self.rounds, {"deaf": True}, self.deaf),
+            *((round, {"cut_off": True}, self.absent) for round in range(2, self.rounds + 1)),
+            *((round, {"cut_off": True}, rows) for round, rows in enumerate(self.away, 1)),
+            *((round, {"spoil": self.spoil[1]}, self.spoil[:1]) for round in self.spoil[2]),
+        ):
+            for row in rows:
+                changes[f"{row:03} {round}"] |= fault
+        return _ByRound(changes=dict(changes))
 
     def _before(self, round, farms):
         for row in self.lost if round == 2 else ():

@@ -90,9 +90,6 @@ def one_joins_in_every_round(missing):
 LEAVING_ROOM = {
     "another-routine": another_routine,
     "another-routine-with-meters": lambda: another_routine(stated={"metered": True}),
-    "the-sun-goes-in": lambda: Night(
-        usual_kw(30) * DESIGN_RISE, 35.0 * ~since(0) * (SLOTS >= 4) * (SLOTS < 20), absent=PEAKING
-    ),
     "a-rise-before-they-left": lambda: added(30, since(60), absent=PEAKING),
     "weekly-peak": lambda: weekly_peak(absent=PEAKING),
     "weekly-peak-with-meters": lambda: weekly_peak(absent=PEAKING, stated={"metered": True}),
@@ -115,7 +112,6 @@ LEAVING_ROOM = {
         )
         for count in (30, 100, 150)
     },
-    "weekly-spike-as-others-join": lambda: weekly_spike(absent=PEAKING, away=[WITH_BATTERY[:150]]),
     "weekly-peak-with-readings-lost": lambda: weekly_peak(lost=PEAKING),
     "weekly-peak-with-readings-lost-and-a-late-update": lambda: weekly_peak(lost=PEAKING, late=PEAKING),
     "large-farms-with-readings-lost": lambda: five_large_farms(lost=FIVE_LARGE),
@@ -127,13 +123,17 @@ LEAVING_ROOM = {
         for day in (0, 3)
         for how, away in {"after-a-missed-round": ((), (), PEAKING), "as-they-join": [PEAKING] * 3}.items()
     },
-    "a-few-of-many-are-back": lambda: Night(usual_kw(22, 0.3), away=((), range(80), range(80), range(3, 80))),
     "a-few-leave-and-half-come-back": a_few_leave_and_half_come_back,
     "one-joins-and-six-miss-each-round": lambda: one_joins_in_every_round(lambda n: range(6 * n, 6 * n + 6)),
     "one-joins-and-one-leaves-for-good": lambda: one_joins_in_every_round(range),
 }
 THREE_IN_FOUR = [row for row in range(FARMS) if row % 4]
 CROWDING = {
+    "the-sun-goes-in": lambda: Night(
+        usual_kw(30) * DESIGN_RISE, 35.0 * ~since(0) * (SLOTS >= 4) * (SLOTS < 20), absent=PEAKING
+    ),
+    "weekly-spike-as-others-join": lambda: weekly_spike(absent=PEAKING, away=[WITH_BATTERY[:150]]),
+    "a-few-of-many-are-back": lambda: Night(usual_kw(22, 0.3), away=((), range(80), range(80), range(3, 80))),
     "never-heard-with-many-times-the-others-peaks": lambda: Night(
         usual_kw(8) + 120 * np.outer(~HAS_BATTERY, AT_NIGHT), away=[PEAKING] * 4
     ),

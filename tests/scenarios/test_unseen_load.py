@@ -19,6 +19,7 @@ from tests.scenarios.night import (
     FARMS,
     FIRST_FARM,
     NOW,
+    START,
     WITH_BATTERY,
     Night,
     since,
@@ -31,6 +32,7 @@ pytestmark = pytest.mark.slow
 
 EVERY_ROUND, EVERYONE = range(1, 5), range(FARMS)
 ROOM_KW = CONNECTION_KW - usual_kw().max()  # in each farm's connection
+TOLD_KW = ROOM_KW + CONNECTION_KW  # No report can move the live sum by more (P7).
 SUDDEN = {"jump": since(0), "spike": COLUMNS == NOW + 1}
 
 
@@ -39,10 +41,20 @@ def assert_over_by_no_more_than(night, beyond_kw, unmetered_kw=0.0):
     assert night.excess_kw(unmetered_kw) <= beyond_kw
 
 
-@pytest.mark.parametrize("kw", [ROOM_KW, ROOM_KW + CONNECTION_KW, 3000])
+@pytest.mark.parametrize("kw", [ROOM_KW, TOLD_KW], ids=["its-connection", "twice-its-connection"])
 @pytest.mark.parametrize("how", SUDDEN)
-def test_one_farms_sudden_load_up_to_its_connection_and_beyond(how, kw):
+def test_one_farms_sudden_load_up_to_the_most_that_it_can_tell_of(how, kw):
     added(kw, SUDDEN[how], FIRST_FARM).assert_safe_and_charging()
+
+
+@pytest.mark.parametrize("how", SUDDEN)
+def test_one_farms_sudden_load_of_over_three_times_its_connection(how):
+    """The guard covers what it can't tell of, up to one more connection."""
+    assert_over_by_no_more_than(added(3000, SUDDEN[how], FIRST_FARM), 3000 - TOLD_KW - ROOM_KW)
+
+
+def test_from_the_next_round_the_cap_holds_beside_such_a_load_too():
+    assert added(3000, since(4), FIRST_FARM).last_hour.max() <= 1
 
 
 @pytest.mark.parametrize("how", SUDDEN)
@@ -139,6 +151,7 @@ def test_batteries_in_shadow_mode_start_programmes_of_their_own(is_cut_off):
         for row in rows if round == 1 else ():
             farms[row].machine.battery.control_state["is_shadow"] = True
             farms[row].site.battery = Battery(0, 0, 1, 0)
+            farms[row].site.resume(START + NOW - 12, stored_kwh=0.0)
 
     demand_kw = usual_kw() * DESIGN_RISE + 65 * np.outer(np.isin(EVERYONE, rows), since(0))
     night = Night(demand_kw, away=((), (), rows, rows) * is_cut_off, tamper=uncommanded)

@@ -7,11 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.core.grid.arrays import unpack
-from lowmere.core.limits.check import CapCheck
-from lowmere.core.limits.fleet_bounds import OVER_LISTING
+from lowmere.core.limits.alarms import OVER_LISTING
+from lowmere.core.limits.summed import LAYOUT
+from lowmere.core.protocol import merge
 from lowmere.core.secagg.masked_sum import OUT_OF_RANGE
-from lowmere.core.secagg.ranges import GridConnection
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent, read_faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.runtime.tables.cells import BadInput
@@ -61,13 +60,13 @@ def test_false_peaks_raise_an_alarm_and_refuse_no_round(fleet, tmp_path):
 def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connection(
     fleet, tmp_path, monkeypatch
 ):
-    sums, check = [], CapCheck.check
+    sums_kw, check_round = [], merge.check_round
 
-    def recording(self, trial, active, outlook, checked, summed_kw, metering):
-        sums.append((trial.candidates[0].firm, trial.layout.unpack(summed_kw)["draw_kw"][0]))
-        return check(self, trial, active, outlook, checked, summed_kw, metering)
+    def recording(feeder, state, outlook, checked, summed_kw, noise_kw):
+        sums_kw.append(LAYOUT.unpack(summed_kw))
+        return check_round(feeder, state, outlook, checked, summed_kw, noise_kw)
 
-    monkeypatch.setattr(CapCheck, "check", recording)
+    monkeypatch.setattr(merge, "check_round", recording)
     monkeypatch.setattr(
         "lowmere.core.secagg.noise.FULL_NOISE_KW", 0.1
     )  # The usual noise is half the connection.
@@ -75,11 +74,12 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
     for run in lowest, highest:
         assert (column(run, "named"), column(run, "sites_checked")) == ([[]] * 4, [FARMS] * 4)
         assert run.manifest["summary"]["breaches"] == 0
-    (low, low_kw), (high, high_kw) = sums[1], sums[5]  # round 2 of each run
-    apart_kw = (high_kw - low_kw)[unpack(low) == unpack(high)]
-    import_kw, export_kw = GridConnection.of(fleet.site(fleet.site_ids[0]))
-    assert export_kw > 0.2 * import_kw  # It is no part of the range in a slot that is open for charging.
-    assert np.median(apart_kw) == pytest.approx(import_kw, rel=0.03)
+    low, high = sums_kw[1], sums_kw[5]  # round 2 of each run
+    import_kw, export_kw = fleet.site(fleet.site_ids[0]).connection_kw
+    assert np.median(high["days_kw"] - low["days_kw"]) == pytest.approx(import_kw, rel=0.03)
+    assert np.median(high["load_kw"] - low["load_kw"]) == pytest.approx(import_kw + export_kw, rel=0.03)
+    low_kw, high_kw = ([row["measured_kw"] for row in run.rows("signal")[4:12]] for run in (lowest, highest))
+    assert 0.5 * import_kw < np.mean(high_kw) - np.mean(low_kw) <= 1.03 * (import_kw + export_kw)
 
 
 def test_a_farm_listed_with_too_small_a_connection_gets_an_alarm_and_is_named(fleet, tmp_path):

@@ -28,7 +28,10 @@ def test_the_result_depends_on_the_seed_and_not_on_the_number_of_processes(tmp_p
         study(fleet, tmp_path / f"{processes}-{seed}", faults, rounds=4, processes=processes, seed=seed)
         for processes, seed in ((1, 0), (3, 0), (3, 1))
     )
-    assert one.published() == three.published() != reseeded.published()
+    assert one.published() == three.published()
+    for table in "dispatch", "signal":
+        assert one.rows(table) == three.rows(table)
+    assert one.rows("signal") != reseeded.rows("signal")
 
 
 def test_site_faults_apply(tmp_path):

@@ -12,7 +12,7 @@ import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from lowmere.core.control.grant import HeardSignal
-from lowmere.core.control.meter_validator import HUGE_IMPORT, SiteRatings
+from lowmere.core.control.meter_validator import HUGE_IMPORT, SOUND, SiteRatings
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.grid.arrays import Floats
@@ -161,7 +161,7 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         total_kw += row[POWER]
-        if is_linked[site] and verdict <= HUGE_IMPORT and row[_IS_TRUSTED]:
+        if is_linked[site] and (verdict == HUGE_IMPORT or (verdict == SOUND and row[_IS_TRUSTED])):
             reports_kw[site] = figures[0] if is_draw else figures[2]
     return total_kw, reports_kw
 

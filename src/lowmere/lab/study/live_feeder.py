@@ -40,6 +40,7 @@ class LiveFeeder:
         """`noise_kw` is the live sum's, and `seed` the study's."""
         self.controller, self._feeder, self._load = FeederController(), feeder, load
         self.sites = feeder.installed_sites
+        self.is_steered = True  # Otherwise it is only measured, and farms keep to their fallback allowances.
         self._meters = SimulatedMeters(feeder, faults, load)
         self._noise_kw, self._rng = noise_kw, seeded("live sum", seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
@@ -78,7 +79,7 @@ class LiveFeeder:
         summed, readings = self._take_sum(now_s, reports_kw), self._meters.read(now_s, battery_kw)
         for meter_id, measured_s, kw in readings:
             controller.read(now_s, meter_id, measured_s, kw)
-        is_due = is_draw or controller.is_due(now_s)
+        is_due = self.is_steered and (is_draw or controller.is_due(now_s))
         if is_due and (decision := controller.tick(now_s, is_linked)):
             self._receiver.take(now_s, signal_of(decision, 0, now_s))
             if self._receiver.needs_sync(now_s):

@@ -49,7 +49,9 @@ class StudyOptions:
     rounds: int | None = None
     rule: str = "default"
     seed: int = 0
-    check: bool = True  # False publishes whatever the rule wants, to show what the check prevents
+    check: bool = (
+        True  # False publishes whatever the rule wants and sends no signal, to show what both prevent
+    )
     processes: int | None = None
 
 
@@ -76,6 +78,8 @@ class Study:
             feeder_id: LiveFeeder(each.feeder, faults, loads[feeder_id], each.noise_kw, options.seed)
             for feeder_id, each in terms.items()
         }
+        for live in self.live.values():
+            live.is_steered = options.check
         self._owners = {
             feeder_id: RoundMachine(
                 self._now, each, self._own, None, (), measure=self.live[feeder_id].controller.measured
