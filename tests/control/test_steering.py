@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.core.control.planner import BatteryParams
-from lowmere.core.control.step import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
+from lowmere.core.control.step import METER_NOISE, Bounds, bounded_kw
 from lowmere.core.control.tracking import STEADY_S, ControlSample, interval_means, new_states, track
 from lowmere.core.grid.site import Battery, stored_after
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
@@ -38,12 +38,18 @@ def minutes(low_kw, high_kw, changes=15):
     return loads.map(lambda kw: np.repeat(kw + kw[-1:] * (15 - changes), 20))
 
 
+def granted_all():
+    state = new_states(1)[0]
+    state["grant_kw"] = BATTERY.kw
+    return state
+
+
 def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
     """The battery's kW through an interval. Each change of load comes just after a sample.
 
     The meter is `lag` samples late; or if that is negative, the battery's figure is.
     """
-    state, powers_kw, meter_kw = new_states(1)[0], [0.0], [loads_kw[0]]
+    state, powers_kw, meter_kw = granted_all(), [0.0], [loads_kw[0]]
     bounds = Bounds(*map(float, (aim.ceiling_kw, *aim[1:])))
     battery = BatteryParams(BATTERY.kwh - aim.backup_kwh, BATTERY.kw, BATTERY.efficiency, 0.0)
     for step, load_kw in enumerate(loads_kw):
@@ -51,7 +57,7 @@ def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
         flows_kw = grid_kw - figure_kw, 0.0, figure_kw, powers_kw[-1]
         sample = ControlSample(*map(float, (START_S + step * STEP_S, *flows_kw, stored_kwh)))
         track(state, sample, 0.0)
-        powers_kw.append(bounded_kw(state, sample, float(aim.battery_kw), bounds, battery, NO_SIGNAL))
+        powers_kw.append(bounded_kw(state, sample, float(aim.battery_kw), bounds, battery))
         meter_kw.append(load_kw + powers_kw[-1])
         stored_kwh = stored_after(BATTERY, stored_kwh, powers_kw[-1] * STEP_S / 900)
     return np.array(powers_kw[1:])
@@ -196,33 +202,6 @@ def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_n
 
 
 @pytest.mark.parametrize(
-    ("level", "later_s", "checked_s", "expected_kw"),
-    [(0.25, 900, 0, 10), (-1.0, 900, 0, 0), (1.0, 900, 0, 30), (0.25, 3600, 0, 10), (0.25, 3600, 3600, 30)],
-)
-def test_what_a_signal_withheld_stays_withheld_until_a_later_round(level, later_s, checked_s, expected_kw):
-    state, bounds = new_states(1)[0], Bounds(50.0, 60.0, checked_s=float(START_S + checked_s))
-    battery = BatteryParams(BATTERY.kwh, BATTERY.kw, BATTERY.efficiency, 0.0)
-    for now_s, signal in (START_S + 3, level), (START_S + later_s, NO_SIGNAL):
-        sample = ControlSample(now_s, 20.0, 0.0, 0.0, 0.0, 200.0)
-        track(state, sample, 0.0)
-        power_kw = bounded_kw(state, sample, 50.0, bounds, battery, signal)
-    assert power_kw == approx(expected_kw)
-
-
-@pytest.mark.parametrize("wanted_kw", [(0.0,), (-10.0,), (50.0, 0.0)], ids=["idle", "discharging", "pausing"])
-@pytest.mark.parametrize(("level", "expected_kw"), [(0.8, 0), (-1.0, 0), (1.0, 30)])
-def test_so_it_does_at_a_battery_that_was_not_charging_at_the_last_signal(wanted_kw, level, expected_kw):
-    state, bounds = new_states(1)[0], Bounds(50.0, 60.0, checked_s=float(START_S))
-    battery = BatteryParams(BATTERY.kwh, BATTERY.kw, BATTERY.efficiency, 0.0)
-    turns = [(START_S + 3 + 3 * n, kw, level) for n, kw in enumerate(wanted_kw)]
-    for now_s, kw, signal in *turns, (START_S + 900, 50.0, NO_SIGNAL):
-        sample = ControlSample(now_s, 20.0, 0.0, 0.0, 0.0, 200.0)
-        track(state, sample, 0.0)
-        power_kw = bounded_kw(state, sample, kw, bounds, battery, signal)
-    assert power_kw == approx(expected_kw)
-
-
-@pytest.mark.parametrize(
     ("stored_kwh", "mean_kw"), [(200.0, -BATTERY.kw), (10.0, -10 * BATTERY.efficiency * 4)]
 )
 def test_in_fallback_a_load_far_over_the_share_gets_all_that_the_battery_has_from_its_first_sample(
@@ -234,7 +213,7 @@ def test_in_fallback_a_load_far_over_the_share_gets_all_that_the_battery_has_fro
         load_kw = 10.0 if into_s < 0 else 100.0
         sample = ControlSample(START_S + into_s, load_kw, 0.0, powers_kw[-1], powers_kw[-1], stored_kwh)
         track(state, sample, 0.0)
-        powers_kw.append(bounded_kw(state, sample, 0.0, bounds, battery, NO_SIGNAL))
+        powers_kw.append(bounded_kw(state, sample, 0.0, bounds, battery))
         stored_kwh = stored_after(BATTERY, stored_kwh, powers_kw[-1] * 5 / 900)
     assert np.mean(powers_kw[-180:]) == approx(mean_kw, abs=0.001)
 

@@ -7,19 +7,19 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY
-from lowmere.core.grid.time import OPEN_WAIT_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.farm.machine import Clocks, SiteReading
-from lowmere.core.protocol.messages import HealthReport, NewRoundInputs, Open, Signal
+from lowmere.core.protocol.farm.machine import SiteReading
+from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator.test_signal_sender import CAP_KW, ONE, OWNER_KEY, in_virtual_time, scene  # noqa: F401
-from tests.protocol.world import FIRST, REPLICA, SETTINGS, of_type
+from tests.protocol.world import FIRST, REPLICA, of_type
 
 KEYS = layout.FeederKeys("feeder")
 
@@ -67,35 +67,22 @@ async def test_a_cap_scales_shares_at_once_through_a_change_of_owner_until_it_is
 async def test_the_signal_follows_a_cap_at_once_and_through_a_change_of_owner_until_it_ends(scene):  # noqa: F811
     await set_caps(scene, TemporaryCap(FIRST, FIRST + 1, 0.8 * CAP_KW, FIRST - 1))
     await scene.meter(40)
-    level = scene.farms[ONE].signals()[-1].level
-    assert level < 0 and shown(scene).cap_kw == 0.8 * CAP_KW and shown(scene).over_cap_s >= 30
+    assert scene.farms[ONE].signals()[-1].discharge > 0
+    assert shown(scene).cap_kw == 0.8 * CAP_KW and shown(scene).over_cap_s >= 30
     await change_owner(scene)
     await scene.meter(2)
-    assert scene.farms[ONE].signals()[0].level <= level and shown(scene).cap_kw == 0.8 * CAP_KW
+    first = scene.farms[ONE].signals()[0]
+    assert first.cut > 0 and first.discharge >= 0 and shown(scene).cap_kw == 0.8 * CAP_KW
     await scene.meter(1100, 5)
-    assert scene.farms[ONE].signals()[-1].level > 0
+    assert scene.farms[ONE].signals()[-1].increment > 0
     assert (shown(scene).cap_kw, shown(scene).over_cap_s, shown(scene).alarms) == (CAP_KW, 0, ())
 
 
 @in_virtual_time
-async def test_the_end_of_a_cut_that_no_round_checked_comes_with_a_new_level(scene):  # noqa: F811
-    await set_caps(scene, TemporaryCap(FIRST, FIRST + 1, 0.8 * CAP_KW, FIRST - 1))
-    await scene.meter(21)
-    assert shown(scene).on_fallback
-    heard = len(scene.farms[ONE].signals())
-    await set_caps(scene)
-    assert len(scene.farms[ONE].signals()) == heard + 1 and not shown(scene).on_fallback
-
-
-@in_virtual_time
-async def test_a_new_owner_does_not_raise_the_level(scene):  # noqa: F811
-    await set_caps(scene, TemporaryCap(FIRST, FIRST + 1, 0.8 * CAP_KW, FIRST - 1))
-    await scene.meter(20)
-    await set_caps(scene)
-    level = scene.farms[ONE].signals()[-1].level
+async def test_a_new_owner_gives_no_increment_until_a_reading_can_show_the_last_owners(scene):  # noqa: F811
     await change_owner(scene)
-    await scene.meter(2)
-    assert scene.farms[ONE].signals()[0].level <= level
+    await scene.meter(12)
+    assert [each.increment > 0 for each in scene.farms[ONE].signals()] == [False, True]
 
 
 @in_virtual_time
@@ -108,8 +95,9 @@ async def test_the_meter_is_read_while_a_restore_holds_the_rounds(scene):  # noq
 
 @pytest.mark.parametrize("metered", [False])
 @in_virtual_time
-async def test_a_new_meter_is_read_at_once(scene, metered):  # noqa: F811
+async def test_new_meters_are_read_at_once(scene, metered):  # noqa: F811
     scene.put(KEYS.roster, encode(replace(scene.owner.machine.config.feeder, metered=True)))
+    scene.enrol_meters()
     scene.owner.notice()
     await scene.meter(10)
     assert shown(scene).cap_kw == CAP_KW and shown(scene).mean_kw == pytest.approx(0.9 * CAP_KW, abs=1)
@@ -127,52 +115,22 @@ async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(sce
     assert unpack(outlook.import_price)[FIRST - outlook.first] == 0.5
 
 
-@pytest.mark.parametrize("late_s", [10, 120])
+@pytest.mark.parametrize("is_new_owner", [False, True])
 @in_virtual_time
-async def test_farms_that_a_late_opening_sent_to_fallback_start_again_at_a_new_level(scene, late_s):  # noqa: F811
-    await scene.meter(SETTINGS.start_of(2) - scene.now_s() - 10, 5)
-    scene.takes_writes, farm = False, scene.farms[ONE]
-    await scene.meter(10 + late_s)
-    limits = scene.world.farms[ONE].limits
-    has_missed = limits.active_limits(Clocks(scene.now_s(), 0.0), OPEN_WAIT_S).has_missed_round
-    assert has_missed == (late_s > OPEN_WAIT_S)
-    scene.takes_writes, heard, level = True, len(farm.heard), farm.signals()[-1].level
-    await scene.meter(20)
-    messages = farm.heard[heard:]
-    since_open = of_type(messages[messages.index(of_type(messages, Open)[0]) :], Signal)
-    assert any(each.round == 1 and each.level < level for each in since_open) == has_missed
+async def test_increments_fit_the_headroom_whichever_farms_are_connected(scene, is_new_owner):  # noqa: F811
+    def shared_out_kw():
+        signals = {site_id: farm.signals(scene.uptime_s() - 11)[-1:] for site_id, farm in scene.farms.items()}
+        sites = scene.world.sites
+        return sum(each.increment / WHOLE * sites[i].battery.kw for i, got in signals.items() for each in got)
 
-
-@in_virtual_time
-async def test_the_level_does_not_rise_into_the_room_of_farms_that_have_stopped(scene):  # noqa: F811
     others = [site_id for site_id in scene.farms if site_id != ONE]
     for site_id in others:
-        scene.farms[site_id].close()
-    await scene.meter(300)
-    level = scene.farms[ONE].signals()[-1].level
-    assert 0 < level * shown(scene).bold_room_kw < 0.1 * CAP_KW  # The meters read 90% of the cap.
+        scene.farms.pop(site_id).close()
+    if is_new_owner:
+        await change_owner(scene)
+    await scene.meter(60)
+    assert 0.05 * CAP_KW < shared_out_kw() < 0.1 * CAP_KW  # The meters read 90% of the cap.
     for site_id in others:
         scene.join(site_id)
-    await scene.meter(90)
-    assert scene.farms[ONE].signals()[-1].level == 1 > level
-
-
-@in_virtual_time
-async def test_nor_does_a_new_owners(scene):  # noqa: F811
-    await scene.meter(5)
-    for site_id in [site_id for site_id in scene.farms if site_id != ONE]:
-        scene.farms.pop(site_id).close()
-    await scene.meter(60)
-    await change_owner(scene)
-    await scene.meter(300)
-    level = scene.farms[ONE].signals()[-1].level
-    assert level < 1 and 0 < level * shown(scene).bold_room_kw < 0.1 * CAP_KW
-
-
-@in_virtual_time
-async def test_nor_into_the_room_of_batteries_that_are_reported_to_have_stopped(scene):  # noqa: F811
-    for farm in scene.farms.values():
-        farm.inbox.put_nowait(HealthReport("0.3.0", ("battery",)))
-    await scene.meter(300)
-    level = scene.farms[ONE].signals()[-1].level
-    assert level < 1 and 0 < level * shown(scene).bold_room_kw < 0.1 * CAP_KW
+    await scene.meter(20)
+    assert 0.05 * CAP_KW < shared_out_kw() < 0.1 * CAP_KW

@@ -1,26 +1,27 @@
-"""What is shown of a metered feeder's real draw, through time and changes of owner."""
+"""What is shown of a feeder's measured draw, through time and changes of owner."""
 
 import time
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from lowmere.cli.status import _feeder_lines
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits.for_feedback import feedback_inputs
-from lowmere.core.limits.state import CheckState
+from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.live.interface import RoundChecked
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.secagg.live.values import PlainSum
 from lowmere.replica.api.rounds import _round
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord, DrawRecorder
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.store import layout
 from lowmere.store.client import Delete
-from lowmere.store.credentials import MeterEnrolment
+from lowmere.store.credentials import MeterEnrolment, Meters
 from lowmere.store.feeder_log import read_evidence
 from tests.coordinator.test_monitor import QUICK, ROSTER, WORKER_IDS, scene  # noqa: F401
 from tests.coordinator.test_worker import OWNER_KEY
@@ -38,6 +39,11 @@ class Substation:
 
     def __init__(self, scene):  # noqa: F811
         self.scene, self.recorder = scene, DrawRecorder(scene.store, scene.clock)
+        self.enrol({"one": MeterEnrolment(), "other": MeterEnrolment()})
+
+    def enrol(self, meters):
+        self.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, encode(meters))
+        self.scene.owner.follow_meters(Meters(ROSTER.feeder_id, meters))
 
     async def run(self, seconds, **parts_of_cap):
         for _ in range(seconds // 5):
@@ -75,13 +81,38 @@ def station(scene):  # noqa: F811
 
 
 @pytest.mark.parametrize("roster", [False], indirect=True)
-async def test_with_no_meter_the_draw_is_not_measured_and_the_store_is_not_asked(station):
-    station.scene.store.operations.clear()
+async def test_with_no_meter_the_draw_is_the_farms_sum_with_its_reserves_and_its_breaches(station):
+    live, clock = station.scene.owner.feedback, station.scene.clock
+    live_sum, kw = PlainSum(live.ranges, 1.0, np.random.default_rng(0)), np.zeros(len(live.site_ids))
+    kw[:], kw[0] = live.ranges.high_kw, np.nan
+    for tick in range(92):
+        live.read_sum(clock.now_s(), live_sum.tick(tick, clock.now_s(), kw))
+        live.tick(clock.now_s())
+        clock._now_s += 10
     await station.record()
-    assert not station.scene.store.operations
-    assert "draw: not measured" in await station.status()
-    gauges = await station.gauges()
-    assert (gauges["metered"], gauges["draw_is_live"], "draw_watts" in gauges) == (0, 0, False)
+    now = (await station.live()).now
+    assert (now.source, now.absent_farms, now.cut) == ("farms", 1, 1)
+    assert now.draw_kw == pytest.approx(1.03 * np.nansum(kw), rel=0.01)
+    assert {each.name for each in now.reserves if each.kw} >= {"guard_kw"}
+    assert await station.problems("breached") and await station.problems("by the farms' sum")
+
+
+def test_a_record_of_the_last_release_opens_with_its_breach():
+    status = {"draw_kw": 1200.0, "measured_s": 9.0, "mean_kw": 1100.0, "cap_kw": 1000.0, "level": -0.5}
+    status |= {"why_no_signal": "", "meters": {"one": None}, "alarms": [], "is_doubted": False}
+    status |= {
+        "firm_room_kw": 1.0,
+        "bold_room_kw": 2.0,
+        "firm_only": True,
+        "on_fallback": False,
+        "away_kw": 0,
+    }
+    old = {"fence": 1, "round": 2, "wall_s": 3.0, "now_s": 10.0, "status": status, "inherited_alarms": []}
+    record = decode(
+        b"\x01" + msgpack.encode(old | {"intervals": {7: [900.0, 1100.0, 1000.0, 0.0]}}), DrawRecord
+    )
+    assert record.status.draw_kw == 1200 and record.status.source == "meters"
+    assert record.intervals[7].is_breach(is_metered=True)
 
 
 async def test_the_higher_reading_is_shown_with_its_age_until_it_is_old(station):
@@ -207,44 +238,45 @@ async def test_the_alarm_for_one_of_two_meters_never_lapses_at_a_change_of_owner
 
 async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
     await station.run(10, one=0.9, other=0.9)
-    revoked = encode({"other": MeterEnrolment(revoked=True)})
-    station.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, revoked)
+    meters = {"one": MeterEnrolment(), "other": MeterEnrolment(revoked=True), "new": MeterEnrolment()}
+    station.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, encode(meters))
     await station.change_owner()
     await station.run(5, one=0.9)
     assert (await station.live()).now.meters == {"one": None}
 
 
 async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_halved(station):
-    rows_kw = np.repeat([300, 400, 250, 150], DAY)  # idle, bold, beyond firm, firm
-    station.scene.owner.feedback.follow(RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows_kw)))))
+    state = CheckState(sold_kw=pack(np.full(DAY, 400.0)))
+    station.scene.owner.feedback.follow(RoundChecked(dump_state(state)))
     await station.run(60, one=0.95, other=0.95)
-    gauges = await station.gauges()
-    assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)
-    assert 0 < gauges["signal_level"] <= 1 and not gauges["draw_is_doubted"]
-    assert f"signal: level {gauges['signal_level']:.2f}" in await station.status()
+    gauges, now = await station.gauges(), (await station.live()).now
+    assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (0, 400_000)
+    assert gauges["signal_level"] == 1 and not gauges["draw_is_doubted"]
+    assert now.cut == 0 and 0 <= now.increment_kw < 0.05 * CAP_KW
     for part in (0.94, 0.95) * 7:
         await station.run(5, one=part / 2, other=part)
     assert "one (lower)" in await station.status() and f"draw: {0.95 * CAP_KW:.0f}" in await station.status()
     assert await station.problems("meter one reads less than another")
     assert not (await station.gauges())["firm_only"]
     await station.run(20, one=0.47)
-    assert "firm only" in await station.status() and (await station.gauges())["firm_only"]
+    assert (await station.gauges())["firm_only"]
 
 
-async def test_the_record_goes_when_the_meter_does(station):
+async def test_the_meters_reading_goes_when_the_meters_do(station):
     await station.run(10, one=0.9)
     machine = station.scene.owner.machine
     machine.revise(replace(ROSTER, metered=False), machine.outlook)
     station.scene.owner.feedback.follow(*machine.news())
     station.scene.owner.feedback.tick(station.scene.clock.now_s())
     await station.record()
-    assert await station.live() is None
+    now = (await station.live()).now
+    assert (now.source, now.draw_kw, now.meters) == ("farms", None, {})
 
 
 async def test_slow_batteries_are_a_notice_and_what_the_signal_allows_for_them_is_shown(station):
     for site in ROSTER.sites:
         station.scene.owner.feedback.responses.report(site.site_id, 35)
-    await station.run(10, main=0.5, second=0.5)
+    await station.run(10, one=0.5, other=0.5)
     notices = (await station.scene.monitor.health()).notices
     assert any("batteries take up to 35 s to answer" in each.text for each in notices)
     assert "batteries: allowed 35 s" in await station.status()

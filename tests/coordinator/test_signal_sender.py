@@ -8,13 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
+from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.signal_sender import LEASE_S, RENEW_S
 from lowmere.replica.coordinator.signing import Signer
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
-from lowmere.store.feeder_log import read_evidence
+from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.layout import FeederKeys
 from tests.protocol.world import REPLICA, SETTINGS, TARIFF, World
 from tests.schedules.etcd import Etcd
@@ -50,7 +52,9 @@ class Farm:
         self.inbox.put_nowait(None)
 
     def signals(self, since_s=0.0):
-        return [each for each in self.heard if isinstance(each, Signal) and each.issued_s >= since_s]
+        return [
+            each for each in self.heard if isinstance(each, Signal) and each.issued >= since_s * STEPS_PER_S
+        ]
 
 
 class Scene(Etcd):
@@ -60,6 +64,7 @@ class Scene(Etcd):
         super().__init__()
         self.world, self.tasks, self.farms = World(), [], {}
         self.paused_s = self.suspended_s = self.answer_s = 0.0
+        self.part_of_cap = 0.9  # that the meters read
         self.takes_writes, self.is_reachable, self.reads = True, True, 0
 
     def monotonic(self):
@@ -93,6 +98,8 @@ class Scene(Etcd):
         feeder = replace(self.world.terms.feeder, cap_kw=CAP_KW, sites=tuple(sites.values()), metered=metered)
         await found(self, Bootstrap(SETTINGS, (feeder,)))
         await put_tariff(self, TARIFF)
+        if metered:
+            self.enrol_meters()
         self.tasks.append(asyncio.create_task(Signer(self, self, Disk(), lambda: REPLICA, int).run()))
         self.owner = Owner("feeder", self.put(OWNER_KEY, b""), self, REPLICA, self, None)
         self.tasks.append(asyncio.create_task(self.owner.run()))
@@ -100,6 +107,9 @@ class Scene(Etcd):
         for site_id in sites:
             self.join(site_id)
         await self.meter(30)
+
+    def enrol_meters(self, names=("main", "second")):
+        self.put(FeederKeys("feeder").meters, encode(dict.fromkeys(names, MeterEnrolment())))
 
     def join(self, site_id):
         self.farms[site_id], card = Farm(self, site_id), self.world.identities[site_id].card
@@ -109,7 +119,7 @@ class Scene(Etcd):
 
     def read_meter(self):
         for meter_id in "main", "second":
-            self.owner.read_meter(meter_id, self.now_s(), 0.9 * CAP_KW + self.uptime_s() / 1e4)
+            self.owner.read_meter(meter_id, self.now_s(), self.part_of_cap * CAP_KW + self.uptime_s() / 1e4)
 
     async def meter(self, seconds, period_s=1.0):
         for _ in range(round(seconds / period_s)):
@@ -139,60 +149,67 @@ def in_virtual_time(test):
 
 
 def gaps_s(signals):
-    return [later.issued_s - earlier.issued_s for earlier, later in itertools.pairwise(signals)]
+    return [(later.issued - earlier.issued) / STEPS_PER_S for earlier, later in itertools.pairwise(signals)]
 
 
 @pytest.mark.parametrize("period_s", [0.2, 1.0, 5.0, 7.0])
 @in_virtual_time
-async def test_a_signal_goes_out_about_every_five_seconds_however_often_the_meter_is_read(scene, period_s):
+async def test_a_signal_goes_out_about_every_ten_seconds_however_often_the_meters_are_read(scene, period_s):
     await scene.meter(140, period_s)
     signals = scene.farms[ONE].signals(35)
-    assert len(signals) >= 26 and all(each.level is not None for each in signals)
-    assert 4.5 <= min(gaps_s(signals)) <= max(gaps_s(signals)) <= 5.01
+    assert len(signals) >= 9 and all(each.increment and each.releases_awards for each in signals)
+    assert 9.4 <= min(gaps_s(signals)) <= max(gaps_s(signals)) <= max(10, 2 * period_s) + 0.1
     assert scene.farms["farm-05"].signals(35) == signals
     assert scene.farms[NO_BATTERY].signals() == []
 
 
+@in_virtual_time
+async def test_a_reading_over_the_cap_is_answered_with_a_cut_at_once(scene):
+    await scene.meter(13)
+    scene.part_of_cap = 1.2
+    await scene.meter(2)
+    assert scene.farms[ONE].signals(43)[0].cut > 0
+
+
 @pytest.mark.parametrize("metered", [False])
 @in_virtual_time
-async def test_a_feeder_with_no_meter_has_no_signal_and_no_lease(scene, metered):
-    reads = scene.reads
+async def test_a_feeder_with_fewer_than_two_meters_takes_no_meters_reading(scene, metered):
+    scene.put(FeederKeys("feeder").roster, encode(replace(scene.owner.machine.config.feeder, metered=True)))
+    scene.enrol_meters(["main"])
+    scene.owner.notice()
     await scene.meter(60)
-    assert (scene.farms[ONE].signals(), scene.reads) == ([], reads)
+    assert scene.farms[ONE].signals() == [] and not scene.owner.feedback.intervals
 
 
 @in_virtual_time
-async def test_a_farm_that_joins_gets_the_last_signal_after_the_outcome_and_a_pong_to_date_it(scene):
+async def test_a_farm_that_joins_gets_no_signal_that_did_not_count_on_it_and_a_pong_to_date_the_next(scene):
     await scene.meter(2)  # into the gap between two signals
-    last = scene.farms[ONE].signals()[-1]
     scene.join(ONE)
     scene.farms[ONE].inbox.put_nowait(Ping(None, 77.0))
     await asyncio.sleep(0.01)
-    *before, signal, pong = scene.farms[ONE].heard
-    assert any(isinstance(each, SignedOutcome) for each in before) and signal == last
+    *before, pong = scene.farms[ONE].heard
+    assert any(isinstance(each, SignedOutcome) for each in before) and not scene.farms[ONE].signals()
     assert pong == Pong(77.0, scene.owner.fence, pytest.approx(scene.uptime_s(), abs=0.02))
+    await scene.meter(10)
+    assert scene.farms[ONE].signals()
 
 
 @in_virtual_time
-async def test_signals_flow_while_a_round_waits_for_the_store_and_one_follows_its_outcome_at_once(scene):
+async def test_signals_flow_evenly_while_a_round_waits_for_the_store_and_through_its_outcome(scene):
     await scene.meter(3565)
     scene.takes_writes = False
     await scene.meter(60)
-    waiting = scene.farms[ONE].signals(3595)
-    assert len(waiting) >= 11 and {each.round for each in waiting} == {1}
     scene.takes_writes = True
     await scene.meter(30)
-    heard = scene.farms[ONE].heard
-    after = heard[max(at for at, each in enumerate(heard) if isinstance(each, SignedOutcome)) + 1]
-    decided_s = (await read_evidence(scene, "feeder", 2))[0].decided_s - SETTINGS.epoch_s
-    assert (after.round, after.issued_s) == (2, pytest.approx(decided_s, abs=0.01))
+    signals = scene.farms[ONE].signals(3585)
+    assert scene.owner.machine.decided_round == 2 and len(signals) >= 9 and max(gaps_s(signals)) <= 10.1
+    assert not any(each.cut for each in signals)
 
 
 @in_virtual_time
-async def test_a_silent_meter_brings_one_withdrawal(scene):
+async def test_silent_meters_bring_no_signal(scene):
     await asyncio.sleep(60)
-    levels = [each.level for each in scene.farms[ONE].signals(30)]
-    assert levels[-1] is None and levels.count(None) == 1 and len(levels) <= 4
+    assert scene.farms[ONE].signals(30) == []
 
 
 @in_virtual_time

@@ -104,8 +104,8 @@ def _signal(limit: ImportLimit) -> str:
     if limit.signal is None:
         return ""
     if limit.signal < 0:
-        return f"; the feeder asks the battery to take on {-limit.signal:.0%} of the load"
-    return f"; the feeder allows {limit.signal:.0%} of the planned charging"
+        return "; the feeder asks the battery to discharge"
+    return f"; the feeder takes back {1 - limit.signal:.0%} of the charging" if limit.signal < 1 else ""
 
 
 def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:

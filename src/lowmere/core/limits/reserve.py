@@ -21,7 +21,9 @@ from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
 
-MOST_FLOORS = 0.05  # of the cap, or else the largest connection: all farms' floors together
+# For each kW of floor, in kW of room: a sum less all floors must pass the cap before it asks for discharge or
+# shows a breach. So only a few farms get one.
+FLOOR_COST = 0.1
 METERS_PAY_FROM = 0.1  # of the cap. Where reserves took this much, meters gained about 0.05 of the optimum.
 
 
@@ -112,9 +114,7 @@ def guard_for(feeder: Feeder) -> float:
     guards_kw = np.ceil(np.linspace(1, 0, 101) * import_kw.max())
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)
     under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)
-    # The floors are taken off a sum before it may ask for discharge or show a breach, so they stay small.
-    is_small = floor_kw.sum(1) <= max(import_kw.max(), MOST_FLOORS * feeder.cap_kw)
-    return float(guards_kw[np.where(is_small, guards_kw + under_kw.sum(1), np.inf).round().argmin()])
+    return float(guards_kw[(guards_kw + (under_kw + FLOOR_COST * floor_kw).sum(1)).round().argmin()])
 
 
 def floors_kw(feeder: Feeder) -> Floats:

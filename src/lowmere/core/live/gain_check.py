@@ -91,7 +91,7 @@ class GainCheck:
         last, self._last, sigma_kw = self._last, _Pair(reading, meter_kw), self._sigma_kw(reading, cap_kw)
         if meter_kw > FULL * cap_kw and reading.total_kw > TELLING_SIGMAS * sigma_kw:
             self._untold_s += TICK_S
-        if self._untold_s > UNTOLD_S or (self.gain < 1 and not 0 <= now_s - self._tested_s < RETEST_S):
+        if self._untold_s > UNTOLD_S if self.gain == 1 else not 0 <= now_s - self._tested_s < RETEST_S:
             self._test = self._test or _Test()
         if not last or abs(reading.total_kw - last.batteries.total_kw) > STEADY_SIGMAS * sigma_kw:
             return

@@ -8,7 +8,7 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
-The sure excess leaves out the reserve, which bounds what may be there, and is no reason to empty batteries.
+The sure excess has no lift, and leaves out the reserve, which is no reason to empty batteries.
 journal/one-signal.md has the trials.
 """
 
@@ -114,10 +114,9 @@ class Regulator:
         over_kw = seen.draw_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
         self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
         self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
-        sure_lift = 0.0 if self._is_discharging else LIFT  # An overload is taken right down to the aim.
         return (
             self._over_kw + max(self._ahead / left_s, -LIFT * cap_kw),
-            self._surely_over_kw + max(self._surely_ahead / left_s, -sure_lift * cap_kw),
+            self._surely_over_kw + max(self._surely_ahead / left_s, 0.0),
         )
 
 
