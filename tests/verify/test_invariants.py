@@ -5,5 +5,5 @@ from tests.schedules import checker as schedules
 
 
 def test_some_check_records_the_events_that_each_invariant_needs():
-    checks = run.RECORDED, schedules.RECORDED | Events.SIGNALS, operations.RECORDED
+    checks = run.RECORDED, schedules.RECORDED | Events.LIVE, operations.RECORDED
     assert {each for events in checks for each in judged_with(events)} == set(Invariant)

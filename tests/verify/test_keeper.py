@@ -2,7 +2,7 @@
 
 import pytest
 
-from lowmere.core.protocol.messages import MaskTotal, Query, Sketch, Unmask
+from lowmere.core.protocol.messages import SUM_FORMAT, MaskTotal, Query, Sketch, Unmask
 from lowmere.core.secagg.mask_keys import mask_public_key, sign_card
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.keeper import KeeperCheck
@@ -16,7 +16,9 @@ def sketched(attempt: int = 2, challenge: int = 1) -> tuple[Query, Sketch]:
 
 
 def totalled(*left_out: str, total: bytes = b"") -> tuple[Unmask, MaskTotal]:
-    return Unmask(5, 2, left_out, len(CARDS) - len(left_out)), MaskTotal(5, 2, total)
+    return Unmask(5, 2, left_out, len(CARDS) - len(left_out), SUM_FORMAT, 0), MaskTotal(
+        5, 2, total, SUM_FORMAT, b""
+    )
 
 
 @pytest.mark.parametrize(

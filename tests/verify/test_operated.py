@@ -21,7 +21,7 @@ from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
 from tests.cluster.runs import Run
-from tests.verify.test_planted_bugs import LOWMERE, Bug, copy_source, plant
+from tests.verify.test_planted_bugs import LOWMERE, Bug, copy_source
 from tests.verify.test_records import FORGERIES, falsify_round_2
 
 pytestmark = pytest.mark.cluster
@@ -29,10 +29,10 @@ pytestmark = pytest.mark.cluster
 RULE = "default-mean"  # whose parameters move in every round, so that a wrong merge always shows
 NO_CEILING = Bug(
     "",
-    "core/control/step.py",
-    "return verdict",
-    "state.setpoint_kw = min(ratings.battery_kw, max(inputs.battery.kwh - stored_kwh, 0) * 4)",
-    {Invariant.CEILING, Invariant.NO_BREACH},
+    "core/protocol/farm/battery_controller.py",
+    "# A verdict of 0 is SOUND.",
+    "state['setpoint_kw'] = self.site.battery.kw",
+    {Invariant.GRANT, Invariant.NO_BREACH},
 )
 NO_LEARNING = Bug(  # after the first round
     "",
@@ -65,8 +65,7 @@ def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
 
 
 def operated_with(bug: Bug, folder: Path, rounds: int, commands: dict[int, str]) -> Path:
-    copy_source(bug.faults, folder / "source")
-    plant(bug, folder / "source")
+    copy_source(folder / "source", bug)
     program = f"from {__name__} import *; operated(Path({str(folder)!r}), {rounds}, {commands})"
     paths = os.pathsep.join([str(folder / "source"), str(Path(__file__).parents[2])])
     subprocess.run([sys.executable, "-c", program], env=os.environ | {"PYTHONPATH": paths}, check=True)
@@ -131,7 +130,7 @@ def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp
     report = verify_run(run, processes=1)
 
     assert NO_CEILING.caught_by <= set(report.broken)
-    assert report.unjudged[Invariant.CEILING][0] == 3
+    assert report.unjudged[Invariant.GRANT][0] == 3
     assert CliRunner().invoke(app, ["verify", str(run)]).exit_code == 1
 
 

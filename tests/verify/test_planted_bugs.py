@@ -1,6 +1,7 @@
 """The history check can fail. Each bug is planted in a copy of the source, which then runs a real cluster.
 
 The check itself always runs from the true source. Each set of faults also runs once with no bug.
+These are bugs of the hourly round, so their farms leave out the live sum, which would take most of the time.
 """
 
 import dataclasses
@@ -15,12 +16,14 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import lowmere
+from lowmere.core.grid.site import Battery
 from lowmere.errors import UserError
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.fleet.folder import Fleet, write_fleet
+from lowmere.lab.fleet.folder import HISTORY, Fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 
 pytestmark = pytest.mark.cluster
@@ -40,6 +43,8 @@ FAULTS = {
             ],
         },
     ),
+    "none": (2, 1, {}),
+    "cut-off farms": (3, 1, {"events": [{"round": 2, "do": "cut_off", "sites": 0.2, "rounds": 2}]}),
     "hostile farms": (
         3,
         1,
@@ -76,10 +81,10 @@ class Bug(NamedTuple):
     line: str
     caught_by: set[Invariant]
     stalls: bool = False  # the cluster, so the run is stopped once the history shows the bug
-    options: str = ""  # for `lowmere simulate`
 
 
 ADDING_SHARES = "for seed, steps in zip("
+CONSTRAINT = "core/limits/constraint.py"
 BUGS = {
     "no fence": Bug(
         "paused owner",
@@ -103,42 +108,98 @@ BUGS = {
         {Invariant.ONE_OUTCOME},
         stalls=True,
     ),
-    "no reserve": Bug(
-        "farms",
-        "core/limits/check.py",
-        "stale_kw = stale_charging_kw(",
-        "terms = Terms(*np.zeros_like(terms))",
+    "no reserve for absent farms' load": Bug(
+        "cut-off farms",
+        CONSTRAINT,
+        "cut_off = no_sun",
+        "no_sun = no_sun._replace(absent_load_kw=0 * cap_kw)",
         {Invariant.RESERVE},
     ),
     "no reserve for absent farms' charging": Bug(
-        "farms",
-        "core/limits/check.py",
-        "stale_kw = stale_charging_kw(",
-        "terms = terms._replace(absent_charging_kw=0 * terms.absent_charging_kw)",
-        {Invariant.RESERVE},
-        # Farms must report their peaks before they leave. A guess is high enough to hold charging too.
-        options="--upload-window 30",
+        "cut-off farms",
+        CONSTRAINT,
+        "return terms._replace(",
+        "held = allowance = allowance * (not self._missing.any())",
+        {Invariant.RESERVE, Invariant.AWARD_RESERVE},
     ),
-    "an allowance is raised, but not its sum": Bug(
-        "farms",
-        "core/limits/inequality.py",
-        "passes = spare_kw >= 0",
-        "bounds = terms",
-        {Invariant.CANDIDATE, Invariant.UPPER_BOUND},
+    "no reserve in a sale": Bug(
+        "cut-off farms",
+        CONSTRAINT,
+        "if self._feeder.has_two_meters:",
+        "return Terms(idle.summed_kw), 0.0",
+        {Invariant.AWARD_RESERVE, Invariant.AWARDS_FIT},
     ),
-    "no design event": Bug(
-        "farms",
-        "core/limits/check.py",
-        "candidates = self._firm_candidates(",
-        "adds_kw *= 0",
+    "no design rise": Bug(
+        "none",
+        CONSTRAINT,
+        "cut_off = no_sun",
+        "no_sun = no_sun._replace(rise_kw=0 * cap_kw)",
         {Invariant.MARGIN},
     ),
-    "no room for the worst day": Bug(
-        "farms",
+    "no guard for the allowance": Bug(
+        "none", CONSTRAINT, "second_kw, first_kw =", "return 0.0", {Invariant.MARGIN}
+    ),
+    "no room for a sudden cut": Bug(
+        "none",
+        CONSTRAINT,
+        "allowance = self._per_kwh(cut_off",
+        "cut_off = cut_off._replace(cut_kw=0 * cap_kw)",
+        {Invariant.MARGIN},
+    ),
+    "the allowance fits only the mean day": Bug(
+        "none", CONSTRAINT, "no_sun = self._unseen", "worst_kw = self._summed.load_kw", {Invariant.SUM}
+    ),
+    "the allowance is more than the room": Bug(
+        "none",
+        CONSTRAINT,
+        "terms = self._charging(cut_off",
+        "allowance = allowance + 0.01",
+        {Invariant.UNDER_CAP},
+    ),
+    "the allowance is raised, but not its terms": Bug(
+        "none",
         "core/limits/check.py",
-        "candidates = self._firm_candidates(",
-        "seen_kw *= 0",
-        {Invariant.EACH_DAY},
+        "headrooms, award_terms =",
+        "allowance = allowance + 0.2",
+        {Invariant.EACH_DAY, Invariant.SUM},
+    ),
+    "a version's allowance is not cut to the check's": Bug(
+        "none",
+        "core/protocol/merge.py",
+        "return Decision(replace(candidate, allowance",
+        "allowance = candidate.allowance",
+        {Invariant.CANDIDATE},
+    ),
+    "a term is not stored": Bug(
+        "none",
+        "core/limits/inequality.py",
+        "return {name: pack(kw)",
+        "self = self._replace(guard_kw=_NONE)",
+        {Invariant.TERMS},
+    ),
+    "a sale is published without passing": Bug(
+        "none",
+        CONSTRAINT,
+        "step = unpack(pack(lowest_step(",
+        "totals_kw = 0.75 * totals_kw",
+        {Invariant.AWARD_UNDER_CAP, Invariant.AWARDS_FIT},
+    ),
+    "the price is below what was checked": Bug(
+        "none", CONSTRAINT, "return step, sold", "step = 0.98 * step", {Invariant.AWARD_SUM}
+    ),
+    "bids pass their ceilings": Bug(
+        "none",
+        "core/limits/bids.py",
+        "bid_kw = np.fmin(",
+        "most_kw, wanted_kw = 2 * most_kw, wanted_kw + 1e9",
+        {Invariant.BIDS},
+    ),
+    "the checked peak is too low": Bug(
+        "none",
+        "core/limits/check.py",
+        "peak_kw, slot_cap_kw =",
+        "total_kw = 0.99 * total_kw",
+        {Invariant.PEAK},
     ),
     "no start gate": Bug(
         "old disk",
@@ -149,49 +210,49 @@ BUGS = {
         stalls=True,
     ),
     "no save before acknowledging": Bug(
-        "farms",
+        "none",
         "farm/round_client.py",
         "self._disk.save(save)",
         "self._disk.save = lambda saved: None",
         {Invariant.SAVED_FIRST},
     ),
-    "no mask": Bug("farms", "core/secagg/masks.py", "return masked_share(", "masks *= 0", {Invariant.MASKED}),
+    "no mask": Bug("none", "core/secagg/masks.py", "return masked_share(", "masks *= 0", {Invariant.MASKED}),
     "no blinds": Bug(
-        "farms", "core/secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}
+        "none", "core/secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}
     ),
     "no noise": Bug(
-        "farms", "core/secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
+        "none", "core/secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
     ),
     "values are rounded down": Bug(
-        "farms",
+        "none",
         "core/secagg/ranges.py",
         "levels: Integers = np.floor(",
         "dither = 0 * dither",
         {Invariant.DRAW},
     ),
     "no margin for rounding": Bug(
-        "farms",
+        "none",
         "core/secagg/ranges.py",
         "summed: Floats = (total",
         "rounding = 0",
         {Invariant.SUM, Invariant.UPPER_BOUND},
     ),
     "a keeper saves nothing": Bug(
-        "farms",
+        "none",
         "core/protocol/farm/keeper.py",
         "return Reaction(save, Sketch(",
         "trust.saved, save = save or trust.saved, None",
         {Invariant.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
-        "farms",
+        "none",
         "core/protocol/owner/secagg_session.py",
         "return Query(",
         "challenge += self._keepers.index(keeper)",
         {Invariant.ONE_CHALLENGE},
     ),
     "a seventh check": Bug(
-        "farms",
+        "none",
         "core/protocol/owner/round.py",
         "return Attempted(",
         "log.attempts += 6",
@@ -212,10 +273,10 @@ BUGS = {
         {Invariant.NAMED},
     ),
     "farms within their listings are named": Bug(
-        "hostile farms",
-        "core/limits/fleet_bounds.py",
-        "return {ids[row]: float(highest_kw[row])",
-        "over = np.arange(len(ids))",
+        "none",
+        "core/limits/check.py",
+        "return CheckDecision(",
+        "result = replace(result, over_listing=farms.site_ids)",
         {Invariant.OVER_LISTING},
     ),
     "runs what is on its disk": Bug(
@@ -245,10 +306,32 @@ SLOW_NEWS = Bug(
 )
 
 
-def copy_source(faults: str, source: Path) -> None:
+NO_LIVE_SUM = Bug("", "farm/round_client.py", "return replace(hello, live_sum", "return hello", set())
+
+
+def flat_fleet(meter: bool = False, large_kw: float = 100.0) -> Fleet:
+    """Like farms with room for a small fallback allowance, and batteries that want more than there is.
+
+    Power is cheap only in the first three rounds. Four farms have connections of `large_kw`.
+    """
+    fleet = generate(14, days=8, seed=7, meter=meter)
+    (feeder,) = fleet.feeders
+    sites = tuple(
+        replace(site, share_kw=70.0, battery=Battery(300.0, 65.0, 0.95, 0.02), import_kw=kw, export_kw=10.0)
+        for site, kw in zip(feeder.sites, [large_kw] * 4 + [100.0] * 10, strict=True)
+    )
+    feeder = replace(feeder, cap_kw=1100.0, sites=sites, firm_cap_kw=1050.0, losses=0.03)
+    demand_kw = np.random.default_rng(0).uniform(25, 35, fleet.demand_kw.shape)
+    import_price = np.full(len(fleet.import_price), 0.4)
+    import_price[HISTORY : HISTORY + 12] = 0.1
+    traces = {"demand_kw": demand_kw, "solar_kw": 0 * demand_kw, "import_price": import_price}
+    return dataclasses.replace(fleet, feeders=(feeder,), **traces)
+
+
+def copy_source(source: Path, *bugs: Bug | None) -> None:
     shutil.copytree(Path(lowmere.__file__).parent, source / "lowmere")
-    if faults == SLOW_NEWS.faults:
-        plant(SLOW_NEWS, source)
+    for bug in filter(None, bugs):
+        plant(bug, source)
 
 
 def plant(bug: Bug, source: Path) -> None:
@@ -275,12 +358,14 @@ def simulating(folder: Path, fleet: Fleet, faults: dict, options: str) -> subpro
     return subprocess.Popen(command, cwd=folder, env=os.environ | {"PYTHONPATH": str(folder / "source")})
 
 
-def simulate_and_verify(
-    folder: Path, faults: str, stop_at: set[Invariant] | None = None, options: str = ""
-) -> CheckReport:
+def simulate_and_verify(folder: Path, faults: str, bug: Bug | None = None) -> CheckReport:
+    copy_source(folder / "source", NO_LIVE_SUM, SLOW_NEWS if faults == SLOW_NEWS.faults else None, bug)
     rounds, replicas, file = FAULTS[faults]
-    options += f" --rounds {rounds} --replicas {replicas} --farms-per-process 4"
-    with simulating(folder, generate(16, days=8, seed=7), file, options) as run:
+    options = f"--rounds {rounds} --replicas {replicas} --farms-per-process 7"
+    # Absent farms must have declared their peaks before they leave, or their connections are reserved.
+    options += " --upload-window 30" * (faults in ("none", "cut-off farms"))
+    stop_at = bug.caught_by if bug and bug.stalls else None
+    with simulating(folder, flat_fleet(), file, options) as run:
         try:
             while stop_at and run.poll() is None and not stop_at <= broken_so_far(folder / "run"):
                 time.sleep(1)
@@ -293,9 +378,7 @@ def simulate_and_verify(
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(tmp_path, name):
     bug = BUGS[name]
-    copy_source(bug.faults, tmp_path / "source")
-    plant(bug, tmp_path / "source")
-    report = simulate_and_verify(tmp_path, bug.faults, bug.caught_by if bug.stalls else None, bug.options)
+    report = simulate_and_verify(tmp_path, bug.faults, bug)
 
     print(name, {claim.name: count for claim, count in report.broken.items()})
     assert bug.caught_by <= set(report.broken), report.examples
@@ -303,7 +386,6 @@ def test_a_planted_bug_is_caught(tmp_path, name):
 
 @pytest.mark.parametrize("faults", FAULTS)
 def test_the_same_faults_break_nothing_without_a_bug(tmp_path, faults):
-    copy_source(faults, tmp_path / "source")
     report = simulate_and_verify(tmp_path, faults)
 
     assert report.examples == {}
@@ -311,19 +393,11 @@ def test_the_same_faults_break_nothing_without_a_bug(tmp_path, faults):
     assert all(bug.caught_by <= set(report.checked) for bug in BUGS.values() if bug.faults == faults)
 
 
-@pytest.mark.parametrize("is_planted", [True, False], ids=["planted", "sound"])
-def test_the_design_event_is_replayed_for_absent_farms(tmp_path, is_planted):
-    """Half of the farms are cut off. The bug reserves for their load net of a sun that never sets."""
-    fleet = generate(40, days=8, seed=7)
-    demand_kw = np.random.default_rng(0).uniform(29, 31, fleet.demand_kw.shape)
-    fleet = dataclasses.replace(fleet, demand_kw=demand_kw, solar_kw=np.full_like(demand_kw, 25.0))
-    copy_source("", tmp_path / "source")
-    if is_planted:
-        line = "load_kw, event_kw, absent.highest_kw = load_kw / 4, 0 * event_kw, 0"
-        plant(Bug("", "core/limits/reserve.py", "return Terms(", line, set()), tmp_path / "source")
-    faults = {"events": [{"round": 2, "do": "cut_off", "sites": 0.5, "rounds": 9}]}
-    with simulating(tmp_path, fleet, faults, "--rounds 5 --replicas 1 --farms-per-process 20") as run:
-        assert run.wait() == 0
-    broken = set(verify_run(tmp_path / "run", processes=2).broken)
+@pytest.mark.parametrize("bug", [BUGS["no reserve in a sale"], None], ids=["planted", "sound"])
+def test_a_sales_reserve_is_judged_though_a_history_is_lost(tmp_path, bug):
+    simulate_and_verify(tmp_path, "cut-off farms", bug)
+    (tmp_path / "run/history/host-0").unlink()
+    report = verify_run(tmp_path / "run", processes=1)
 
-    assert (Invariant.WHOLE_EVENT in broken, Invariant.WHOLE_FEEDER in broken) == (is_planted, False)
+    assert not report.checked[Invariant.AWARD_SUM] and report.checked[Invariant.AWARD_RESERVE]
+    assert Invariant.AWARD_RESERVE in report.broken if bug else report.examples == {}

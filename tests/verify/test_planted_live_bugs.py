@@ -1,230 +1,144 @@
-"""The history check can fail on a metered feeder. Each bug is planted as in test_planted_bugs.py."""
+"""The history check can fail on the live loop. Each bug is planted as in test_planted_bugs.py.
+
+None is planted in a function that numba compiles into another file's, whose cache would not notice it.
+"""
 
 import dataclasses
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
+from lowmere.lab.checker.steps import BEYOND_ALLOWANCE
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from lowmere.lab.fleet.synthetic import generate
-from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, copy_source, plant, simulating
+from tests.verify.test_planted_bugs import Bug, copy_source, flat_fleet, simulating
 
 pytestmark = pytest.mark.cluster
 
+CONTROLLER, FARM = "core/live/controller.py", "core/protocol/farm/battery_controller.py"
+KEEPER, EPOCH = "core/secagg/live/keeper.py", "core/protocol/live_sum/epoch.py"
+STEPPING = "verdict = turn(state,"
+HOSTILE = flat_fleet().site_ids[0]
+
 
 class Scenario(NamedTuple):
-    rounds: int
-    replicas: int
-    deaf: float  # the chance that a farm hears no signal in a round
-    events: list[dict]
-    provocation: Bug | None = None  # It breaks no promise, but gives a bug its chance.
-    shock_kw: float = 0.0  # at every farm, in the second half of round 2
+    meter: bool
+    events: tuple[dict, ...] = ()
+    provocations: tuple[Bug, ...] = ()  # They break no promise, but give a bug its chance.
+    rounds: int = 1
+    replicas: int = 1
+    deaf: float = 0.0  # the chance that a farm hears no signal in a round
+    shock_kw: float = 0.0  # at every farm, in the second half of round 1
     backup_part: float = 0.0  # of every battery
+    large_kw: float = 100.0
 
 
-def in_round_2(do: str, at_s: int, for_s: int) -> dict:
-    return {"round": 2, "do": do, "replica": "owner", "phase": "live", "at_s": at_s, "for_s": for_s}
+def in_round_1(do: str, at_s: int, for_s: int) -> dict:
+    return {"round": 1, "do": do, "replica": "owner", "phase": "live", "at_s": at_s, "for_s": for_s}
 
 
-REPLAYING = Bug(
-    "",
+def provocation(file: str, before: str, line: str) -> Bug:
+    return Bug("", file, before, line, set())
+
+
+# From half past, the owner only repeats its last signal.
+REPLAYING = provocation(
     "replica/coordinator/signal_sender.py",
-    "self._framed = frame(signal) if signal else None",
-    "self._old = signal if signal and signal.level else getattr(self, '_old', None); "
-    "[each.write(frame(self._old)) for each in self._connections.values() if self._old and not signal]",
-    set(),
+    "framed = frame(self.last)",
+    "self.last = self._old = self._old if now_s % 3600 > 1800 else self.last",
 )
 # A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.
-STAYING = Bug(
-    "",
-    "replica/coordinator/worker.py",
-    "if self._view and time.monotonic() - self._view_got",
-    "return",
-    set(),
+STAYING = provocation(
+    "replica/coordinator/worker.py", "if self._view and time.monotonic() - self._view_got", "return"
 )
-# Whether the firm or the bold total is nearer to the cap is otherwise up to the sum's noise.
-FIRM_KEEPS_CLEAR = Bug(
-    "",
-    "core/limits/check.py",
-    "state = replace(state, search_centre=",
-    "firm = offered = highest_safe(candidates, cap_kw - 20, safety, checked.kwh, absent.kwh)",
-    set(),
+# Now and then the owner asks for a tick of seven farms first, or asks for it again without one farm.
+PRYING = provocation(
+    EPOCH,
+    "self._send(list(self.seats), TickEntry(",
+    "tick % 20 or [self._send(list(self.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
+    "self._numbers[n:], ages[n:], self._ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
 )
-# Power is dear in round 1, so the faults come later.
+FALSE_PADS = provocation(
+    "core/protocol/live_sum/farm.py",
+    "shared = pads.shared(",
+    f"pads.pads = pads.pads + 2**12 * (self.card.site_id == {HOSTILE!r})",
+)
 SCENARIOS = {
-    "lost signal": Scenario(
-        3, 1, 0.3, [in_round_2("pause", 1500, 100), {"round": 3, "do": "cut_off", "sites": 0.1}]
+    "no meter": Scenario(False, large_kw=300.0),
+    "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
+    "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
+    "shock": Scenario(True, shock_kw=50.0),
+    "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
+    "replays": Scenario(True, (), (REPLAYING,)),
+    "one meter": Scenario(True, ({"round": 2, "do": "meter", "how": "silent"},), rounds=2),
+    "cut-off owner": Scenario(True, (in_round_1("isolate", 100, 250),), (STAYING,), replicas=3),
+    "prying owner": Scenario(False, (), (PRYING,)),
+    "false pads": Scenario(
+        False, ({"round": 1, "do": "spoil", "how": "lowest", "sites": [HOSTILE]},), (FALSE_PADS,)
     ),
-    "low levels": Scenario(2, 1, 0.0, [], shock_kw=50.0),
-    "backups": Scenario(2, 1, 0.0, [], backup_part=0.49),
-    "replays": Scenario(3, 1, 0.0, [{"round": 3, "do": "meter", "how": "silent", "all": True}], REPLAYING),
-    "one meter": Scenario(3, 1, 0.0, [{"round": 3, "do": "meter", "how": "silent"}]),
-    "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
 }
-SCENARIOS["bold is nearest"] = SCENARIOS["lost signal"]._replace(provocation=FIRM_KEEPS_CLEAR)
+
+
+def on_signals(change: str) -> str:
+    """A line that changes the signal which a farm steers by."""
+    return f"held = self.signal.held; self.signal.held = held._replace({change})"
+
 
 BUGS = {
-    "a signal never lapses": Bug(
-        "lost signal", "core/protocol/signal.py", "RESYNC_S =", "LIFE_S = math.inf", {Invariant.FIRM_LIMIT}
+    # The farm.
+    "a grant never lapses": Bug(
+        "lost signal", FARM, STEPPING, "state['lapses_s'] = 1e18", {Invariant.ALLOWANCE}
     ),
-    "a signal is not bound to its outcome": Bug(
+    "the award is used with no grant": Bug(
         "lost signal",
-        "core/protocol/signal.py",
-        "return signal.level if (signal.round, signal.version)",
-        "return signal.level",
-        {Invariant.FIRM_LIMIT},
+        FARM,
+        STEPPING,
+        "inputs = inputs._replace(bounds=inputs.bounds._replace(allowance_kw=inputs.bounds.award_kw))",
+        {Invariant.ALLOWANCE},
     ),
-    "bold with no signal": Bug(
+    "a lapsed farm jumps to its allowance": Bug(
         "lost signal",
-        "core/protocol/farm/battery_controller.py",
-        "return NO_SIGNAL if level is None else level",
-        "level = 1.0 if level is None else level",
-        {Invariant.FIRM_LIMIT},
+        FARM,
+        STEPPING,
+        "state['kept_kw'] = self.site.battery.kw",
+        {Invariant.GRANT},
     ),
-    "a signal from one meter releases bold": Bug(
-        "one meter",
-        "core/control/step.py",
-        "if firm_only:",
-        "firm_only = False",
-        {Invariant.FIRM_LIMIT},
-    ),
-    "no give-back": Bug(
-        "lost signal",
-        "core/control/step.py",
-        "charged_kw = state.mean[BATTERY]",
-        "pace = 0.0",
-        {Invariant.GIVE_BACK},
-    ),
-    "cycling is not reported": Bug(
-        "lost signal",
-        "lab/plant/site.py",
-        "return self._hour[-1]",
-        "self._hour[-1] = self._hour[-1]._replace(cycled_kw=0.0)",
-        {Invariant.MEANS},
+    "any signal releases the award": Bug(
+        "one meter", FARM, STEPPING, on_signals("releases_awards=True"), {Invariant.ALLOWANCE}
     ),
     "a replayed signal is taken for new": Bug(
         "replays",
         "core/protocol/signal.py",
-        "order = signal.issued_s, signal.round",
-        "self._signal, self._expires_s = signal, uptime_s + LIFE_S; return",
-        {Invariant.FIRM_LIMIT},
+        "if signal.issued <= self._newest",
+        "self.held = self.held._replace(issued_s=uptime_s)",
+        {Invariant.ALLOWANCE},
     ),
-    "the level is ignored": Bug(
-        "low levels",
-        "core/protocol/farm/battery_controller.py",
-        "return NO_SIGNAL if level is None else level",
-        "level = level and 1.0",
-        {Invariant.LEVEL, Invariant.ASKED_DISCHARGE},
+    "a farm takes twice the increment": Bug(
+        "no meter", FARM, STEPPING, on_signals("increment=2 * held.increment"), {Invariant.GRANT}
     ),
-    "a level above 1 is sent": Bug(
-        "low levels",
-        "core/protocol/owner/publisher.py",
-        "unsigned = Signal(",
-        "level = level and level + 0.5",
-        {Invariant.SIGNAL},
-    ),
-    "a level above 1 is used": Bug(
-        "low levels",
-        "core/control/step.py",
-        "return verdict",
-        "state.setpoint_kw *= 1.5",
-        {Invariant.BOLD_LIMIT},
-    ),
-    "every price is taken to pass": Bug(
-        "lost signal",
-        "core/limits/clearing.py",
-        "passing, passes =",
-        "spare_kw = spare_kw.clip(1.0)",
-        {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
-    ),
-    "a sale is published without passing": Bug(
-        "low levels",
-        "core/limits/clearing.py",
-        "slots = slots_from(now)[:BID_SPAN]",
-        "cap_kw = 1.03 * cap_kw",
-        {Invariant.BOLD_UNDER_CAP},
-    ),
-    "a sale goes beyond its reserve too": Bug(  # The reserve is up to 6% of the cap.
-        "low levels",
-        "core/limits/clearing.py",
-        "slots = slots_from(now)[:BID_SPAN]",
-        "cap_kw = 1.08 * cap_kw",
-        {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
-    ),
-    "the price is below what was checked": Bug(
-        "low levels",
-        "core/limits/clearing.py",
-        "return pack(step), terms",
-        "step = 0.98 * step",
-        {Invariant.BOLD_SUM},
-    ),
-    "no reserve in a sale": Bug(
-        "lost signal",
-        "core/limits/check.py",
-        "return terms._replace(seen_kw=seen_kw, event_kw=",
-        "terms = Terms(*np.zeros_like(terms))._replace(summed_kw=draw_kw)",
-        {Invariant.BOLD_RESERVE},
-    ),
-    "no room for a sale's worst day": Bug(
-        "lost signal",
-        "core/limits/check.py",
-        "return terms._replace(seen_kw=seen_kw, event_kw=",
-        "seen_kw *= 0",
-        {Invariant.EACH_DAY},
-    ),
-    "bids pass their ceilings": Bug(
-        "low levels",
-        "core/limits/bids.py",
-        "bid_kw = np.fmin(",
-        "most_kw, wanted_kw = 2 * most_kw, wanted_kw + 1e9",
-        {Invariant.BOLD_DRAW},
+    "cuts and discharge are ignored": Bug(
+        "shock",
+        FARM,
+        STEPPING,
+        on_signals("cut=0.0, discharge=0.0"),
+        {Invariant.GRANT, Invariant.ASKED_DISCHARGE},
     ),
     "a farm runs on higher bids than it put in the sum": Bug(
-        "low levels",
-        "core/protocol/farm/local.py",
-        "first, week = candidates[0]",
-        "bids = bids and replace(bids, kw=pack(0.8 * unpack(bids.kw)))",
-        {Invariant.BOLD_LIMIT},
-    ),
-    "a farm with no signal goes beyond its award": Bug(
         "lost signal",
         "core/protocol/farm/local.py",
-        "firm_kw = -math.inf if interval <",
-        "bold_kw = max(firm_kw, bold_kw)",
-        {Invariant.FIRM_LIMIT},
+        "return farms_values(",
+        "bids = bids and replace(bids, kw=pack(0.5 * unpack(bids.kw)))",
+        {Invariant.AWARD},
     ),
-    "the last hour leaves out the battery": Bug(
-        "lost signal",
-        "core/grid/history.py",
-        "return demand_kw - solar_kw +",
-        "return demand_kw - solar_kw",
-        {Invariant.BOLD_DRAW},
-    ),
-    "no noise on the bids": Bug(
-        "low levels",
-        "core/secagg/keeper.py",
-        ADDING_SHARES,
-        "total[-60:] = 0",
-        {Invariant.BOLD_HIDDEN, Invariant.NOISE},
-    ),
-    "no mask on the last hour": Bug(
-        "low levels",
-        "core/secagg/masks.py",
-        "return masked_share(",
-        "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
-        {Invariant.BOLD_HIDDEN},
-    ),
-    "the checked peak leaves out the bold total": Bug(
-        "bold is nearest",
-        "core/limits/check.py",
-        "slot = int((total_kw - cap_kw).argmax())",
-        "total_kw = firm_kw",
-        {Invariant.PEAK},
+    "the connection is ignored": Bug(
+        "shock",
+        FARM,
+        "# A verdict of 0 is SOUND.",
+        "state['setpoint_kw'] = self.site.battery.kw",
+        {Invariant.CONNECTION, Invariant.NO_BREACH},
     ),
     "the backup is spent": Bug(
         "backups",
@@ -234,7 +148,39 @@ BUGS = {
         {Invariant.BACKUP},
     ),
     "a battery loses nothing": Bug(
-        "backups", "lab/plant/site.py", "hours = seconds / 3600", "efficiency = 1.0", {Invariant.ENERGY}
+        "shock", "lab/plant/site.py", "hours = seconds / 3600", "efficiency = 1.0", {Invariant.ENERGY}
+    ),
+    "cycling is not reported": Bug(
+        "shock",
+        "lab/plant/site.py",
+        "return self._hour[-1]",
+        "self._hour[-1] = self._hour[-1]._replace(cycled_kw=0.0)",
+        {Invariant.MEANS},
+    ),
+    # The owner's signal.
+    "a signal is signed for another feeder": Bug(
+        "shock",
+        "core/protocol/signal.py",
+        "return replace(unsigned, signature",
+        "feeder_id += '+'",
+        {Invariant.SIGNAL},
+    ),
+    "increments in flight are forgotten": Bug(
+        "shock",
+        CONTROLLER,
+        "parts = self._regulator.decide(",
+        "seen = seen._replace(unseen_kw=0.0)",
+        {Invariant.INCREMENT},
+    ),
+    "no guard for the live sum": Bug(
+        "no meter",
+        "core/live/farms_sum.py",
+        "reserve_kw = sum(",
+        "reserves_kw['guard_kw'] = 0.0",
+        {Invariant.INCREMENT},
+    ),
+    "one meter releases the awards": Bug(
+        "one meter", CONTROLLER, "decision = Decision(", "releases_awards = True", {Invariant.TWO_METERS}
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
@@ -243,28 +189,78 @@ BUGS = {
         "return True",
         {Invariant.LEASE},
     ),
+    # The live sum.
+    "a farm reports too little": Bug(
+        "no meter", "core/protocol/live_sum/farm.py", "level = pads.level(", "kw *= 0.9", {Invariant.REPORT}
+    ),
+    "no pads": Bug(
+        "no meter", "core/secagg/live/client.py", "self._seeds =", "self.pads *= 0", {Invariant.PAD_ONCE}
+    ),
+    "each epoch has the same pads": Bug(
+        "two epochs",
+        "core/secagg/live/client.py",
+        "self.pads: Integers =",
+        "self._secret = bytes(16)",
+        {Invariant.PAD_ONCE},
+    ),
+    "no noise in the live sum": Bug(
+        "no meter", KEEPER, "return int(total + noise_units(", "return int(total)", {Invariant.LIVE_NOISE}
+    ),
+    "a keeper answers a tick twice": Bug(
+        "prying owner",
+        KEEPER,
+        "if entry.tick <= self._answered",
+        "self._answered = -1",
+        {Invariant.TICK_ONCE},
+    ),
+    "a keeper totals seven farms": Bug(
+        "prying owner",
+        KEEPER,
+        "if not is_summable(",
+        "is_summable = lambda *_: True",
+        {Invariant.FRESH_FARMS},
+    ),
+    "a carried report is called fresh": Bug(
+        "two epochs",
+        EPOCH,
+        "entry = Entry.of(",
+        "ages = np.where(ages == NOT_COUNTED, ages, 0).astype(np.uint8)",
+        {Invariant.FRESH_FARMS},
+    ),
+    "pads' proofs are not checked": Bug(
+        "false pads",
+        "core/secagg/live/aggregator.py",
+        "self.passed[index] = holds(",
+        "holds = lambda *_: True",
+        {Invariant.LIVE_PADS},
+    ),
+    "a range is wider than the connection": Bug(
+        "no meter", EPOCH, "place, ranges = self._places", "return Range(-10, 5000)", {Invariant.LIVE_RANGE}
+    ),
+    "draws are summed beside two meters": Bug(
+        "shock",
+        CONTROLLER,
+        "return self._ranges.get(self.quantity)",
+        "return self._ranges.get(Quantity.DRAW)",
+        {Invariant.NO_DRAWS},
+    ),
 }
 
 
-def congested_fleet(scenario: Scenario) -> Fleet:
-    """Power is cheap only in rounds 2 and 3, so every battery then wants more than its firm limit."""
-    fleet = generate(16, days=8, seed=7, meter=True)
-    import_price, demand_kw = np.full(len(fleet.import_price), 0.4), fleet.demand_kw.copy()
-    import_price[HISTORY + 4 : HISTORY + 12] = 0.1
-    demand_kw[:, HISTORY + 6 : HISTORY + 8] += scenario.shock_kw
+def fleet_for(scenario: Scenario) -> Fleet:
+    fleet = flat_fleet(scenario.meter, scenario.large_kw)
+    demand_kw = fleet.demand_kw.copy()
+    demand_kw[:, HISTORY + 2 : HISTORY + 4] += scenario.shock_kw
     (feeder,) = fleet.feeders
     sites = tuple(replace(site, backup_kwh=scenario.backup_part * site.battery.kwh) for site in feeder.sites)
-    fleet = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
-    return dataclasses.replace(fleet, import_price=import_price, demand_kw=demand_kw)
+    return dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),), demand_kw=demand_kw)
 
 
 def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> CheckReport:
-    copy_source("", folder / "source")
-    for each in filter(None, (scenario.provocation, bug)):
-        plant(each, folder / "source")
+    copy_source(folder / "source", *scenario.provocations, bug)
     faults = {"meter": {"deaf": scenario.deaf}, "events": scenario.events}
-    options = f"--rounds {scenario.rounds} --replicas {scenario.replicas} --farms-per-process 8"
-    simulating(folder, congested_fleet(scenario), faults, options).wait()
+    options = f"--rounds {scenario.rounds} --replicas {scenario.replicas} --farms-per-process 14"
+    simulating(folder, fleet_for(scenario), faults, options + " --upload-window 30").wait()
     assert (folder / "run/history/store").exists(), "the run did not reach its end"
     return verify_run(folder / "run", processes=1)
 
@@ -284,15 +280,5 @@ def test_the_same_faults_break_nothing_without_a_bug(tmp_path, scenario):
 
     print(scenario, {claim.name: count for claim, count in report.checked.items()}, report.notes)
     assert report.examples == {}
-    assert report.notes["control steps that charged beyond the firm limit"]
+    assert report.notes[BEYOND_ALLOWANCE]
     assert all(bug.caught_by <= set(report.checked) for bug in BUGS.values() if bug.faults == scenario)
-
-
-@pytest.mark.parametrize("bug", [BUGS["no reserve in a sale"], None], ids=["planted", "sound"])
-def test_a_sales_reserve_is_judged_though_a_history_is_lost(tmp_path, bug):
-    simulate_and_verify(tmp_path, SCENARIOS["lost signal"], bug)
-    (tmp_path / "run/history/host-0").unlink()
-    report = verify_run(tmp_path / "run", processes=1)
-
-    assert not report.checked[Invariant.BOLD_SUM] and report.checked[Invariant.BOLD_WHOLE_FEEDER]
-    assert Invariant.BOLD_RESERVE in report.broken if bug else report.examples == {}

@@ -15,8 +15,10 @@ from typer.testing import CliRunner
 
 from lowmere.cli.main import app
 from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, Signal, from_farm, to_farm
+from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
+from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
@@ -24,9 +26,17 @@ from lowmere.lab.checker.signals import Broadcasts
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import EVIDENCE, stored_evidence
-from lowmere.lab.run.history import Booted, Dispatched, History, Received, Sent, SignalSeen, read_events
+from lowmere.lab.run.history import (
+    Booted,
+    Dispatched,
+    History,
+    Received,
+    Sent,
+    SignalSeen,
+    Stepped,
+    read_events,
+)
 from tests.cluster.runs import congested, simulate
-from tests.one_farm import with_allowance
 
 pytestmark = pytest.mark.cluster
 
@@ -52,17 +62,25 @@ def shifted(values, by):
     return pack(unpack(values) + by)
 
 
+def with_term(evidence, name, by):
+    terms = evidence.verdict.terms
+    return replace(
+        evidence, verdict=replace(evidence.verdict, terms=terms | {name: shifted(terms[name], by)})
+    )
+
+
 FORGERIES = {
     Invariant.MERGE: lambda each: replace(each, weights=pack(unpack(each.weights)[::-1])),
     Invariant.RECEIPT_COUNTS: lambda each: replace(each, counted=each.counted[1:]),
-    Invariant.SUM: lambda each: replace(
+    Invariant.SUM: lambda each: with_term(each, "summed_kw", -0.1),
+    Invariant.TERMS: lambda each: replace(
         each, verdict=replace(each.verdict, summed_kw=shifted(each.verdict.summed_kw, -0.1))
     ),
     Invariant.UNDER_CAP: lambda each: replace(
         each, verdict=replace(each.verdict, reserve_kw=shifted(each.verdict.reserve_kw, 1000))
     ),
     Invariant.CANDIDATE: lambda each: replace(
-        each, policy=with_allowance(each.policy, shifted(each.policy.allowances.firm, 0.001))
+        each, policy=replace(each.policy, allowance=shifted(each.policy.allowance, 0.001))
     ),
 }
 
@@ -74,17 +92,23 @@ def test_false_evidence_is_caught(original, tmp_path):
         assert {claim, Invariant.EVIDENCE_KEPT} <= set(verify_run(run, processes=1).broken)
 
 
-def test_a_battery_that_ignores_its_ceiling_is_caught(original, tmp_path):
+def test_a_battery_that_ignores_its_limits_is_caught(original, tmp_path):
     run = copy_of(original, tmp_path)
     events = list(read_events(run / "history/host-0"))
     (run / "history/host-0").unlink()
     history = History(str(run / "history"), 0)
     for event in events:
-        hungry = isinstance(event, Dispatched) and event.dispatch._replace(battery_kw=5000.0)
-        history.add(replace(event, dispatch=hungry) if hungry else event)
+        if isinstance(event, Dispatched):
+            event = replace(event, dispatch=event.dispatch._replace(battery_kw=5000.0))
+        elif isinstance(event, Stepped):
+            steps_kw = unpack(zlib.decompress(event.battery_kw))
+            event = replace(event, battery_kw=zlib.compress(pack(0 * steps_kw + 4000)))
+        history.add(event)
 
-    assert set(verify_run(run, processes=1).broken) == {
-        Invariant.CEILING,
+    assert set(verify_run(run, processes=1).broken) >= {
+        Invariant.AWARD,
+        Invariant.ALLOWANCE,
+        Invariant.GRANT,
         Invariant.CONNECTION,
         Invariant.MEANS,
         Invariant.NO_BREACH,
@@ -273,8 +297,8 @@ def test_a_run_with_a_torn_list_of_operators_changes_is_refused(original, tmp_pa
 
 
 def test_signals_with_no_record_of_any_owner_are_a_gap(monkeypatch):
-    monkeypatch.setattr("lowmere.lab.checker.signals._is_signed", lambda *_: True)
-    seen = SignalSeen("farm", 0.0, 0.0, 0, Signal(1, 1, 7, 0.0, 0.5))
+    monkeypatch.setattr("lowmere.lab.checker.signals.is_signed", lambda *_: True)
+    seen = SignalSeen("farm", 0.0, 0.0, 0, signal_of(Decision(0.0, 0.5, 0.0, 0.0, 0.0, 0.0, True), 7, 0.0))
     Broadcasts([], report := CheckReport()).see(seen, "feeder", "")
     assert report.verdict("P8") == "in part"
 

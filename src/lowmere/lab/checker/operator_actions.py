@@ -12,6 +12,16 @@ from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
 
+# These bound what a battery was told at a step.
+OF_COMMANDS = {
+    Invariant.SHARE,
+    Invariant.GRANT,
+    Invariant.AWARD,
+    Invariant.ALLOWANCE,
+    Invariant.ASKED_DISCHARGE,
+    Invariant.CONNECTION,
+}
+
 
 class SentBack(NamedTuple):
     """An order to go back to a version, and the round in which it was given."""
@@ -31,9 +41,18 @@ class SentToShare:
 class OperatorActions:
     """The operator's changes to one feeder during a run."""
 
-    def __init__(self, operations: OperatorActionLog, feeder_id: str, sudden: Iterable[int] = ()) -> None:
-        """`sudden` has the rounds in which a cap of the fleet folder's sent the farms to their shares."""
-        self._feeder_id = feeder_id
+    def __init__(
+        self,
+        operations: OperatorActionLog,
+        feeder_id: str,
+        sudden: Iterable[int] = (),
+        obeys_late: bool = False,
+    ) -> None:
+        """`sudden` has the rounds in which a cap of the fleet folder's sent the farms to their shares.
+
+        `obeys_late` says that the faults file delays the feeder's batteries.
+        """
+        self._feeder_id, self._obeys_late = feeder_id, obeys_late
         self.sent_back: list[SentBack] = []
         self._to_share: list[SentToShare] = [SentToShare(round, round) for round in sudden]
         self._shut_out: dict[str, int] = {}  # the round in which each farm was revoked or removed
@@ -72,6 +91,9 @@ class OperatorActions:
 
     def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:
         """Whether the fleet folder still settles the invariant in this round. If not, the report says so."""
+        if self._obeys_late and invariant in OF_COMMANDS:
+            report.set_aside(invariant, 1, "batteries obeyed late, and the history has only what they did")
+            return False
         if round >= self._roster_from and invariant.needs & (Events.ROSTER | Events.CAPS):
             fact = "roster"
         # An added cap can only be lower, so what is over the fleet folder's cap is over that one too.

@@ -19,6 +19,7 @@ from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import STEPS
+from lowmere.lab.plant.site import battery_lag_s
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.folder import EVIDENCE, fleet_of, read_manifest, stored_evidence, stored_operations
 from lowmere.lab.run.history import (
@@ -63,7 +64,12 @@ class RunData:
         self.operations = stored_operations(run)
         self.first_interval = first_interval_of(self.fleet, 1)
         self.operated = {
-            each.feeder_id: OperatorActions(self.operations, each.feeder_id, self._sudden(each.feeder_id))
+            each.feeder_id: OperatorActions(
+                self.operations,
+                each.feeder_id,
+                self._sudden(each.feeder_id),
+                battery_lag_s(each, self.faults) > 0,
+            )
             for each in self.fleet.feeders
         }
         self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
