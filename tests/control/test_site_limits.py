@@ -10,7 +10,7 @@ from pytest import approx
 from lowmere.core.grid.site import DAY, Battery, stored_after
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.policy import STARTING_POLICY
-from tests.one_farm import checked, flat_policy
+from tests.one_farm import flat_policy
 from tests.protocol.test_local import CHEAP_FIRST, NOW, SITE, WEEK, limit, metered, outlook
 
 TIGHT = replace(SITE, import_kw=35.0, backup_kwh=30.0)
@@ -74,9 +74,11 @@ def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
 
 @settings(deadline=None)
 @given(st.floats(0, 80), st.floats(0, 99), st.floats(0, 100), st.floats(0, 1))
-def test_the_worst_case_still_bounds_the_draw(import_kw, backup_kwh, stored_kwh, allowance):
+def test_with_no_signal_charging_keeps_to_the_fallback_allowance_and_the_connection(
+    import_kw, backup_kwh, stored_kwh, allowance
+):
     site, held = replace(SITE, import_kw=import_kw, backup_kwh=backup_kwh), flat_policy(allowance)
     farm = metered(site=site)
-    worst_kw = checked(farm, [held], outlook()).draw_kw[0, 0]
     farm.history.observe(NOW, 20, 0)
-    assert 20 + farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False) <= worst_kw + 1e-6
+    charging_kw = farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False)
+    assert charging_kw <= min(allowance * SITE.battery.kwh, max(import_kw - 20, 0)) + 1e-4

@@ -8,6 +8,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.core.control.grant import long_lapsed
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Battery, Site, stored_after
 from lowmere.core.grid.tariff import RoundInputs
@@ -85,8 +86,11 @@ class Rig:
     async def close(self) -> None:
         self.is_closed = True
 
-    async def boot(self) -> None:
+    async def boot(self, has_climbed: bool = True) -> None:
+        """Unless told, it skips the minutes in which a farm with no signal climbs to its allowance."""
         self.program = FarmApp(self.config, lambda site: self, self)
+        if has_climbed:
+            long_lapsed(self.program.loop.battery.control_state)
         await self.program.loop.resume()
 
     def open(self, round: int, cap_kw: float = 1000, prices=CHEAP_FIRST, skew_s: float = 0):
@@ -103,10 +107,9 @@ class Rig:
 
     def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
-        limit = SafetyLimits(
-            now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0), firm_cap_kw=500
-        )
-        outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
+        limit = SafetyLimits(now, 1000.0, 500.0, flat(1), flat(allowance))
+        policy = replace(STARTING_POLICY, allowance=flat(allowance))
+        outcome = Outcome("feeder", round, now * 900, 3600, round, policy, limit)
         self.program.round_client.hear(sign(outcome, KEY))
 
     async def run(self, seconds: float, load_kw: float | None = None) -> None:

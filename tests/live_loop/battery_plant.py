@@ -1,4 +1,4 @@
-"""Ten farms' real programs and the regulator on a virtual clock, with batteries that answer late or never."""
+"""Ten farms' real programs and the owner's controller on a virtual clock, with late or deaf batteries."""
 
 import math
 import random
@@ -8,16 +8,19 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import Feeder, stored_after
-from lowmere.core.live.regulator import PERIOD_S, Regulator
-from lowmere.core.live.response_time import ResponseTimes
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Feeder, stored_after
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.state import CheckState, dump_state
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.farm.control_loop import SAMPLE_S
-from tests.farm.rig import SITE, USUAL_KW, Rig
-from tests.farm.test_signal import BOLD_KW, hear, signed, under_a_bold_version
+from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
+from tests.farm.test_signal import AWARD_KW, hear, signed, with_an_award
 
-FARMS, OTHER_KW, CAP_KW = 10, 100.0, 560.0  # The whole bold allowance would take it to 125%.
+FARMS, OTHER_KW, CAP_KW = 10, 100.0, 560.0  # The whole awards would take it to 125%.
 MACHINES = ((3, 45), (6, 120), (10, 300))  # kW, and the mean seconds between switching on or off
-RAMP_S = 3.0
+RAMP_S, METERS = 3.0, ("main", "second")
 
 
 class PhysicalRig(Rig):
@@ -69,13 +72,19 @@ class Plant:
             for n, each in enumerate(delays_s)
         }
         for farm in self.farms.values():
-            await under_a_bold_version(farm, firm_kw=0.0)
+            await with_an_award(farm, allowance_kw=0.0)
             farm.stored_kwh = 50.0
-        self.responses, self.lies = ResponseTimes(), {}
         sites = tuple(replace(SITE, site_id=site_id) for site_id in self.farms)
-        self.responses.begin(Feeder("feeder", CAP_KW, sites, True, response_s))
-        self.other_kw, self.draws_kw = OTHER_KW, []
-        self._regulator = Regulator(response_s, 1.0)
+        outlook = RoundInputs(NOW, NOW, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
+        state = CheckState(sold_kw=pack(np.full(DAY, FARMS * AWARD_KW)))
+        self._live = FeederController()
+        self._live.enrol(METERS)
+        self._live.follow(
+            CapsInForce(Feeder("feeder", CAP_KW, sites, True, response_s), outlook),
+            RoundChecked(dump_state(state)),
+        )
+        self._live.begin(farm.time_s)
+        self.responses, self.lies, self.other_kw, self.draws_kw = self._live.responses, {}, OTHER_KW, []
         return self
 
     async def run(self, seconds: int) -> np.ndarray:
@@ -83,24 +92,14 @@ class Plant:
         farms = self.farms.values()
         for _ in range(seconds):
             self.draws_kw.append(self.other_kw + sum(farm.load_kw + farm.battery_kw for farm in farms))
-            if (now_s := len(self.draws_kw) - 1) % PERIOD_S == 0:
-                level = self._level(now_s)
+            now_s = next(iter(farms)).time_s
+            for meter_id in METERS:
+                self._live.read(now_s, meter_id, now_s, self.draws_kw[-1] + now_s % 2 / 1000)
+            if self._live.is_due(now_s) and (decision := self._live.tick(now_s)):
                 for farm in farms:
-                    hear(farm, signed(farm, level))
+                    hear(farm, signed(farm, **decision._asdict()))
             for site_id, farm in self.farms.items():
                 await farm.second()
                 report = self.lies.get(site_id, lambda true_s: true_s)
                 self.responses.report(site_id, report(farm.program.loop.battery.response.reported_s))
         return np.array(self.draws_kw[-seconds:]) / CAP_KW
-
-    def _level(self, now_s: int) -> float:
-        so_far_kw = self.draws_kw[now_s - now_s % 900 :]
-        self._regulator.response_s = self.responses.allowed_s
-        return self._regulator.next_level(
-            now_s,
-            (now_s, self.draws_kw[-1]),
-            (len(so_far_kw), float(np.mean(so_far_kw))),
-            CAP_KW,
-            FARMS * BOLD_KW,
-            OTHER_KW + FARMS * USUAL_KW,
-        )

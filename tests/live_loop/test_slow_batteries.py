@@ -10,7 +10,7 @@ from lowmere.core.grid.site import MAX_RESPONSE_S, Feeder
 from lowmere.core.live.response_time import ResponseTimes
 from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import SITE
-from tests.farm.test_signal import FIRM_KW, hear, signed, under_a_bold_version
+from tests.farm.test_signal import FULL, hear, signed, with_an_award
 from tests.live_loop.battery_plant import CAP_KW, FARMS, PhysicalRig, Plant
 from tests.open_bugs import still_open
 
@@ -47,12 +47,14 @@ async def test_two_batteries_that_ignore_their_commands_are_reported_and_the_cap
     running, idle, *others = plant.farms.values()
     running.forced_kw, idle.forced_kw = SITE.battery.kw, 0.0
     assert 0.95 < (await plant.run(120)).mean() < 1
+    plant.other_kw -= 150  # A battery that takes nothing is told only its increments, so it needs headroom.
+    await plant.run(120)
     assert set(running.program.loop.troubles) == set(idle.program.loop.troubles) == {"setpoint"}
     assert not any(farm.program.loop.troubles for farm in others) and plant.responses.allowed_s == 5
     text = "\n".join(_now(await idle.program.describe()))
     assert "measured: idle; told: charge at" in text
     running.forced_kw = idle.forced_kw = None
-    await plant.run(10)
+    await plant.run(20)
     assert not running.program.loop.troubles and not idle.program.loop.troubles
 
 
@@ -75,9 +77,9 @@ def test_one_farm_cannot_change_the_response_time_that_the_others_agree_on(lie, 
     assert feeder_of([lie] + [honest_s] * 9, [liar_kw] + [50.0] * 9).allowed_s == honest_s
 
 
-def test_batteries_that_have_yet_to_answer_count_as_the_slowest_but_raise_no_notice():
+def test_batteries_that_have_yet_to_answer_do_not_count():
     responses = feeder_of([None] * 3 + [5] * 7)
-    assert responses.allowed_s == MAX_RESPONSE_S and not responses.notices()
+    assert responses.allowed_s == 5 and not responses.notices()
 
 
 def test_batteries_that_are_not_steered_do_not_count_and_the_setting_is_the_least():
@@ -85,24 +87,27 @@ def test_batteries_that_are_not_steered_do_not_count_and_the_setting_is_the_leas
     assert feeder_of([5] * 10, response_s=20).allowed_s == 20
 
 
-async def steered(farm, seconds, level_at):
+async def steered(farm, seconds, signal_at):
     """Runs one farm under a signal. Returns every trouble that it had."""
     troubles = set()
     for second in range(seconds):
-        if second % 5 == 0:
-            hear(farm, signed(farm, level_at(second)))
+        if second % 10 == 0:
+            hear(farm, signed(farm, response_s=60.0, **signal_at(second)))
         await farm.second()
         troubles |= set(farm.program.loop.troubles)
     return troubles
 
 
 def up_and_down(second):
-    return 0.9 if second % 160 < 80 else 0.4
+    return {} if second % 160 < 80 else {"increment": 0.0, "cut": 0.5 * (second % 160 == 80)}
+
+
+DISCHARGE = FULL | {"discharge": 1.0}
 
 
 @pytest.mark.parametrize("delay_s", [0, 1, 8, 20, 30, 45, 55])
 async def test_a_farm_measures_its_batterys_delay_and_does_not_accuse_it(tmp_path, delay_s):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, delay_s))
+    await with_an_award(farm := PhysicalRig(tmp_path, delay_s))
     response = farm.program.loop.battery.response
     assert response.reported_s == 0 and response.assumed_s == MAX_RESPONSE_S
     assert not await steered(farm, 400, up_and_down)
@@ -110,19 +115,19 @@ async def test_a_farm_measures_its_batterys_delay_and_does_not_accuse_it(tmp_pat
 
 
 async def test_a_battery_that_becomes_slow_is_measured_again(tmp_path):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, 1))
+    await with_an_award(farm := PhysicalRig(tmp_path, 1))
     await steered(farm, 320, up_and_down)
     farm.delay_s = 30
     assert not await steered(farm, 320, up_and_down)
     assert farm.program.loop.battery.response.reported_s == 35
 
 
-@pytest.mark.parametrize(("stored_kwh", "level"), [(182.0, 1.0), (15.0, -1.0)], ids=["full", "empty"])
-async def test_a_battery_that_refuses_near_either_end_is_not_accused(tmp_path, stored_kwh, level):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, 1))
+@pytest.mark.parametrize(("stored_kwh", "fields"), [(182.0, {}), (15.0, DISCHARGE)], ids=["full", "empty"])
+async def test_a_battery_that_refuses_near_either_end_is_not_accused(tmp_path, stored_kwh, fields):
+    await with_an_award(farm := PhysicalRig(tmp_path, 1))
     farm.stored_kwh, farm.forced_kw = stored_kwh, 0.0
     farm.open(2, prices=np.where(np.arange(96) < 1, 0.1, 0.9))
-    assert not await steered(farm, 200, lambda _: level)
+    assert not await steered(farm, 200, lambda _: fields)
     assert (
         min(abs(kw) for kw, _ in farm.commands[10:]) > 8
         and farm.program.loop.battery.response.reported_s == 0
@@ -130,7 +135,7 @@ async def test_a_battery_that_refuses_near_either_end_is_not_accused(tmp_path, s
 
 
 async def test_a_battery_in_shadow_mode_is_neither_accused_nor_counted(tmp_path):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, 1, shadow=True))
+    await with_an_award(farm := PhysicalRig(tmp_path, 1, shadow=True))
     farm.forced_kw = -15.0  # by its own controller
     assert not await steered(farm, 200, up_and_down)
     assert farm.program.loop.battery.response.reported_s == 0
@@ -141,25 +146,26 @@ async def test_a_battery_in_shadow_mode_is_neither_accused_nor_counted(tmp_path)
 
 @pytest.mark.parametrize("delay_s", [1, 30, 55])
 async def test_a_slow_battery_keeps_its_backup_when_asked_to_discharge_as_an_interval_ends(tmp_path, delay_s):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, delay_s))
+    await with_an_award(farm := PhysicalRig(tmp_path, delay_s))
     farm.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=40.0), 0, 1))
     farm.stored_kwh, farm.time_s = 40.5, farm.time_s + 780
-    await steered(farm, 240, lambda _: -1.0)
+    await steered(farm, 240, lambda _: DISCHARGE)
     assert 40 <= farm.stored_kwh < 40.3
+
+
+async def after_a_sudden_load(tmp_path, delay_s):
+    plant = await Plant.start(tmp_path, [delay_s] * FARMS, delay_s + 10)
+    await plant.run(240)
+    plant.other_kw += 0.3 * CAP_KW
+    return await plant.run(660), plant
 
 
 @still_open("nothing acts before it is delivered")
 async def test_a_sudden_load_is_answered_within_30_s_by_late_batteries(tmp_path):
-    plant = await Plant.start(tmp_path, [50] * FARMS, 60)
-    await plant.run(240)
-    plant.other_kw += 0.3 * CAP_KW
-    assert (await plant.run(45))[30:].mean() <= 1
+    assert (await after_a_sudden_load(tmp_path, 50))[0][30:45].mean() <= 1
 
 
-@still_open("a command can't be recalled")
-async def test_a_device_that_gets_commands_late_is_on_firm_within_30_s_of_the_last_signal(tmp_path):
-    await under_a_bold_version(farm := PhysicalRig(tmp_path, 20))
-    await steered(farm, 61, lambda _: 1.0)
-    for _ in range(35):
-        await farm.second()
-    assert farm.battery_kw <= 1.1 * FIRM_KW
+@pytest.mark.parametrize("delay_s", [30, 50])
+async def test_late_batteries_answer_a_sudden_load_within_their_delay_and_make_up_the_mean(tmp_path, delay_s):
+    draws, plant = await after_a_sudden_load(tmp_path, delay_s)
+    assert draws[delay_s + 15 :][:15].mean() <= 1 and np.mean(plant.draws_kw) < CAP_KW

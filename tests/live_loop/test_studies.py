@@ -47,7 +47,7 @@ def test_a_meter_earns_more_on_spiky_loads_within_what_was_checked(tmp_path):
         verdict = evidence.verdict
         assert evidence.limit.cleared
         assert (
-            unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw)
+            unpack(verdict.award_summed_kw) + unpack(verdict.award_reserve_kw)
         ).max() <= verdict.cap_kw + 0.01
 
 

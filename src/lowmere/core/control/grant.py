@@ -75,11 +75,12 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
     state.sample_count += 1
     if state.lapses_s == math.inf:
         state.lapses_s = uptime_s + LIFE_S
-    if state.signal_s < signal.issued_s and uptime_s < signal.issued_s + LIFE_S:
+    is_new = state.signal_s < signal.issued_s  # though it may have lapsed while the farm had no sound sample
+    if is_new:
         _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)
-    if uptime_s < state.lapses_s:
+    if is_new or uptime_s < state.lapses_s:
         state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
-    else:
+    if uptime_s >= state.lapses_s:
         climbed_kw = battery_kw * max(uptime_s - state.lapses_s - state.pause_s, 0.0) / CLIMB_S
         state.grant_kw, state.releases_awards = min(state.kept_kw + climbed_kw, battery_kw), False
 
