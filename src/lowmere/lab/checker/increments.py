@@ -75,8 +75,7 @@ class Increments:
         draws_kw = [
             self._load.idle_kw(first_s + STEP_S * step)
             + (self._battery_kw[shown] if shown >= 0 else 0.0)
-            + self._added_kw[index + 1]
-            - self._added_kw[min(bisect_left(self._times_s, first_s + STEP_S * shown), index)]
+            + self._unshown_kw(index, first_s + STEP_S * shown, first_s + STEP_S * step - signal.response_s)
             for step in steps
             for shown in (step - 1, step)
         ]
@@ -87,6 +86,14 @@ class Increments:
         most_kw = self._data.known_cap_kw(self._feeder, int(now_s // INTERVAL_S)) - margin_kw
         example = f"at {now_s % 3600:.0f} s it allows a draw of {min(draws_kw):.0f} kW, over {most_kw:.0f}"
         self._expect(Invariant.INCREMENT, min(draws_kw) <= most_kw, round, example)
+
+    def _unshown_kw(self, index: int, shown_s: float, due_s: float) -> float:
+        """This increment, and those since the batteries' step at `shown_s`.
+
+        A battery loses one that was issued by `due_s` and has not shown, which `GrantBound` holds it to.
+        """
+        first = min(max(bisect_left(self._times_s, shown_s), bisect_right(self._times_s, due_s)), index)
+        return float(self._added_kw[index + 1] - self._added_kw[first])
 
     def _margin_kw(self, round: int, draw_kw: float) -> float | None:
         """How far under the cap the true draw must stay. None outside the fault model."""

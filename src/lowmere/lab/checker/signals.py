@@ -6,6 +6,7 @@ In a simulation every node's uptime is the one simulated clock, so a signal's tr
 
 import math
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -26,6 +27,7 @@ INCREMENT_LIFE_S = 12.0
 CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
 DATING_S = 1200.0  # after its last ping, a farm may wait for another pong before it obeys a signal
 LEASE_S = 3.0
+_KEPT = 32
 
 
 def issued_s(signal: Signal) -> float:
@@ -87,7 +89,9 @@ class _Heard(NamedTuple):
 class GrantBound:
     """An upper bound on one farm's grant, from the valid signals and pongs that it has heard since it booted.
 
-        grant = max(0, (1 - cut) * the battery's power + increment * its kW), or its discharge and more
+        base  = the battery's power less the cut, and at most what the owner can have counted for it:
+                its power at a sample since the reading, plus the increments issued too late to show in that
+        grant = max(0, base + increment * its kW), or its discharge and more
 
     A farm must take the newest signal of the owner that sent its last pong. It may take any other until that
     lapses, so the bound is then the higher of the two. All times are on one clock.
@@ -99,6 +103,8 @@ class GrantBound:
         self._newest: dict[int, int] = {}  # by fence: when it was issued
         self._waiting: list[_Heard] = []
         self._grant_kw, self._power_kw = 0.0, 0.0  # at the last step
+        self._samples: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time and kW, newest first
+        self._increments: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time of issue and kW
         self._binds_until_s, self._award_until_s = math.nan, -math.inf
         self._pause_s = 0  # from a lapse until the grant begins to climb
 
@@ -113,12 +119,15 @@ class GrantBound:
         if is_new := signal.issued > self._newest.get(signal.fence, -1):
             self._newest[signal.fence] = signal.issued
             self._waiting.append(self._dated(signal, at_s))
+            if signal.increment:
+                self._increments.append((at_s, signal.increment / WHOLE * self._battery_kw))
         return is_new
 
     def step(self, now_s: float, power_kw: float) -> tuple[float, bool]:
         """The bounds, as in `Grants`, for a step in which the battery then gave `power_kw`."""
         if math.isnan(self._binds_until_s):  # It has just booted.
             self._binds_until_s = now_s + BINDING_S
+        self._samples.appendleft((now_s, self._power_kw))
         if self._waiting:
             self._take_waiting(now_s)
         self._power_kw, most_kw = power_kw, self._grant_kw
@@ -148,8 +157,19 @@ class GrantBound:
         signal, is_in_time = heard.signal, now_s <= heard.issued_s + INCREMENT_LIFE_S
         if signal.discharge > 0:
             return min(self._power_kw, 0.0) - signal.discharge / WHOLE * self._battery_kw
-        kept_kw = min(self._power_kw, (1 - signal.cut / WHOLE) * self._power_kw)
-        return max(kept_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
+        base_kw = min(self._power_kw, (1 - signal.cut / WHOLE) * self._power_kw, self._counted_kw(heard))
+        return max(base_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
+
+    def _counted_kw(self, heard: _Heard) -> float:
+        read_s, response_s = heard.issued_s - heard.signal.reading_age_s, heard.signal.response_s
+        earlier = [each for each in self._increments if read_s - response_s < each[0] != heard.issued_s]
+        least_kw = math.inf
+        for sampled_s, measured_kw in self._samples:
+            if sampled_s < read_s:
+                break
+            unseen_kw = sum(kw for at_s, kw in earlier if at_s > sampled_s - response_s)
+            least_kw = min(least_kw, measured_kw + unseen_kw)
+        return least_kw
 
     def over(
         self, times_s: Floats, battery_kw: Floats, arrivals: Sequence[tuple[int, Signal]]
