@@ -2,21 +2,25 @@
 
 import asyncio
 import math
+import random
 from collections.abc import Callable
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.limits import check
-from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.constraint import ConstraintCheck
+from lowmere.core.limits.reserve import Reserve
+from lowmere.core.live import farms_sum
+from lowmere.core.live.controller import FeederController
 from lowmere.core.protocol import signal
-from lowmere.core.protocol.farm import active_limits
+from lowmere.core.protocol.farm import active_limits, battery_controller
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.keeper import FarmKeeper
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Reaction
 from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.live_sum.epoch import Epoch
+from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
 from lowmere.core.protocol.owner.round import Phase, RoundMachine
 from lowmere.core.protocol.records import Attempted, Decided, Opened, RoundLog
@@ -24,6 +28,8 @@ from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.core.secagg import masked_sum, masks
 from lowmere.core.secagg.keeper import KeeperSession
+from lowmere.core.secagg.live import aggregator, keeper
+from lowmere.core.secagg.live.client import Pads
 from lowmere.replica.coordinator.signal_sender import Lease
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
@@ -31,7 +37,7 @@ from tests.schedules.schedule import KEYS
 
 PLANTED: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}
 PLANTED_HOSTILE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need a hostile farm
-PLANTED_LIVE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need a metered feeder
+PLANTED_LIVE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need the live loop
 
 
 def around(owner: object, name: str, breach: str, live: bool = False, hostile: bool = False) -> Callable:
@@ -119,9 +125,9 @@ def the_present_roster_decides_who_counts(merge, machine, log):
     return merge(machine, RoundLog(log.opened, kept))
 
 
-@around(check, "absent_terms", "WHOLE_FEEDER:")
-def no_reserve(absent_terms, *arguments):
-    return Terms(*np.zeros_like(absent_terms(*arguments)))
+@around(ConstraintCheck, "__init__", "EACH_DAY:")
+def no_reserve(init, check, limit, feeder, farms, checked, *rest):
+    init(check, limit._replace(members=checked), feeder, farms, checked, *rest)
 
 
 @around(masked_sum.MaskedSum, "reveal", "SUM: it is not the checked farms' draws")
@@ -235,37 +241,31 @@ def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
     return take(machine, site_id, answer)
 
 
-PLANTED_LIVE["a_signal_never_lapses"] = (
-    lambda patch: patch.setattr(signal, "LIFE_S", math.inf),
-    "LEVEL_USED: lapsed",
-)
+@around(battery_controller, "turn", "ALLOWANCE:", live=True)
+def a_grant_never_lapses(turn, state, *arguments):
+    state["lapses_s"] = 1e18
+    return turn(state, *arguments)
 
 
-@around(SignalReceiver, "synchronised", "LEVEL_USED: lapsed", live=True)
+@around(battery_controller, "turn", "GRANT:", live=True)
+def a_cut_is_ignored(turn, *arguments):
+    return turn(*arguments[:-1], arguments[-1]._replace(cut=0.0))
+
+
+@around(SignalReceiver, "synchronised", "SIGNAL_USED: lapsed|GRANT:", live=True)
 def a_signal_is_dated_by_its_arrival(synchronised, receiver, pong):
     synchronised(receiver, replace(pong, uptime_s=-1e9))
 
 
-@around(SignalReceiver, "heard", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
-def a_replayed_signal_is_accepted(heard, receiver, uptime_s, signal):
-    receiver._newest, receiver._signal = {}, None
-    heard(receiver, uptime_s, signal)
+@around(SignalReceiver, "take", "SIGNAL_USED: forged or overtaken", live=True)
+def a_replayed_signal_is_accepted(take, receiver, uptime_s, signal):
+    receiver._newest = {}
+    take(receiver, uptime_s, signal)
 
 
-@around(SignalReceiver, "heard", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
-def a_withdrawal_is_ignored(heard, receiver, uptime_s, signal):
-    if signal.level is not None:
-        heard(receiver, uptime_s, signal)
-
-
-@around(signal, "is_signed", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
+@around(signal, "is_signed", "SIGNAL_USED: forged or overtaken", live=True)
 def no_signature_is_checked(is_signed, *arguments):
     return True
-
-
-@around(SignalReceiver, "level", "LEVEL_USED: for another outcome", live=True)
-def a_signal_is_not_bound_to_its_outcome(level, receiver, uptime_s, outcome):
-    return level(receiver, uptime_s, outcome and receiver._signal)
 
 
 @around(Lease, "is_held", "LEASE: after its lease had ended", live=True)
@@ -273,6 +273,58 @@ def an_old_owner_keeps_signalling(is_held, lease):
     return True
 
 
-@around(SignalReceiver, "needs_sync", "RECOVERY: after a minute", live=True)
+@around(SignalReceiver, "needs_sync", "RECOVERY: once the faults have ended", live=True)
 def a_farm_pings_only_its_first_owner(needs_sync, receiver, uptime_s):
     return receiver._sync is None
+
+
+@around(FeederController, "tick", "TWO_METERS:", live=True)
+def one_meter_releases_the_awards(tick, *arguments):
+    return (decision := tick(*arguments)) and decision._replace(releases_awards=True)
+
+
+@around(FeederController, "tick", "INCREMENT:", live=True)
+def increments_are_too_large(tick, *arguments):
+    return (decision := tick(*arguments)) and decision._replace(increment=min(1.3 * decision.increment, 1.0))
+
+
+@around(farms_sum, "reserve", "INCREMENT:", live=True)
+def nothing_is_reserved_for_what_the_live_sum_lacks(reserve, *arguments):
+    return Reserve()
+
+
+@around(Pads, "can_report", "PAD_ONCE:", live=True)
+def a_poll_is_answered_twice(can_report, pads, tick):
+    return pads.terms.covers(tick)
+
+
+@around(FarmLiveSum, "_stock", "PAD_ONCE:", live=True)
+def pads_follow_from_the_farms_name(stock, live, deal):
+    live.entropy = random.Random(live.card.site_id).randbytes
+    return stock(live, deal)
+
+
+@around(keeper.Keeper, "answer", "TICK_ONCE:", live=True)
+def a_keeper_answers_a_tick_twice(answer, own, entry):
+    own._answered = -1
+    return answer(own, entry)
+
+
+@around(keeper, "is_summable", "FRESH_FARMS: .* 7 reports", live=True)
+def a_keeper_totals_seven_farms(is_summable, *counts):
+    return True
+
+
+@around(keeper, "noise_units", "LIVE_NOISE:", live=True)
+def the_live_sum_has_no_noise(noise_units, *arguments):
+    return 0
+
+
+@around(aggregator, "holds", "LIVE_PADS:", live=True)
+def pads_are_not_proved(holds, *arguments):
+    return True
+
+
+@around(Epoch, "_range", "LIVE_RANGE:", live=True)
+def a_range_is_wider_than_the_connection(range_of, epoch, site_id):
+    return range_of(epoch, site_id)._replace(high_kw=200)

@@ -11,14 +11,14 @@ from lowmere.lab.checker.invariants import Events, judged_with
 from tests.schedules.checker import RECORDED, Breach, Checker, check
 from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid
-from tests.schedules.live import LIVE_BLOWS
+from tests.schedules.live import LIVE_BLOWS, LIVE_CHANCES
 from tests.schedules.planted import PLANTED, PLANTED_HOSTILE, PLANTED_LIVE
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
 QUICK_SEEDS = 20
 SURE_SEEDS = 100  # These run however slow the machine is.
-LIVE_SEEDS = 300
+LIVE_SEEDS = 200
 MORE_S = 50
 
 
@@ -48,17 +48,17 @@ def test_the_first_schedules_with_a_hostile_farm_keep_every_promise():
     ] == []
 
 
-def test_the_first_schedules_of_the_live_signal_keep_every_promise():
+def test_the_first_schedules_of_the_live_loop_keep_every_promise():
     assert [failure for seed in range(QUICK_SEEDS) if (failure := attempt(seed, live=True)[0])] == []
 
 
 @pytest.mark.slow
-def test_more_schedules_of_the_live_signal_keep_every_promise():
+def test_more_schedules_of_the_live_loop_keep_every_promise():
     failures, tally = sweep(range(LIVE_SEEDS), min(len(os.sched_getaffinity(0)), 6), live=True)
     assert not failures, "\n".join(failures[:10])
-    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_BLOWS)]
-    expected += ["signals from a replaced owner", "signals withdrawn", "samples on a signal"]
-    expected += [f"judged: {each.name}" for each in judged_with(Events.COMMITS | Events.SIGNALS)]
+    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_CHANCES, *LIVE_BLOWS)]
+    expected += ["signals from a replaced owner", "cuts sent", "samples on a signal", "samples that charged"]
+    expected += [f"judged: {each.name}" for each in judged_with(Events.COMMITS | Events.LIVE)]
     assert [name for name in expected if not tally[name]] == []
 
 

@@ -162,12 +162,12 @@ class GrantBound:
 
     def _counted_kw(self, heard: _Heard) -> float:
         read_s, response_s = heard.issued_s - heard.signal.reading_age_s, heard.signal.response_s
-        earlier = [each for each in self._increments if read_s - response_s < each[0] != heard.issued_s]
+        earlier = [each for each in self._increments if read_s - response_s <= each[0] != heard.issued_s]
         least_kw = math.inf
         for sampled_s, measured_kw in self._samples:
             if sampled_s < read_s:
                 break
-            unseen_kw = sum(kw for at_s, kw in earlier if at_s > sampled_s - response_s)
+            unseen_kw = sum(kw for at_s, kw in earlier if at_s >= sampled_s - response_s)
             least_kw = min(least_kw, measured_kw + unseen_kw)
         return least_kw
 
