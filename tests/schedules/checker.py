@@ -322,7 +322,11 @@ class Checker:
             is_dropped = round.sealed and said.site_id not in round.accepted
             self._expect(Invariant.LATE_DROPPED, is_dropped, "called late, but it may yet count")
         update = said.last_heard
-        if isinstance(update, Update) and said.fence == self._fence and answer.reason != "unknown":
+        if (
+            isinstance(update, Update)
+            and said.fence == self._fence
+            and answer.reason not in ("unknown", "replaced")
+        ):
             counts = self._rounds[update.round].accepted.get(said.site_id) == update.contribution
             self._expect(Invariant.REPEAT, not counts or max(self._rounds) > update.round + 1, "rejected")
 
