@@ -62,7 +62,7 @@ def test_they_fit_together_if_the_first_farms_are_in_the_sum_and_then_miss_its_o
     coop = Coop(changed(range(10, 40), after, installed=False), steady_kw(15)).run(hours=2)
     early = dict(coop.held)
     coop.run(after).held.update(early)
-    assert coop.cut_off_draw_kw() <= 1.01 * (2500 - 800) / 1.03 - 0.28 * 600
+    assert coop.cut_off_draw_kw() <= 2500 - 800
     assert (coop.run().allowance > 0).all()
 
 

@@ -22,6 +22,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.outcome import Outcome, sign
 from lowmere.core.protocol.owner.publisher import signed_alone
+from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Opened
 from lowmere.core.protocol.replica_list import UNTIL_CONFIRMED, sign_list
 from lowmere.core.protocol.signal import sign_signal
@@ -37,8 +38,9 @@ NEW = credentials(SIGNING, "abd", 2)[-1]
 
 
 def signed_world() -> World:
-    """Round 1 is published, and the thief is one of its two signers."""
-    world = World()
+    """Round 1 is published, and the thief is one of its two signers. It has room for a fallback allowance."""
+    world = World(import_kw=100, export_kw=0)
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))
     for site_id, identity in world.identities.items():
         world.identities[site_id] = dataclasses.replace(identity, replica_list=A.replica_list)
         world.farms[site_id] = world.boot(site_id)
@@ -71,7 +73,7 @@ def test_a_revoked_key_signs_neither_outcomes_nor_signals():
     world = signed_world()
     farm, uptime_s = world.farms[ONE], world.moment.uptime_s
     farm.battery.signal.synchronised(Pong(uptime_s, 1, 0.0))
-    world.tell(ONE, signal := sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, True), THIEF.key))
+    world.tell(ONE, signal := sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, 0, True), THIEF.key))
     assert farm.battery.signal.held.increment == 1
     world.tell(ONE, NEW.replica_list)
     assert farm.battery.signal.held == NO_SIGNAL
@@ -187,7 +189,7 @@ def test_the_checks_state_from_before_a_confirmation_counts_for_nothing():
         confirm_from(world, 2)
         limit, state = world.play(2).limit, load_state(world.head.merge_state)
         assert ONE not in state.peaks
-        assert state.held_allowance().min() == 0.25  # A farm that is away may hold all of the firm cap.
+        assert state.held_allowance().min() == 1.25  # A farm that is away may hold all of the firm cap.
         world.network = lambda site_id, message: [] if site_id == "farm-01" else [message]
         world.play(3)
         assert "farm-01" in load_state(world.head.merge_state).peaks  # From then on it is kept.

@@ -95,7 +95,7 @@ def test_the_check_remembers_what_farms_hold_and_reserves_for_absent_ones_at_the
     state = load_state(HEAD.merge_state)
     assert len(state.peaks) == 9 and state.daily_fallbacks
     assert (state.peaks, state.daily_fallbacks) == (stored["peaks"], stored["daily_fallbacks"])
-    bounds, sold_kw = live_limits(decode(STORE[KEYS.roster], Feeder), HEAD.merge_state)
+    bounds, sold_kw, _ = live_limits(decode(STORE[KEYS.roster], Feeder), HEAD.merge_state)
     assert (bounds.bound_kw == bounds.import_kw[:, None]).all() and not sold_kw.any()
 
 
