@@ -69,12 +69,14 @@ def test_the_lowest_price_that_passes_fills_the_cap(sale):
     assert (sale.summed_kw > 0.999 * sale.cap_kw).all()
 
 
-def test_with_no_meter_the_guard_and_the_losses_are_not_sold():
+def test_with_no_meter_the_losses_are_not_sold_and_plans_leave_the_guard_free_too():
     sale = Sale(meter=False)
-    guard_kw = live_limits(sale.feeder, sale.state).bounds.guard_kw
-    assert (1 + sale.feeder.losses) * (sale.true_kw(sale.checked) + guard_kw) == pytest.approx(
-        sale.cap_kw, rel=2e-4
-    )
+    bounds, room_kw, _ = live_limits(sale.feeder, sale.state)
+    delivered_kw = sale.cap_kw / (1 + sale.feeder.losses)
+    assert sale.true_kw(sale.checked) == pytest.approx(delivered_kw, rel=2e-4)
+    planned_kw = sum(farm.history.week_before(sale.now).baseline_kw for farm in sale.farms)[:BID_SPAN]
+    planned_kw += room_kw[sale.slots]
+    assert planned_kw == pytest.approx(delivered_kw - bounds.guard_kw, rel=0.01)
 
 
 def test_the_live_loop_is_told_of_the_room_that_was_for_sale(sale):

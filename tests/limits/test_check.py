@@ -142,9 +142,9 @@ def test_batteries_must_take_on_at_least_the_load_that_is_over_the_cap():
         {"feeder": changed(range(30, 40), replace(FEEDER, uninstalled_peak_kw=CAP_KW), installed=False)},
         {"feeder": changed(range(30, 40), installed=False)},
         {"away": range(30, 40)},
-        {"feeder": replace(FEEDER, losses=0.5, cap_kw=1400.0)},
+        {"feeder": replace(FEEDER, losses=0.5, cap_kw=1700.0)},
     ],
-    ids=["the operator's figure", "uninstalled", "never heard", "guard and losses"],
+    ids=["the operator's figure", "uninstalled", "never heard", "losses"],
 )
 def test_a_reserve_stops_charging_but_asks_for_no_discharge_and_refuses_no_round(run):
     coop = Coop().run(hours=2, **run)

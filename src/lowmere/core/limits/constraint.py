@@ -93,11 +93,16 @@ class ConstraintCheck:
         """The even award that fits the week's mean, and its terms. Farms get it when there is no sum."""
         unsold, losses = self._unsold()
         held = np.maximum(self._held, allowance)
+        if not self._feeder.has_two_meters:  # Plans go by this, and must not count on the live loop's guard.
+            unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
         headroom = self._per_kwh(unsold, losses, held)
         return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
 
     def sale(self, allowance: Floats, now: int) -> tuple[Floats, Terms]:
-        """The lowest step of the ladder that fits the week's mean in each interval on sale, and its terms."""
+        """The lowest step of the ladder that fits the week's mean in each interval on sale, and its terms.
+
+        The guard's room is sold too. The live loop keeps it free, so what one farm leaves can go to another.
+        """
         (unsold, losses), slots = self._unsold(), slots_from(now)[:BID_SPAN]
         unsold = self._charging(unsold, losses, np.zeros(DAY), np.maximum(self._held, allowance))
         draws_kw = np.tile(unsold.summed_kw, (NO_SALE + 1, 1))
@@ -109,14 +114,12 @@ class ConstraintCheck:
         return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)
 
     def _unsold(self) -> tuple[Terms, float]:
-        """The awards' terms with no charging, and the losses. What the live loop must reserve is not sold."""
-        idle = self.load_alone._replace(absent_charging_kw=np.zeros(DAY))
+        """The awards' terms with no charging, and the losses. Two meters see all that no farm reports."""
+        idle, unseen = self.load_alone._replace(absent_charging_kw=np.zeros(DAY)), self._unseen
         if self._feeder.has_two_meters:
             return idle, 0.0
         return idle._replace(
-            unheard_kw=self._unseen.unheard_kw,
-            uninstalled_kw=self._unseen.uninstalled_kw,
-            guard_kw=np.full(DAY, self._farms.guard_kw),
+            unheard_kw=unseen.unheard_kw, uninstalled_kw=unseen.uninstalled_kw
         ), self._farms.losses
 
     def _unseen_by_anyone_kw(self) -> float:

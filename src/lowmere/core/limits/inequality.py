@@ -8,7 +8,7 @@
     unheard, uninstalled their connections                      the same, but none with two meters
     losses               a part of all those                    the same, but none with two meters
     design rise          on the worst day                       none: the live loop sees it
-    guard                one false farm, one at its connection  the live sum's, but none with two meters
+    guard                one false farm, one at its connection  none: the live loop keeps it free
     cut                  down to the firm cap                   none: the live loop hears of it
 
 A slot in which nothing is allowed has only the awards' first four terms. If they don't fit, load alone is
