@@ -76,7 +76,7 @@ class FeederModel:
             (farms, _QUEUE, 2)
         )  # by second: the last command's kW, and its seconds left
         self._sampled = np.zeros((farms, 2))  # the draw and the battery's kW in each farm's last sample
-        self._readings = deque()
+        self._readings, self._signals, self.link_delay_s = deque(), deque(), 0
         self.live = None
         self.change_owner()
 
@@ -157,6 +157,9 @@ class FeederModel:
                 self._signal()
             if second % 10 == 0:
                 self.told |= {alarm.kind for alarm in self.status.alarms}
+        while self._signals and self._signals[0][0] + self.link_delay_s <= now_s:
+            issued_s, farms, decision = self._signals.popleft()
+            self._heard[farms] = issued_s, *decision
         self.now_s += 1
 
     def _poll(self, tick):
@@ -179,7 +182,7 @@ class FeederModel:
     def _signal(self):
         if decision := self.live.tick(self.now_s, ~(self.is_cut_off | self.is_off)):
             self.decision, self.decided_s = decision, self.now_s
-            self._heard[self.live.recipients & ~self.is_deaf] = self.now_s, *decision
+            self._signals.append((self.now_s, self.live.recipients & ~self.is_deaf, decision))
 
     @property
     def status(self):
@@ -221,7 +224,7 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
     for i in range(len(states)):
         kw, left_s = commands[i, (second - 1) % _QUEUE]
         left_s -= 1
-        if not is_off[i] and (second % 3 == 0 or heard[i, 0] == now_s - 1):
+        if not is_off[i] and (second % 3 == 0 or heard[i, 0] > states[i].signal_s):
             row = heard[i]
             signal = HeardSignal(row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7] > 0)
             sampled[i, 0], sampled[i, 1] = (load_kw[i] + power_kw[i]) * noise[0, i], power_kw[i] * noise[1, i]

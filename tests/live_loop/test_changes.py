@@ -156,3 +156,14 @@ def measure(live, now_s, seconds, part_of_cap):
 
 def breaches(live):
     return [each.text for each in live.measured(FIRST + 4).alarms if each.kind == "cap_breached"]
+
+
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
+@pytest.mark.parametrize(("link_delay_s", "delay_s"), [(0, 30), (3, 4), (6, 1), (8, 1), (8, 4), (10, 1)])
+def test_signals_or_batteries_that_are_slower_than_the_owner_allows_for_release_no_room_twice(
+    meters, link_delay_s, delay_s
+):
+    feeder = FeederModel(400.0, 0.0, 1100.0, meters, delay_s=delay_s, noise=0.001)
+    feeder.link_delay_s = link_delay_s
+    draws = feeder.run(600) + sum(feeder.status.reserves_kw.values()) / CAP_KW
+    assert draws.max() < 1.015 and draws[-300:].mean() > 0.9

@@ -47,7 +47,7 @@ async def test_two_batteries_that_ignore_their_commands_are_reported_and_the_cap
     running, idle, *others = plant.farms.values()
     running.forced_kw, idle.forced_kw = SITE.battery.kw, 0.0
     assert 0.95 < (await plant.run(120)).mean() < 1
-    plant.other_kw -= 150  # A battery that takes nothing is told only its increments, so it needs headroom.
+    plant.other_kw -= 300  # A battery that takes nothing is told only its increments, so it needs headroom.
     await plant.run(120)
     assert set(running.program.loop.troubles) == set(idle.program.loop.troubles) == {"setpoint"}
     assert not any(farm.program.loop.troubles for farm in others) and plant.responses.allowed_s == 5

@@ -74,24 +74,16 @@ def test_every_meter_stops_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_p
 @pytest.mark.parametrize("how", ["silent", "stuck", "half", "reversed"])
 @pytest.mark.parametrize("hours_in", [0, 1])
 def test_a_lone_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
+    """The live sum steers, and the meter can only lower grants."""
     _, signal = failing_on_a_cold_day(how, hours_in, tmp_path, meters=1)
-    evidence = list(stored_evidence(tmp_path))
-    assert not any(each.limit.cleared for each in evidence[1:])
-    first = (CHEAP - HISTORY) // 4 + 1 + hours_in
-    told = [
-        any(alarm.kind.pages and "meter" in alarm.text for alarm in each.verdict.alarms) for each in evidence
-    ]
-    assert told[first] and not told[-1]
-    assert not signal["signalled"].to_numpy()[1 if how in ("silent", "stuck") else 4 : 48].any()
+    assert signal["signalled"].to_numpy().mean() > 0.95 and (signal["reserve_guard_kw"].to_numpy() > 0).all()
 
 
 @pytest.mark.parametrize("how", ["half", "reversed"])
 @pytest.mark.parametrize("hours_in", [0, 1])
-def test_the_next_round_finds_meters_that_all_read_low_on_a_cold_day(how, hours_in, tmp_path):
-    """Only the farms' hourly sum can show this. Until then the cap rests on the check of the bids."""
-    told, signal = failing_on_a_cold_day(how, hours_in, tmp_path, every=True)
-    signalled = signal["signalled"].to_numpy()
-    assert told[0] and not signalled[4:48].any() and signalled[48:].any()
+def test_the_live_sum_finds_meters_that_all_read_low_on_a_cold_day(how, hours_in, tmp_path):
+    told, _ = failing_on_a_cold_day(how, hours_in, tmp_path, every=True)
+    assert told[0] and not told[-1]
 
 
 @pytest.mark.parametrize(
@@ -125,4 +117,9 @@ def test_feeders_with_and_without_a_meter_run_side_by_side(tmp_path):
     first, second = case.fleet.feeders
     case.fleet = changed(case.fleet, feeders=(replace(first, metered=True), second))
     Result(case, tmp_path)
-    assert set(pq.read_table(tmp_path / SIGNAL)["feeder_id"].to_pylist()) == {first.feeder_id}
+    rows = pq.read_table(tmp_path / SIGNAL).to_pylist()
+    reserving = {row["feeder_id"] for row in rows if (row["reserve_guard_kw"] or 0) > 0}
+    assert reserving == {second.feeder_id} and {row["feeder_id"] for row in rows} == {
+        first.feeder_id,
+        *reserving,
+    }

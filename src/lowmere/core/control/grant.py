@@ -3,7 +3,7 @@
 The grant is a lease. It is zero at boot, each signal sets it anew, and nothing of it is saved. With w the
 battery's kW, and `measured` its power in the samples that the owner's reading may rest on:
 
-    ceiling = the lowest of (measured + the increments that this sample could not show yet)
+    ceiling = the lowest of (measured + the increments that the owner takes it not to show yet)
     base    = min(setpoint, ceiling), and under a cut at most (1 - cut) * the power measured now
     grant   = max(0, base + increment * w)
     grant   = min(0, min(0, measured now) - discharge * w)    if discharge > 0, or the last grant was < 0
@@ -23,10 +23,13 @@ from typing import Any, NamedTuple
 
 import numba
 
+from lowmere.core.secagg.live.values import TICK_S
+
 LIFE_S = 25.0  # from a signal's issue; with 3 s between samples, a battery is on its allowance within 30 s
 INCREMENT_LIFE_S = 12.0  # from its issue: after that, the owner may have shared out the same headroom again
 CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
 
+_ISSUED, _TAKEN, _KW = range(3)
 _SAMPLES, _INCREMENTS = 32, 16  # enough for the oldest reading, and for the slowest battery's response
 GRANT_FIELDS = [
     ("grant_kw", "f8"),  # negative while the feeder asks for discharge
@@ -38,7 +41,7 @@ GRANT_FIELDS = [
     ("sample_count", "i8"),
     ("samples", "f8", (_SAMPLES, 2)),  # a ring: the time, and the battery's measured kW
     ("increment_count", "i8"),
-    ("increments", "f8", (_INCREMENTS, 2)),  # a ring: when each was taken, and its kW
+    ("increments", "f8", (_INCREMENTS, 3)),  # a ring: when each was issued and taken, and its kW
 ]
 
 
@@ -92,27 +95,46 @@ def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # typ
     if signal.discharge > 0 or state.grant_kw < 0:
         state.grant_kw = min(min(measured_kw, 0.0) - signal.discharge * battery_kw, 0.0)
         return
-    base_kw = min(setpoint_kw, _ceiling_kw(state, signal.issued_s - signal.reading_age_s, signal.response_s))
+    base_kw = min(setpoint_kw, _ceiling_kw(state, signal))
     if signal.cut > 0:
         base_kw = min(base_kw, (1 - signal.cut) * measured_kw)
     added_kw = signal.increment * battery_kw if uptime_s <= signal.issued_s + INCREMENT_LIFE_S else 0.0
     state.grant_kw = max(base_kw + added_kw, 0.0)
     row = state.increment_count % _INCREMENTS
-    state.increments[row, 0], state.increments[row, 1] = uptime_s, added_kw
+    state.increments[row, _ISSUED], state.increments[row, _TAKEN] = signal.issued_s, uptime_s
+    state.increments[row, _KW] = added_kw
     state.increment_count += 1
 
 
 @numba.njit(cache=True)
-def _ceiling_kw(state, read_s, response_s):  # type: ignore[no-untyped-def]
-    """The least that the owner can have counted for this battery, in a reading taken since `read_s`."""
-    ceiling_kw, unseen_kw = math.inf, 0.0
-    newest, oldest = state.increment_count - 1, max(state.increment_count - _INCREMENTS, 0)
+def _ceiling_kw(state, signal):  # type: ignore[no-untyped-def]
+    """The least that the owner can have counted for this battery.
+
+    Its figure is from the time of the signal's oldest reading, or a whole number of ticks later. The first
+    sample after each of those times stands for it, with the increments that the owner counts, by their issue.
+    The other samples since then only show a stall, so they get the increments by when the farm took them.
+    """
+    oldest_s = signal.issued_s - signal.reading_age_s
+    read_s = oldest_s + signal.reading_age_s // TICK_S * TICK_S
+    ceiling_kw, later_kw = math.inf, state.samples[(state.sample_count - 1) % _SAMPLES, 1]
     for sample in range(state.sample_count - 1, max(state.sample_count - _SAMPLES, 0) - 1, -1):
-        sampled_s = state.samples[sample % _SAMPLES, 0]
-        while newest >= oldest and state.increments[newest % _INCREMENTS, 0] > sampled_s - response_s:
-            unseen_kw += state.increments[newest % _INCREMENTS, 1]
-            newest -= 1
-        ceiling_kw = min(ceiling_kw, state.samples[sample % _SAMPLES, 1] + unseen_kw)
-        if sampled_s <= read_s:
+        sampled_s, measured_kw = state.samples[sample % _SAMPLES, 0], state.samples[sample % _SAMPLES, 1]
+        while sampled_s <= read_s and read_s > oldest_s - TICK_S / 2:
+            ceiling_kw = min(ceiling_kw, later_kw + _added_kw(state, _ISSUED, read_s - signal.response_s))
+            read_s -= TICK_S
+        ceiling_kw = min(ceiling_kw, measured_kw + _added_kw(state, _TAKEN, sampled_s - signal.response_s))
+        if sampled_s <= oldest_s:
             break
+        later_kw = measured_kw
     return ceiling_kw
+
+
+@numba.njit(cache=True, inline="always")
+def _added_kw(state, column, since_s):  # type: ignore[no-untyped-def]
+    """The increments that were issued, or taken, after this time."""
+    added_kw = 0.0
+    for number in range(state.increment_count - 1, max(state.increment_count - _INCREMENTS, 0) - 1, -1):
+        if state.increments[number % _INCREMENTS, column] <= since_s:
+            break
+        added_kw += state.increments[number % _INCREMENTS, _KW]
+    return added_kw

@@ -204,7 +204,7 @@ class FeederController:
             seen, reserves_kw = self._sums.measure(summed, slot, ledger, response_s, excess_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             # A farm that loses the signal is reserved for with its allowance, so it need not pause.
-            decision = Decision(*parts, now_s - summed.taken_s + LATE_TICKS * TICK_S, response_s, 0.0, True)
+            decision = Decision(*parts, now_s - seen.taken_s + LATE_TICKS * TICK_S, response_s, 0.0, True)
         else:
             return None
         ledger.note(now_s, decision.increment, self.recipients)
