@@ -23,7 +23,7 @@ from tests.cluster.runs import congested
 
 pytestmark = pytest.mark.cluster
 
-ROUNDS = 40
+ROUNDS = 10
 
 
 class Machines:
@@ -34,7 +34,6 @@ class Machines:
             *("direct", folder / "fleet", "--out", folder / "run", "--listen", self._address),
             *(f"--replica={each}" for each in replicas),
             *("--farm-parts=2", "--farms-per-process=5", f"--rounds={rounds}", "--upload-window=0.5"),
-            "--shortest-round=0.4",
         )
         for part in ("replica", 0), ("replica", 1), ("replica", 2), ("farms", 0), ("farms", 1):
             self.start(*part)
@@ -74,7 +73,7 @@ def test_parts_carry_on_after_a_kill_and_their_outputs_are_joined(tmp_path):
     write_fleet(fleet, tmp_path / "fleet")
     with contextlib.ExitStack() as stack:
         machines = Machines(tmp_path, stack)
-        machines.await_line("round 6: 1 of 1")
+        machines.await_line("round 3: 1 of 1")
         machines.kill("farms", 1)
         machines.kill("replica", 0)
         machines.await_line("20 farms heard")

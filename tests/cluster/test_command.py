@@ -33,7 +33,7 @@ def test_no_process_is_left_behind_not_even_a_paused_one(command, tmp_path, numb
     faults = tmp_path / "faults.json"
     faults.write_text(json.dumps({"events": [{"round": 1, "do": "pause", "replica": 2, "rounds": 1000}]}))
     runner = psutil.Popen(
-        [*command, "--faults", faults],
+        [*command, "--faults", faults, "--farms-per-process", "1"],
         stderr=subprocess.PIPE,
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # A background job ignores it.
     )

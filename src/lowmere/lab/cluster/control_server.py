@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -125,10 +126,16 @@ class ControlServer:
         worker.now_s = message.now_s
         worker.channel.send(message)
 
-    async def await_workers(self, within_s: float) -> None:
-        """Wait for the answers that `tell_worker` has asked for since the last call."""
-        awaited, self._awaited = self._awaited, []
-        await self.until(lambda: not any(w.owes_answer and w in self.workers for w in awaited), within_s)
+    async def await_workers(self, within_s: Callable[[WorkerProcess], float]) -> None:
+        """Wait for the answers that `tell_worker` has asked for since the last call, each for so long."""
+        awaited, self._awaited, began_s = self._awaited, [], time.monotonic()
+        for worker in awaited:
+            await self.until(
+                partial(self._has_answered, worker), began_s + within_s(worker) - time.monotonic()
+            )
+
+    def _has_answered(self, worker: WorkerProcess) -> bool:
+        return not worker.owes_answer or worker not in self.workers
 
     def tell_hosts(self, message: control.SetTime) -> None:
         """Send every host a message that has no answer."""

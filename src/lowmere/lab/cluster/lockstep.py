@@ -175,7 +175,7 @@ class Lockstep:
         for worker in {feeder.worker for feeder in metered if feeder.worker}:
             self._server.tell_worker(worker, control.AskStatus(now_s))  # A reading must not precede its time.
         battery_kw = await self._step_farms(now_s)
-        await self._server.await_workers(self._wait_s())
+        await self._server.await_workers(self._wait_s)
         sending = (self._send_readings(each, now_s, battery_kw[each.feeder_id], patience) for each in metered)
         is_taken = dict(zip(metered, await asyncio.gather(*sending), strict=True))
         await self._exchange(now_s, workers, mid_step)
@@ -185,7 +185,7 @@ class Lockstep:
         await mid_step()
         for worker in workers:
             self._server.tell_worker(worker, control.AskStatus(now_s))
-        await self._server.await_workers(self._wait_s())
+        await self._server.await_workers(self._wait_s)
         for feeder in feeders:
             self._file(feeder, start_s)
             if feeder.has_sound_owner and feeder.ownership.has_lease and is_taken.get(feeder, True):
@@ -246,10 +246,11 @@ class Lockstep:
         sent_by_worker: defaultdict[WorkerProcess | None, dict[str, int]] = defaultdict(dict)
         for site_id, count in self._sent_by_farms.items():
             sent_by_worker[self._feeder_of[site_id].worker][site_id] = count
-        self._sent_by_farms, wait_s = {}, self._wait_s()
+        self._sent_by_farms = {}
         for worker in workers:
-            self._server.tell_worker(worker, control.Exchange(now_s, sent_by_worker[worker], wait_s / 2))
-        await self._server.await_workers(wait_s)
+            exchange = control.Exchange(now_s, sent_by_worker[worker], self._wait_s(worker) / 2)
+            self._server.tell_worker(worker, exchange)
+        await self._server.await_workers(self._wait_s)
         self._find_owners(workers)
         sent_by_host: defaultdict[int, dict[str, int]] = defaultdict(dict)
         for worker in workers:
@@ -259,7 +260,8 @@ class Lockstep:
         return sent_by_host
 
     async def _ask_farms(self, now_s: float, sent_by_host: dict[int, dict[str, int]]) -> None:
-        wait_s = self._wait_s()
+        owners = (feeder.worker for feeder in self._feeders.values() if feeder.worker)
+        wait_s = min(map(self._wait_s, owners), default=0.0)
         asking = self._server.ask_hosts(
             lambda host: control.Exchange(now_s, sent_by_host[host], wait_s), sent_by_host
         )
@@ -325,9 +327,11 @@ class Lockstep:
         """Whether time is slowed for it. An owner that is cut off still signals, until its lease ends."""
         return (patience.is_worthwhile() or feeder.ownership.has_lease) and not _is_overdue(feeder, patience)
 
-    def _wait_s(self) -> float:
-        """For a process that should answer at once: long, unless a fault may be the reason."""
-        return self._timings.grace_s if self._is_well else self._timings.beat_s
+    def _wait_s(self, worker: WorkerProcess) -> float:
+        """For a worker that should answer at once: long, unless a fault may be the reason."""
+        return (
+            self._timings.beat_s if self._cluster.replicas[worker.replica].faults else self._timings.grace_s
+        )
 
 
 def _next_timer_s(workers: Collection[WorkerProcess]) -> float:
