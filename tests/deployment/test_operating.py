@@ -100,7 +100,7 @@ def test_a_tariff_is_loaded_whole_or_not_at_all(coop):
         (f"{hours[3]},dear,0", "row 3"),
         (f"{hours[3]},nan,0", "row 3"),
         (f"{hours[3]},1", "row 3"),
-        (f"{hours[2]},1,0", "twice"),
+        (f"{hours[2]},0.5,0", "twice"),
         (f"{hours[3].replace(':00:00', ':07:00')},1,0", "quarter"),
     ]:
         done = load(f"{hours[2]},1,0", bad)

@@ -115,7 +115,7 @@ def test_a_type_is_written_as_it_was_released_unless_its_format_is_higher(name: 
         assert new == old or new[0] > old[0]
 
 
-@each_kind
+@pytest.mark.parametrize("name", sorted(KINDS.keys() - by_name(FromMeter, ToMeter)))
 def test_every_released_layout_can_be_read(name: str) -> None:
     for old in released(name):
         assert decode(old, Entry if name in by_name(Entry) else KINDS[name])

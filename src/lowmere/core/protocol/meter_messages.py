@@ -6,7 +6,7 @@ own uptime, which is in every message from the worker: see `reading_at`.
 
 import copy
 import math
-from typing import Annotated, cast
+from typing import Annotated, ClassVar, cast
 
 from msgspec import Meta
 
@@ -46,6 +46,8 @@ class RenewMeter(Message, frozen=True):
 
 class Directions(Message, frozen=True):
     """Tells a meter where to send readings. It is sent on admission, and whenever it changes."""
+
+    FORMAT: ClassVar[int] = 2  # A meter's first message from a worker, so an earlier meter stops at it.
 
     uptime_s: float
     wants_readings: bool  # It owns the feeder, and holds no sum of the farms' draws.
