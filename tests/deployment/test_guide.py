@@ -155,7 +155,7 @@ def a_revoked_farm_is_shut_out_and_a_backup_restored(coop: Deployment) -> None:
 
     prices = coop.ask("tariff show")
     (coop.engineer.home / "wrong.csv").write_text(f"time,import_price,export_price\n{prices[0]['time']},9,9")
-    coop.ask("tariff load wrong.csv")
+    coop.ask("tariff load wrong.csv --insist")
     assert coop.ask("tariff show") != prices
     assert coop.engineer.run(restore).returncode == 0
     assert coop.ask("tariff show") == prices
