@@ -24,7 +24,7 @@ from lowmere.core.secagg.ranges import GridConnection
 # For each kW of floor, in kW of room: a sum less all floors must pass the cap before it asks for discharge or
 # shows a breach. So only a few farms get one.
 FLOOR_COST = 0.1
-METERS_PAY_FROM = 0.1  # of the cap. Where reserves took this much, meters gained about 0.05 of the optimum.
+METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
 
 class FarmBounds(NamedTuple):
