@@ -20,10 +20,12 @@ Words that are used throughout. P1 to P8 are the promises in docs/guarantees.md.
     replica, owner    one of the coordinator's machines; and the process on one that runs a feeder's rounds
     store, fence      the replicas' etcd; and the fencing token that keeps an earlier owner from writing to it
     round, outlook    one cycle of training and checking, hourly by default; and its prices and caps
-    policy, version   the learned parameters with the allowances; and a policy that a round has published
-    allowance         how far above its usual load a farm may draw in order to charge, by slot
-    firm, bold        the allowance that needs no live signal; and the higher one that needs a fresh one
-    live signal       a level from -1 to 1, sent every few seconds, that scales all batteries' charging
+    policy, version   the learned parameters with the fallback allowance; and a policy that was published
+    allowance         how much a farm may charge with no signal, by slot: the fallback allowance
+    bid, award        the charging that a farm wants at each price; and what the hourly sale gives it
+    live signal       a cut and an increment, sent every 10 s, from which each farm works out its grant
+    grant             a lease on charging, up to the award, that lapses within 30 s of the last signal
+    reserve, guard    room kept for load that nothing can see; and for the most that one farm can hide
     outcome           a round's signed result: the version in force, and safety limits that can tighten it
     fallback          a farm's mode without a recent outcome, in which it keeps to its share
     keeper, card      a farm that holds others' mask seeds in secure aggregation; a farm's signed public key

@@ -4,7 +4,6 @@ from functools import lru_cache
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.site import DAY
@@ -13,7 +12,6 @@ HORIZON = DAY  # intervals that a check looks ahead
 LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
 PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
-STEEP = 0.1  # a fall in price that batteries wait for, as a part of the day's range of prices
 
 
 class RoundInputs(msgspec.Struct, frozen=True):
@@ -104,10 +102,3 @@ def _with_prices(sums: Floats, outlook: RoundInputs, end: int) -> Floats:
             slots = (first + np.arange(count)) % DAY
             sums[:, slots] = PRICE_FADE * sums[:, slots] + [*tariff, np.ones(count)]
     return sums
-
-
-def steep_falls(outlook: RoundInputs) -> NDArray[np.bool_]:
-    """By slot, whether the import price falls steeply at its start. Batteries wait for such a slot."""
-    if (tariff := prices(outlook, outlook.now - 1, DAY + 1)) is None:
-        return np.zeros(DAY, bool)
-    return np.roll(-np.diff(tariff[0]) > STEEP * np.ptp(tariff[0]), outlook.now % DAY)

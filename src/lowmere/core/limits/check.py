@@ -79,10 +79,8 @@ def check_round(
     checks = [
         ConstraintCheck(i, feeder, farms, inside, summed, held) for i in constraints_of(feeder, outlook)
     ]
-    allowances, slopes, terms = zip(*(each.fallback() for each in checks), strict=True)
+    allowances, slopes, terms = zip(*(each.fallback(has_grown) for each in checks), strict=True)
     allowance = np.min(allowances, axis=0)
-    if has_grown:  # Even checked farms may miss this outcome, and keep the room that new batteries would get.
-        allowance = np.where(held > allowance, allowance.clip(max=0), allowance)
     headrooms, award_terms = zip(*(each.headroom(allowance) for each in checks), strict=True)
     headroom = np.min(headrooms, axis=0)
     state = replace(state.issuing(now, allowance), sold_kw=pack(headroom * farms.battery_kwh.sum()))

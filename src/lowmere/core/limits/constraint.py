@@ -61,8 +61,11 @@ class ConstraintCheck:
             farms.usual_beyond_kw,
         )
 
-    def fallback(self) -> tuple[Floats, Floats, Terms]:
-        """The fallback allowance, its slope and its terms. It fits each of the last seven days."""
+    def fallback(self, has_grown: bool) -> tuple[Floats, Floats, Terms]:
+        """The fallback allowance, its slope and its terms. It fits each of the last seven days.
+
+        If the roster `has_grown`, even checked farms may miss this outcome, and keep new batteries' room.
+        """
         feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
         worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
         no_sun = self._unseen._replace(
@@ -76,6 +79,7 @@ class ConstraintCheck:
             cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
         )
         allowance = self._per_kwh(cut_off, farms.losses, self._held)
+        allowance = np.where(has_grown & (self._held > allowance), 0.0, allowance)
         # Storing its own surplus takes no farm's draw above its demand, and ends when it misses a round.
         surplus = self._charging(no_sun, farms.losses, np.zeros(DAY), self._held)
         allowance = np.where(
