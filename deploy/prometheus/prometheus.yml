@@ -1,4 +1,4 @@
-# Put this in /etc/prometheus, with alerts.yml, replicas.crt from any replica's folder, and a viewer's token.
+# Put this in /etc/prometheus, with alerts.yml, replicas.crt from any replica's folder, and the tokens.
 global:
   scrape_interval: 30s
   evaluation_interval: 30s
@@ -6,13 +6,21 @@ global:
 rule_files:
   - alerts.yml
 
+# One job for each replica, so that each is sent a token that no other takes: see docs/monitoring.md.
+# Each tells of the whole cluster, so any one is enough for the alerts.
 scrape_configs:
-  - job_name: lowmere
+  - job_name: lowmere-a
     scheme: https
-    tls_config:
-      ca_file: replicas.crt
-    authorization:
-      credentials_file: lowmere.token
-    static_configs:
-      # Every replica, as in operator.toml. Each tells of the whole cluster, so any one is enough for the alerts.
-      - targets: [a.example:7403, b.example:7403, c.example:7403]
+    tls_config: {ca_file: replicas.crt}
+    authorization: {credentials_file: lowmere-a.token}
+    static_configs: [{targets: [a.example:7403], labels: {job: lowmere}}]
+  - job_name: lowmere-b
+    scheme: https
+    tls_config: {ca_file: replicas.crt}
+    authorization: {credentials_file: lowmere-b.token}
+    static_configs: [{targets: [b.example:7403], labels: {job: lowmere}}]
+  - job_name: lowmere-c
+    scheme: https
+    tls_config: {ca_file: replicas.crt}
+    authorization: {credentials_file: lowmere-c.token}
+    static_configs: [{targets: [c.example:7403], labels: {job: lowmere}}]

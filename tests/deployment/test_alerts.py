@@ -16,7 +16,7 @@ FOLDER = Path(__file__).parents[2] / "deploy/prometheus"
 )
 def test_promtool_passes(tmp_path, command):
     shutil.copytree(FOLDER, tmp_path, dirs_exist_ok=True)
-    for supplied in "lowmere.token", "replicas.crt":
+    for supplied in "lowmere-a.token", "lowmere-b.token", "lowmere-c.token", "replicas.crt":
         (tmp_path / supplied).touch()
     done = subprocess.run(["promtool", *command.split()], cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -31,6 +31,7 @@ def test_every_alert_is_seen_to_fire_and_is_documented():
 
 
 def test_prometheus_scrapes_the_port_that_init_gives_the_api():
-    (listed,) = re.findall(r"targets: \[(.*)\]", (FOLDER / "prometheus.yml").read_text())
-    for target in listed.split(", "):
+    targets = re.findall(r"targets: \[(.*?)\]", (FOLDER / "prometheus.yml").read_text())
+    assert len(targets) == 3
+    for target in targets:
         assert f"https://{target}" == Server.parse(f"a={target.partition(':')[0]}", workers=1).api_url

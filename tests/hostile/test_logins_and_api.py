@@ -21,6 +21,7 @@ from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.backup import unpack
+from lowmere.store.credentials import login_digest
 from tests.deployment.coop import until
 from tests.enrolment.conftest import InitialisedCoop, coop_of_pairs
 
@@ -96,7 +97,7 @@ async def test_nothing_in_a_backup_or_on_a_replicas_disk_is_a_login(coop):
         stored = b" ".join([*backup.values.values(), *files])
         assert token.encode() not in stored and cookie.encode() not in stored
         digests = set(re.findall(rb"[0-9a-f]{48,64}", stored))
-        assert hashlib.sha256(token.encode()).hexdigest().encode() in digests
+        assert login_digest(token).encode() in digests
         for digest in digests:
             hashed = (hashlib.sha256(prefix + digest).hexdigest() for prefix in (b"", b"page "))
             for guess in digest.decode(), *hashed:

@@ -140,14 +140,14 @@ async def test_with_no_quorum_a_stranger_is_told_nothing_of_the_replicas(scene):
     assert "outage" in (await scene.ask("GET status"))[1]
 
 
-async def test_a_command_that_reaches_one_replica_of_three_shows_no_token_and_still_hears_of_an_outage(scene):
+async def test_a_command_that_reaches_one_replica_of_three_believes_only_its_word_of_an_outage(scene):
     seen = read_operator_config(scene.operator)
     urls = [*seen.replicas, "https://127.0.0.1:1", "https://127.0.0.1:2"]
     api = ApiClient(write_operator(scene.operator, urls, seen.token, seen.trusted))
-    with pytest.raises(Unavailable, match="not shown the token"):
+    with pytest.raises(Unavailable, match="not believed"):
         await asyncio.to_thread(status._ask, api)
     scene.own.is_out = scene.others.is_out = True
     assert not (await asyncio.to_thread(status._ask, api)).quorum
-    write_operator(scene.operator, urls, "0" * 48, seen.trusted)
+    write_operator(scene.operator, urls, "0" * 64, seen.trusted)
     with pytest.raises(Unavailable, match="no quorum"):
         await asyncio.to_thread(status._ask, api)

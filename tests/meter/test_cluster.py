@@ -156,7 +156,8 @@ def call(co, url, path, token, body=None):
 
 def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_else(co):
     operator = read_operator_config(co.operator)
-    token = co.ask("meters", "add", "scada", "rtu", "--api")["token"]
+    added = co.ask("meters", "add", "scada", "rtu", "--api")
+    token = added["token"]
     co.ask("meters", "add", "other", "rtu", "--api")
     path, url = "/api/v1/feeders/scada/meters/rtu/readings", operator.replicas[0]
 
@@ -168,6 +169,9 @@ def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_
     changes = co.ask("changes")
     for each in operator.replicas:
         eventually(lambda each=each: post(each)[0] == 200)
+    for name, bound in added["tokens"].items():
+        answers = [post(each, token=bound)[0] for each in operator.replicas]
+        assert answers == [200 if name == f"r{number}" else 401 for number in range(REPLICAS)]
     assert post(time=(datetime.now(UTC) - timedelta(seconds=40)).isoformat())[1]["age_s"] >= 40
     assert post(time=time.time() + 60)[0] == 200
     assert post()[1]["age_s"] > 50  # By a clock that has shown itself to be fast, this is old.

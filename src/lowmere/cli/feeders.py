@@ -1,5 +1,6 @@
 """`lowmere feeders`, `lowmere caps` and `lowmere meters`: feeders, their temporary caps and their meters."""
 
+import contextlib
 import math
 from datetime import UTC, datetime
 from typing import Annotated, get_args
@@ -7,6 +8,7 @@ from typing import Annotated, get_args
 import typer
 
 from lowmere.cli.inputs import Insist, Timezone
+from lowmere.cli.operators import bound_tokens
 from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.core.grid.site import Guard
 from lowmere.errors import UserError
@@ -197,20 +199,27 @@ def add_meter(
     path = f"{feeder_path(feeder)}/meters"
     body = {"meter_id": meter_id, "posts_to_api": posts_to_api, "life_s": days * 86400}
     added, operator = api.ask("POST", path, body), read_operator_config(api.config)
-    made = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
+    made: dict[str, object] = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
     if added["turned_on"]:
         typer.echo(f"Feeder {feeder} is now metered.", err=True)
     if added["note"]:
         typer.echo(f"Add a second meter. {added['note']}" if added["is_too_few"] else added["note"], err=True)
     if posts_to_api:
         made["token"] = added["secret"]
-        made["urls"] = [f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas]
-        typer.echo("Post readings with this token to any of:\n  " + "\n  ".join(made["urls"]), err=True)
+        made["urls"] = urls = [
+            f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas
+        ]
+        typer.echo("Post readings to any of:\n  " + "\n  ".join(urls), err=True)
+        with contextlib.suppress(UserError):  # The token is shown only this once, so nothing may stop that.
+            made["tokens"] = bound = bound_tokens(api, added["secret"])
+            lines = "".join(f"\n  {name}  {token}" for name, token in bound.items())
+            typer.echo(f"Send each replica its own token:{lines}", err=True)
+        typer.echo("Keep this one, which any replica takes, for `lowmere tokens --stdin`:", err=True)
     else:
         known = known_replicas(api.config, operator)
         token = MeterToken(feeder, meter_id, added["secret"], operator.replicas, trusted_der(operator), known)
         made["token"] = token.text()
-    api.show(made, made["token"])
+    api.show(made, str(made["token"]))
 
 
 @meters.command("list")

@@ -15,7 +15,7 @@ from lowmere.cli.feeders import caps, feeders, meters
 from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
 from lowmere.cli.meter import meter
-from lowmere.cli.operators import changes, operators
+from lowmere.cli.operators import changes, operators, tokens
 from lowmere.cli.remote import with_api_options
 from lowmere.cli.replicas import replica, replicas
 from lowmere.cli.report import compare, report, verify
@@ -32,7 +32,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
-    "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators],
+    "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators, tokens],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
     "Back up and repair": [backup, restore, recover, confirm_clock],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],

@@ -1,10 +1,12 @@
-"""`lowmere operators` and `lowmere changes`: who may do things, and who did."""
+"""`lowmere operators`, `tokens` and `changes`: who may do things, and who did."""
 
+import sys
 from typing import Annotated
 
 import typer
 
 from lowmere.cli.remote import ApiClient, segment
+from lowmere.errors import UserError
 
 operators = typer.Typer(name="operators", help="Who may log in.", no_args_is_help=True)
 
@@ -15,7 +17,7 @@ def add(
     name: str,
     viewer: Annotated[bool, typer.Option("--viewer", help="They may look, but change nothing.")] = False,
 ) -> None:
-    """Print a new token, for the page and for a copy of operator.toml."""
+    """Print a new token, for a copy of operator.toml. For a browser or a program, see `lowmere tokens`."""
     account = {"name": name, "role": "viewer" if viewer else "operator"}
     made = api.ask("POST", "operators", account)
     api.show(made, made["token"])
@@ -32,6 +34,46 @@ def list_operators(api: ApiClient) -> None:
 def remove(api: ApiClient, name: str) -> None:
     """Make someone's token worthless."""
     api.change("DELETE", f"operators/{segment(name)}")
+
+
+def tokens(
+    api: ApiClient,
+    replica: Annotated[str, typer.Argument(help="Print only this replica's.")] = "",
+    stdin: Annotated[
+        bool, typer.Option("--stdin", help="Bind the token that is piped in, not yours.")
+    ] = False,
+) -> None:
+    """Print, for each replica, a form of your token that only it takes: for the page, or for a program.
+
+    Whoever steals that replica then gets nothing that works at another, or at its replacement.
+    """
+    from lowmere.provision.operator import read_operator_config
+
+    bound = bound_tokens(api, sys.stdin.read().strip() if stdin else read_operator_config(api.config).token)
+    if replica and replica not in bound:
+        raise UserError(f"there is no replica called {replica}, only {', '.join(bound)}")
+    bound = {replica: bound[replica]} if replica else bound
+    api.show(bound, bound.get(replica) or "\n".join(f"{name}  {token}" for name, token in bound.items()))
+
+
+def bound_tokens(api: ApiClient, token: str) -> dict[str, str]:
+    """The token's bound form for each replica in the list that is in force, by name."""
+    from lowmere.cli.revoked_keys import kept_list
+    from lowmere.provision.operator import read_operator_config
+    from lowmere.runtime.pki.replica_list_cache import HEADER
+    from lowmere.runtime.pki.tokens import TOKEN_BYTES, bind, can_be_bound
+
+    if not can_be_bound(token):
+        raise UserError(
+            f"the token has {len(token)} characters, but only one of {2 * TOKEN_BYTES} can be bound; "
+            "make a new one with `lowmere operators add` or `lowmere meters add --api`"
+        )
+    text = api.ask("GET", "replicas")["replica_list"]
+    if kept := kept_list(api.config, read_operator_config(api.config)):
+        kept.hear({HEADER: text})
+    if not kept or not kept.signed:
+        raise UserError(f"{api.config} needs this cluster's `cluster_key`; copy it from any replica.toml")
+    return {each.name: bind(token, each.tls_key) for each in kept.replicas.replicas}
 
 
 def changes(api: ApiClient, last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 50) -> None:

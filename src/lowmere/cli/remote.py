@@ -100,10 +100,12 @@ def ask(
     `into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
     Unless `is_patient`, each replica is asked only once.
 
-    The replica called `shun` is not asked, and is not shown the token. Nor is one whose keys were revoked.
+    The replica called `shun` is not asked. Nor is one whose keys were revoked.
     """
-    from lowmere.cli.revoked_keys import RevocationCheck
+    from lowmere.cli.revoked_keys import RevocationCheck, replicas_certificate
     from lowmere.provision.operator import read_operator_config
+    from lowmere.runtime.pki.authority import fingerprint
+    from lowmere.runtime.pki.tokens import bind, can_be_bound
 
     operator = read_operator_config(config)
     try:
@@ -111,15 +113,19 @@ def ask(
     except OSError as error:
         raise UserError(f"{config}: `trusted`: {error}") from None
     data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
-    headers = {"Authorization": f"Bearer {operator.token}", "Content-Type": "application/json"}
     revocations = RevocationCheck(config, operator, lambda url: _connect(url, tls))
 
     def ask_one(url: str) -> tuple[int, bytes]:
         with contextlib.closing(_connect(url, tls)) as connection:
             if shun and _name_of(connection) == shun:
                 raise ConnectionError(f"that is {shun} itself")
-            if not revocations.may_show_token(connection):
-                return _ask_of_outage(connection, operator.token)
+            token = operator.token
+            if certificate := replicas_certificate(connection):
+                bound = bind(token, fingerprint(certificate.public_key()))
+                if not revocations.is_current(certificate):
+                    return _ask_of_outage(connection, bound)
+                token = bound if can_be_bound(token) else token
+            headers = _headers(token)
             if method == "GET":
                 return _exchange(connection, method, path, data, headers)
             return _change(connection, method, path, data, headers)
@@ -185,15 +191,16 @@ def _name_of(connection: http.client.HTTPConnection) -> str:
     return common_name(certificate) if certificate else ""
 
 
-def _ask_of_outage(connection: http.client.HTTPConnection, token: str) -> tuple[int, bytes]:
-    """Its word that it has no quorum. That takes only the token's digest, which lets nobody in."""
-    from lowmere.store.credentials import DIGEST_HEADER, token_sha256
+def _headers(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
-    headers = {DIGEST_HEADER: token_sha256(token)}
-    status, answer = _exchange(connection, "GET", "/api/v1/status", None, headers)
+
+def _ask_of_outage(connection: http.client.HTTPConnection, bound_token: str) -> tuple[int, bytes]:
+    """Its word that it has no quorum, which is all that is believed of a replica that may be revoked."""
+    status, answer = _exchange(connection, "GET", "/api/v1/status", None, _headers(bound_token))
     if status != HTTPStatus.SERVICE_UNAVAILABLE:
         raise TimeoutError(
-            "most replicas don't answer, so its keys may have been revoked, and it was not shown the token. "
+            "most replicas don't answer, so its keys may have been revoked, and it is not believed. "
             "Bring the addresses in operator.toml up to date, or run this in the co-op's folder"
         )
     return status, answer
@@ -215,8 +222,8 @@ def _change(
         connection.request("GET", "/api/v1/revision", headers=headers)
         response = connection.getresponse()
         status, answer = response.status, response.read()
-        if status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):  # One that has yet to be upgraded gives none.
-            since = {"Lowmere-Since": answer.decode(errors="replace")} if status == HTTPStatus.OK else {}
+        if status == HTTPStatus.OK:
+            since = {"Lowmere-Since": answer.decode(errors="replace")}
             status, answer = _exchange(connection, method, path, data, headers | since)
         if status != HTTPStatus.PRECONDITION_FAILED:
             break

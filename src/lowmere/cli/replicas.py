@@ -277,8 +277,7 @@ def _post(coop: "CoopFolder", api: ApiClient, path: str, peer: "Peer", signed: "
 def _keep_member_list(coop: "CoopFolder", answer: dict[str, Any]) -> None:
     from lowmere.store.etcd.member_list import MemberList
 
-    if "member_list" in answer:  # A replica that has yet to be upgraded doesn't give it.
-        coop.adopt_members(msgspec.convert(answer["member_list"], MemberList))
+    coop.adopt_members(msgspec.convert(answer["member_list"], MemberList))
 
 
 def _lone_history(api: ApiClient) -> "LoneHistory":

@@ -1,9 +1,8 @@
-"""Keeping the operator's token from a revoked replica, whose certificate stays valid until it expires (P7).
+"""Telling a current replica from a revoked one, whose certificate stays valid until it expires (P7).
 
-A colleague has only operator.toml, and nobody tells that of a revocation. So before a command shows its
-token, it asks every replica for its list, which takes no token, and keeps the highest beside that file.
-A thief that answers alone would hide its revocation, so most replicas must answer. The co-op's own folder
-needs no answers, since it signs every revocation.
+A thief gains nothing by a bound token, but could still say that a change was made. So a command first asks
+every replica for its list, and keeps the highest beside operator.toml. A thief that answers alone would hide
+its revocation, so most replicas must answer. The co-op's own folder needs none: it signs every revocation.
 """
 
 import contextlib
@@ -18,13 +17,11 @@ from pathlib import Path
 
 from cryptography import x509
 
-from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.joining import KnownReplicas
-from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.provision.operator import OperatorConfig
 from lowmere.runtime.pki.authority import fingerprint, issuer_of, listed_since, replica_authority_name
-from lowmere.runtime.pki.replica_list_cache import HEADER, ReplicaListCache, list_from_text
+from lowmere.runtime.pki.replica_list_cache import HEADER, ReplicaListCache
 
 MAJORITY_S = 3.0  # the longest wait for most replicas' lists
 REST_S = 0.25  # and then for the rest
@@ -39,23 +36,17 @@ class RevocationCheck:
         self, config: Path, operator: OperatorConfig, connect: Callable[[str], http.client.HTTPConnection]
     ) -> None:
         self._urls, self._connect = operator.replicas, connect
-        self._kept = _kept_list(config.resolve().parent, operator)
+        self._kept = kept_list(config, operator)
         self._signs_lists = os.access(config.resolve().parent / "keys/signing.key", os.R_OK)
 
-    def may_show_token(self, connection: http.client.HTTPConnection) -> bool:
+    def is_current(self, certificate: x509.Certificate) -> bool:
         """False if too few replicas answer to tell. Raises ConnectionError if its key is not listed."""
-        if not (certificate := _replicas_certificate(connection)):
-            return True
-        answers, key = self._ask_all(), fingerprint(certificate.public_key())
-        heard = [text for _, text in answers if text]
+        answers = self._ask_all()
         if self._kept:
-            for text in heard:
+            for _, text in answers:
                 self._kept.hear({HEADER: text})
-            lists, advice = [self._kept.replicas] if self._kept.signed else [], ""
-        else:  # A forged list can't be told from a true one, so any is enough to shut a key out.
-            lists, advice = _unverified(heard), " of every replica, and operator.toml has no `cluster_key`"
-        if any(key not in {each.tls_key for each in listed.replicas} for listed in lists):
-            raise ConnectionError(f"its keys are not in the replica list{advice}")
+            if self._kept.signed and not self._kept.name_of(fingerprint(certificate.public_key())):
+                raise ConnectionError("its keys are not in the replica list")
         return self._signs_lists or self._are_most(answers)
 
     def _are_most(self, answers: list[_Answer]) -> bool:
@@ -82,7 +73,7 @@ class RevocationCheck:
             contextlib.suppress(OSError, http.client.HTTPException),
             contextlib.closing(self._connect(url)) as connection,
         ):
-            if not self._was_replaced(certificate := _replicas_certificate(connection)):
+            if not self._was_replaced(certificate := replicas_certificate(connection)):
                 connection.request("GET", "/healthz")
                 key = fingerprint(certificate.public_key()) if certificate else url.encode()
                 return key, connection.getresponse().getheader(HEADER, "")
@@ -99,13 +90,14 @@ class RevocationCheck:
 
 def known_replicas(config: Path, operator: OperatorConfig) -> KnownReplicas:
     """What a token for joining should say of the replicas, by the highest list that a command has heard."""
-    if not (kept := _kept_list(config.resolve().parent, operator)):
+    if not (kept := kept_list(config, operator)):
         return KnownReplicas()
     return KnownReplicas(kept.replicas.number, tuple(each.tls_key for each in kept.replicas.replicas))
 
 
-def _kept_list(folder: Path, operator: OperatorConfig) -> ReplicaListCache | None:
+def kept_list(config: Path, operator: OperatorConfig) -> ReplicaListCache | None:
     """The list kept beside operator.toml, or the co-op's own if that is there. None without a cluster key."""
+    folder = config.resolve().parent
     try:
         key = bytes.fromhex(operator.cluster_key) or public_key((folder / "keys/signing.key").read_bytes())
     except (OSError, ValueError):
@@ -114,15 +106,7 @@ def _kept_list(folder: Path, operator: OperatorConfig) -> ReplicaListCache | Non
     return ReplicaListCache(key, path if path.exists() or os.access(folder, os.W_OK) else None, own)
 
 
-def _unverified(texts: list[str]) -> list[ReplicaList]:
-    lists = []
-    for text in texts:
-        with contextlib.suppress(Malformed):
-            lists.append(decode(list_from_text(text).body, ReplicaList))
-    return lists
-
-
-def _replicas_certificate(connection: http.client.HTTPConnection) -> x509.Certificate | None:
+def replicas_certificate(connection: http.client.HTTPConnection) -> x509.Certificate | None:
     """The server's certificate, if the co-op made it for a replica. An API may have one from elsewhere."""
     if not connection.sock:
         connection.connect()

@@ -187,7 +187,7 @@ class CoopFolder:
         """
         config, key = read_config(self._operator_toml, OperatorConfig), self._keys.signing
         number = self.lists.list_cache.replicas.number
-        token = hmac.digest(key, f"lowmere next token {number} {config.token}".encode(), "sha256")[:24].hex()
+        token = hmac.digest(key, f"lowmere next token {number} {config.token}".encode(), "sha256").hex()
         new, old = (Path(f"{self._operator_toml}.{ending}") for ending in ("new", f"before-{number}"))
         with writing(self._root):
             write_operator(old, config.replicas, config.token, config.trusted, public_key(key))

@@ -1,12 +1,11 @@
 """Who may speak: the keys of each feeder's farms and meters, and the operators' logins.
 
 A feeder's roster says who draws from it. Its register says who may speak for them, and whose share may still
-be in use though it was lowered. The two are read and changed together. Of operators' tokens and cookies,
-only digests are stored.
+be in use though it was lowered. The two are read and changed together. Of operators' tokens, only
+digests are stored.
 """
 
 import hashlib
-import secrets
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -19,6 +18,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import KeyChange
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.pki.tokens import can_be_bound, holder_of, is_bound, new_token
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys
@@ -182,7 +182,6 @@ async def read_meters(client: Client, feeder_id: str) -> Meters:
 
 
 Role = Literal["viewer", "operator"]
-DIGEST_HEADER = "Lowmere-Token-Digest"  # in place of the token; good only for being told of an outage
 
 
 class Operator(Struct, frozen=True):
@@ -190,26 +189,24 @@ class Operator(Struct, frozen=True):
 
     name: str
     role: Role
-    token_sha256: str
-    cookie_sha256: str = ""
+    token_sha256: str  # see `login_digest`
 
 
 def new_operator(name: str, role: Role) -> tuple[Operator, str]:
-    """A new login, and its token. That is random and long, so a fast hash of it is enough."""
-    token = secrets.token_hex(24)
-    return Operator(name, role, token_sha256(token), token_sha256(cookie_for(token))), token
+    """A new login, and its token."""
+    token = new_token()
+    return Operator(name, role, login_digest(token)), token
 
 
-def cookie_for(token: str) -> str:
-    """The page's cookie. It can be made only from the token, and not from anything that is stored.
-
-    It is not the token itself, since a browser sends its cookies to every port of a host.
-    """
-    return token_sha256(f"page {token}")
+def login_digest(shown: str, replica_key: bytes = b"") -> str:
+    """The digest under which the login of a token or a bound token is stored; empty if bound elsewhere."""
+    if is_bound(shown) or can_be_bound(shown):
+        return (holder_of(shown, replica_key) or b"").hex()
+    return token_sha256(shown)
 
 
 def token_sha256(token: str) -> str:
-    """The digest under which a token or a cookie is stored, in hex."""
+    """A secret's SHA-256, in hex. Secrets are random and long, so a fast hash is enough."""
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 

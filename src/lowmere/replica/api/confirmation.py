@@ -22,7 +22,7 @@ from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.replica.api.caps import ListedCap, shown_caps
 from lowmere.replica.api.feeders import read_settings, read_sizes, register_of
-from lowmere.replica.api.login import bearer_token
+from lowmere.replica.api.login import shown_digest
 from lowmere.replica.api.replicas import offered_list
 from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.replica.coordinator.clock_guard import is_in_the_future
@@ -36,11 +36,10 @@ from lowmere.store.credentials import (
     NEW,
     KeyClaim,
     Operator,
-    cookie_for,
+    login_digest,
     put_enrolments,
     read_meters,
     read_operators,
-    token_sha256,
 )
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Tip, last_outcome, overrides_in
@@ -96,7 +95,7 @@ class RosterConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
     replica_list: str  # the next, in base64, with `charge_from_s` from the review
     # To replace the caller's, which the stolen replica may have seen. The caller makes it, so that a lost
     # answer locks nobody out.
-    new_token: Annotated[str, Meta(pattern=r"^[0-9a-f]{48}(?!\n)$")] | None = None
+    new_token: Annotated[str, Meta(pattern=r"^([0-9a-f]{48}|[0-9a-f]{64})(?!\n)$")] | None = None
 
 
 @routes.get(PATH, role="viewer")
@@ -132,8 +131,8 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     keys = [layout.FeederKeys(each.roster.feeder_id).orders for each in found.feeders]
     stored = zip(keys, await call.client.read(*map(Get, keys)), strict=True)
     writes += [Put(key, encode(kept_orders(overrides_in(items), round))) for key, items in stored]
-    token = body.new_token or bearer_token(call.request)
-    login = Operator(call.who, "operator", token_sha256(token), token_sha256(cookie_for(token)))
+    digest = login_digest(body.new_token) if body.new_token else shown_digest(call.request)
+    login = Operator(call.who, "operator", digest)
     writes += [Put(layout.OPERATORS, encode([login])), Put(layout.REPLICA_LIST, encode(signed))]
     farms = sum(len(each.roster.sites) for each in found.feeders)
     what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
@@ -163,7 +162,7 @@ async def _review(call: RequestContext) -> tuple[RosterReview, list[Put]]:
         writes += dropping
     if (true_gap := kept_gap(gap, MemberDisk(call.config.member).recovery_epoch(), now_s)) != gap:
         writes.append(Put(layout.GAP, encode(true_gap)))
-    logins, own = (await read_operators(call.client))[0], token_sha256(bearer_token(call.request))
+    logins, own = (await read_operators(call.client))[0], shown_digest(call.request)
     tariff = await _price_runs(call.client, int(now_s // INTERVAL_S))
     shown = settings, reviews, tariff, [each.name for each in logins if each.token_sha256 != own]
     digest = hashlib.sha256(encode(shown)).hexdigest()[:32]

@@ -5,9 +5,8 @@ from importlib.resources import files
 from aiohttp import web
 from msgspec import Struct
 
-from lowmere.replica.api.login import COOKIE, bearer_token
+from lowmere.replica.api.login import COOKIE, cookie_for, shown_digest
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
-from lowmere.store.credentials import cookie_for
 
 routes = Routes()
 
@@ -52,8 +51,8 @@ async def session(call: RequestContext) -> LoginSession:
 
 @routes.post("/api/v1/session", role="viewer")
 async def log_in(call: RequestContext) -> web.Response:
-    """Set the page's cookie, which is good for reading only, for as long as the token is."""
-    response, cookie = web.Response(), cookie_for(bearer_token(call.request))
+    """Set the page's cookie, which is good for reading only, at this replica, for as long as the token is."""
+    response, cookie = web.Response(), cookie_for(call.request, shown_digest(call.request))
     response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
     return response
 

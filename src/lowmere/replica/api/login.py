@@ -10,23 +10,46 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from aiohttp import web
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.authority import fingerprint
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, value_of
-from lowmere.store.credentials import DIGEST_HEADER, Operator, Role, token_sha256
+from lowmere.store.credentials import Operator, Role, login_digest
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 
 COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
 REFRESH_S = 1.0
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
+TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
+NOT_OURS = "this token is bound to another replica's keys; `lowmere tokens` prints one for each"
 
 
 def bearer_token(request: web.Request) -> str:
     """The token in the request's `Authorization` header; empty if there is none."""
     return request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+def own_fingerprint(request: web.Request) -> bytes:
+    """That of the key to which a token must be bound, for this replica to take it."""
+    return fingerprint(request.app[TLS_KEY].public_key())
+
+
+def shown_digest(request: web.Request) -> str:
+    """The digest of the login that the request's token is for; empty if it is bound to another replica."""
+    return login_digest(bearer_token(request), own_fingerprint(request))
+
+
+def cookie_for(request: web.Request, digest: str) -> str:
+    """The page's cookie for a login. Only this replica can make it, and no other takes it.
+
+    It is not a token, since a browser sends its cookies to every port of a host.
+    """
+    secret = request.app[TLS_KEY].private_numbers().private_value.to_bytes(32)
+    return hmac.digest(secret, f"lowmere page {digest}".encode(), "sha256").hex()
 
 
 class Logins:
@@ -43,7 +66,7 @@ class Logins:
 
         Health matters most when this replica's own member is out, so the logins are then read from another.
         """
-        if not bearer_token(request) and not _cookie(request, role) and DIGEST_HEADER not in request.headers:
+        if not bearer_token(request) and not _cookie(request, role):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
         try:
             logins = await self._read(self._own)
@@ -54,10 +77,7 @@ class Logins:
     def is_stranger(self, request: web.Request) -> bool:
         """Whether the logins that were last read lack the sender, who is then told nothing of an outage."""
         with contextlib.suppress(Malformed):
-            logins, digest = decode(self._last, tuple[Operator, ...]), request.headers.get(DIGEST_HEADER, "")
-            shown = token_sha256(digest)  # Hashed again, so that the comparison's time tells nothing.
-            is_known = any(token_sha256(each.token_sha256) == shown for each in logins)
-            return not is_known and not _sender(logins, request, "viewer")
+            return not _sender(decode(self._last, tuple[Operator, ...]), request, "viewer")
         return True
 
     async def keep_copy(self) -> None:
@@ -84,7 +104,8 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
     if not logins:
         raise StoreUnavailable("the cluster is still being founded")
     if not (sender := _sender(value_of(logins, tuple[Operator, ...], ()), request, role)):
-        raise web.HTTPUnauthorized(text="this token is not known, or has been removed")
+        unknown = "this token is not known, or has been removed"
+        raise web.HTTPUnauthorized(text=unknown if shown_digest(request) else NOT_OURS)
     if role == "operator" and sender.role != role:
         raise web.HTTPForbidden(text=f"{sender.name} is a viewer, and may only look")
     request[ROLE] = sender.role
@@ -93,9 +114,10 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
 
 def _sender(operators: Iterable[Operator], request: web.Request, role: Role) -> Operator | None:
     token = bearer_token(request)
-    shown = token_sha256(token or _cookie(request, role))
+    shown = (shown_digest(request) if token else _cookie(request, role)).encode(errors="replace")
     for each in operators:
-        if hmac.compare_digest(each.token_sha256 if token else each.cookie_sha256, shown):
+        expected = each.token_sha256 if token else cookie_for(request, each.token_sha256)
+        if shown and hmac.compare_digest(expected.encode(), shown):
             return each
     return None
 

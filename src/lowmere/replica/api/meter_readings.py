@@ -1,11 +1,9 @@
 """Readings that a control system posts, and passing them to the feeder's owner without storing them.
 
-The API connects to the workers as that meter, with a TLS key made from the token. So the store holds only the
-key's fingerprint, and the workers admit and cut off a control system just as they do `lowmere meter`.
+The API checks the token of each post, and connects to the workers as that meter, with this replica's own key.
 """
 
 import asyncio
-import hashlib
 import ssl
 import tempfile
 import time
@@ -23,7 +21,7 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.meter_monitor import LATE_S
 from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.errors import Unavailable, UserError
-from lowmere.replica.api.login import bearer_token
+from lowmere.replica.api.login import NOT_OURS, TLS_KEY, bearer_token, own_fingerprint
 from lowmere.replica.api.routes import Conflict, NoOwner, RequestContext, Routes
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import (
@@ -33,8 +31,9 @@ from lowmere.replica.coordinator.heartbeat import (
     refuse_if_outvoted,
 )
 from lowmere.runtime.clock import Clock
-from lowmere.runtime.pki.authority import fingerprint, write_certificate, write_key
+from lowmere.runtime.pki.authority import write_certificate
 from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.runtime.pki.tokens import holder_of
 from lowmere.store.client import Client
 from lowmere.store.credentials import Register, read_meters, read_register
 
@@ -57,12 +56,6 @@ class ReadingTaken(Struct, frozen=True):
     """The answer once the feeder's owner has a reading. The reading is not stored."""
 
     age_s: float  # that it was taken to have on arrival
-
-
-def key_of_token(token: str) -> ec.EllipticCurvePrivateKey:
-    """The TLS key under which a control system's readings reach the owner."""
-    digest = hashlib.sha256(f"lowmere meter {token}".encode(errors="replace")).digest()
-    return ec.derive_private_key(1 + int.from_bytes(digest[:31]), ec.SECP256R1())
 
 
 class _Poster:
@@ -108,15 +101,16 @@ class Forwarder:
         if not (token := bearer_token(request)):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
         feeder_id, meter_id = request.match_info["feeder_id"], request.match_info["meter_id"]
-        key = key_of_token(token)
-        holder = feeder_id, meter_id, fingerprint(key.public_key())
+        if not (key := holder_of(token, own_fingerprint(request))):
+            raise web.HTTPUnauthorized(text=NOT_OURS)
+        holder = feeder_id, meter_id, key
         self._sweep()
         self._kept.refresh()  # which cuts any session to a revoked replica
         meters = await read_meters(self._client, feeder_id)
         if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
             raise web.HTTPUnauthorized(text="this token is not that meter's, or has been revoked")
         if holder not in self._posters:
-            tls = self._tls(feeder_id, meter_id, key)
+            tls = self._tls(feeder_id, meter_id, request.app[TLS_KEY].public_key())
             first_worker = f"{self._config.host}:{self._config.farm_port}"
             self._posters[holder] = _Poster(MeterSession([first_worker], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
@@ -127,12 +121,12 @@ class Forwarder:
         for holder in [holder for holder, poster in self._posters.items() if poster.is_spent()]:
             self._posters.pop(holder).task.cancel()
 
-    def _tls(self, feeder_id: str, meter_id: str, key: ec.EllipticCurvePrivateKey) -> ssl.SSLContext:
-        certificate = self._config.farm_authority().sign(meter_id, key.public_key(), meter_of=feeder_id)
-        with tempfile.TemporaryDirectory() as folder:  # The ssl module reads keys only from files.
-            files = TlsFiles("crt", "key", self._config.member.tls.trusted).within(Path(folder))
+    def _tls(self, feeder_id: str, meter_id: str, key: ec.EllipticCurvePublicKey) -> ssl.SSLContext:
+        certificate = self._config.farm_authority().sign(meter_id, key, meter_of=feeder_id)
+        with tempfile.TemporaryDirectory() as folder:  # The ssl module reads certificates only from files.
+            own = self._config.member.tls
+            files = TlsFiles(str(Path(folder) / "crt"), own.key, own.trusted)
             write_certificate(Path(files.certificate), certificate)
-            write_key(Path(files.key), key)
             return files.client()
 
 

@@ -1,7 +1,6 @@
 """A feeder's meters and its live loop's settings: adding, joining, listing and revoking."""
 
 import hmac
-import secrets
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,10 +13,10 @@ from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE, F
 from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
 from lowmere.replica.api.feeders import named_feeders, put_roster, register_of
-from lowmere.replica.api.meter_readings import key_of_token
 from lowmere.replica.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.runtime.pki.authority import fingerprint, offered_key
+from lowmere.runtime.pki.tokens import holder_of, new_token
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.credentials import MeterEnrolment, Meters, read_meters, token_sha256
 
@@ -86,13 +85,13 @@ async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> Met
 
     A meter that has been revoked, or has yet to join, can be added again with a new secret.
     """
-    secret, meter_id = secrets.token_hex(24), body.meter_id
+    secret, meter_id = new_token(), body.meter_id
     register, meters = await register_of(call, feeder_id), await _meters_of(call, feeder_id)
     before = meters.enrolments.get(meter_id, MeterEnrolment(key=b""))
     if before.key != b"" and not before.revoked:
         raise Conflict(f"feeder {feeder_id} already has a meter {meter_id}; revoke it first")
     if body.posts_to_api:
-        added = MeterEnrolment(fingerprint(key_of_token(secret).public_key()), posts_to_api=True)
+        added = MeterEnrolment(holder_of(secret), posts_to_api=True)
     else:
         until_s = call.clock.now_s() + body.life_s
         added = MeterEnrolment(before.key, before.revoked, False, token_sha256(secret), until_s)

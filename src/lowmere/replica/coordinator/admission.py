@@ -11,11 +11,11 @@ import ssl
 import time
 from collections import Counter
 from collections.abc import Callable
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
-from lowmere.runtime.pki.tls import common_name, peer_key
+from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
 HANDSHAKES_PER_BATCH = 8
@@ -41,6 +41,12 @@ async def _wait_for_idle_loop() -> None:
         await asyncio.sleep(PROBE_S)
         if time.monotonic() < began_s + 2 * PROBE_S:
             return
+
+
+def _name_in(certificate: dict[str, Any]) -> str:
+    """A farm's name; or a meter's with its feeder's, since one replica's key speaks for many meters."""
+    name, feeder_id = common_name(certificate), metered_feeder(certificate)
+    return name if feeder_id is None else f"{feeder_id}/{name}"
 
 
 class _Unproven:
@@ -139,7 +145,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
                 lambda: connection.http, accepted, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
             )
             connection.transport = transport
-            holder = common_name(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
+            holder = _name_in(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
         except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
             if not connection.transport:
                 accepted.close()

@@ -50,6 +50,7 @@ class MeterServer:
         self, config: ReplicaConfig, client: Client, clock: Clock, owner_of: Callable[[str], Owner | None]
     ) -> None:
         self._config, self._client, self._clock, self._owner_of = config, client, clock, owner_of
+        self._replicas = config.replica_list_cache()
         self._view: ClusterView | None = None
         self._admitted: set[_Meter] = set()
         # For each feeder whose meters have come here: the store's notice before they were read, and them.
@@ -129,10 +130,18 @@ class MeterServer:
 
     async def _admits(self, meter: _Meter, *, read_again: bool) -> bool:
         meters, connection = await self._meters_of(meter.feeder_id, read_again=read_again), meter.connection
-        if reason := meters.refusal(connection.site_id, connection.fingerprint):
+        if reason := self._refusal(meters, connection):
             connection.write(frame(MeterRefused(reason)))
         self._tell_owner(meters)  # It may have taken the feeder since they were read.
         return not reason
+
+    def _refusal(self, meters: Meters, connection: PeerSocket) -> str | None:
+        """Why a connection may not speak for its meter. A listed replica may, for one that posts to APIs."""
+        enrolment, key = meters.enrolments.get(connection.site_id), connection.fingerprint
+        if enrolment and enrolment.posts_to_api and enrolment.key:
+            self._replicas.refresh()
+            key = enrolment.key if self._replicas.name_of(key) else key
+        return meters.refusal(connection.site_id, key)
 
     async def _meters_of(self, feeder_id: str, *, read_again: bool = False) -> Meters:
         """The feeder's meters, as they were at the worker's last heartbeat or later."""
@@ -154,7 +163,7 @@ class MeterServer:
     def _shut_out(self, meters: Meters) -> None:
         for meter in [each for each in self._admitted if each.feeder_id == meters.feeder_id]:
             meter_id = meter.connection.site_id
-            if reason := meters.refusal(meter_id, meter.connection.fingerprint):
+            if reason := self._refusal(meters, meter.connection):
                 log.warning("meter %s is cut off: %s", meter_id, reason, extra={"feeder": meter.feeder_id})
                 meter.connection.write(frame(MeterRefused(reason)))
                 meter.connection.close()
