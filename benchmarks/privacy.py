@@ -13,9 +13,10 @@ from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.secagg.eavesdrop import Seen, eavesdrop, eavesdrop_quietly, set_noise
+from tests.secagg.live_attacks import LiveView, with_a_farm_often_away
 from tests.secagg.rebuild import Attacker
 
-ATTACKS = ("draws", "sums", "retries", "days", "events", "scalars", "peaks", "bids")
+ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids")
 SAMPLE = 60  # farms whose median is the typical one
 
 
@@ -25,7 +26,6 @@ def figures(attacker: Attacker, seen: Seen, farm: int) -> dict[str, float]:
     every = [row for rows in clues.values() for row in rows]
     return {name: attacker.recovered(farm, clues.get(name, [])) for name in ATTACKS} | {
         "all": attacker.recovered(farm, every),
-        "all but bids": attacker.recovered(farm, every[: len(every) - len(clues["bids"])]),
         "day to day": attacker.recovered(farm, every, day_to_day=True),
         # The same number of clues, about the wrong times: what so generous a fit finds by luck.
         "luck": attacker.recovered(farm, [np.roll(row, 24 * 4 * 3 + 37) for row in every]),
@@ -44,12 +44,26 @@ def print_attacks(fleet: Fleet, seen: Seen) -> None:
         print(f"  {name:9}", ", ".join(cells) + f", exact {exact:.0f}", flush=True)
 
 
-def print_hours_from_scalars(fleet: Fleet, processes: int | None) -> None:
-    attacker = Attacker(fleet, eavesdrop_quietly(fleet, processes))
+def print_hours_from_scalars(fleet: Fleet, seen: Seen) -> None:
+    attacker = Attacker(fleet, seen)
     found = [attacker.hours_from_scalars(farm) for farm in range(len(fleet.site_ids))]
-    print(
-        f"  one price's hours, from scalars: median {np.median(found):.1%}, most {max(found):.1%}", flush=True
-    )
+    print(f"  one price's hours, from scalars: median {np.median(found):.1%}, most {max(found):.1%}")
+
+
+def print_live(fleet: Fleet, noise_kw: float | None, processes: int | None, seed: int) -> None:
+    seen, largest, cut_off = with_a_farm_often_away(fleet, noise_kw, processes)
+    by_size = np.argsort(np.nanmean(fleet.demand_kw, 1))
+    farms = by_size[np.linspace(0, len(by_size) - 1, min(len(by_size), 20)).astype(int)]
+    print(f"\n{len(by_size)} farms. Each pair is of all the variance, and of that from day to day")
+    for name, carries in ("late farms dropped", False), ("the live sum", True):
+        view = LiveView(fleet, seen, seed, carries=carries)
+        found = view.compare(farms)
+        for label, (meter, summed) in ("mean farm", found.mean(0)), ("largest", found[-1]):
+            print(f"  {name}, {label}: {summed[0]:.0%}, {summed[1]:.0%}; a meter {meter[0]:.0%}, {meter[1]:.0%}")
+    dated = [view.steps_dated(kw, largest) for kw in (view.sum_kw, view.meter_kw)]
+    print(f"  the largest farm's steps that are dated: {dated[0]:.0%}; a meter {dated[1]:.0%}")
+    later = LiveView(fleet, seen, seed, cut_off).read_from_later_sums(largest)
+    print(f"  its load while away, from later hourly sums: {later:.0%}", flush=True)
 
 
 def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
@@ -70,23 +84,22 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=30, help="to eavesdrop for")
     parser.add_argument("--cost-days", type=int, default=4, help="over which to price the noise")
     parser.add_argument("--noise-kw", type=float, help="instead of the default")
-    # On, the attacks also read the bids' sums. With those too, they recover 56% of the variance of the
-    # largest farm's daily changes, not 49%. Off by default, as a feeder's meters are. Use it after a change
-    # to bids. See journal/bids.md, and for the figures journal/a-sale-on-the-worst-day.md.
-    parser.add_argument("--meter", action="store_true", help="give the feeder meters, so that farms bid")
+    parser.add_argument("--only", choices=("hourly", "live"), help="which sums to attack")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     print("Variance of a farm's readings recovered, of what public facts leave")
     for farms in options.farms:
-        fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed, meter=options.meter)
-        seen = eavesdrop(fleet, options.noise_kw, options.processes)
-        print_attacks(fleet, seen)
-        print_hours_from_scalars(fleet, options.processes)
-        shorter = generate(
-            farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed, meter=options.meter
-        )
-        print_cost(shorter, seen.noise_kw, options.processes)
+        fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
+        if options.only != "hourly":
+            print_live(fleet, options.noise_kw, options.processes, options.seed)
+        if options.only != "live":
+            seen = eavesdrop(fleet, options.noise_kw, options.processes)
+            print_attacks(fleet, seen)
+            print_hours_from_scalars(fleet, eavesdrop_quietly(fleet, options.processes))
+            if options.cost_days:
+                shorter = generate(farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed)
+                print_cost(shorter, seen.noise_kw, options.processes)
 
 
 if __name__ == "__main__":

@@ -132,11 +132,12 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
     return seen
 
 
-def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS) -> Seen:
+def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS, noise_kw: float | None = None) -> Seen:
     """With no check missed or retried. Those move a farm's limits, and so its rewards, more than its draw."""
     with tempfile.TemporaryDirectory() as folder:
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
         ((feeder_id, owner),) = study._owners.items()
+        set_noise(study, noise_kw)
         seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 14), np.nan))
         seen.battery_kw, add_hour = np.zeros((len(fleet.site_ids), 4 * fleet.rounds)), study.folder.add_hour
 

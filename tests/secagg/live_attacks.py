@@ -4,6 +4,8 @@ Batteries run as a study ran them. Within each quarter-hour, loads switch by 40%
 for between 20 s and two hours, and one report in twenty is late. The sums are those of `PlainSum`.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from lowmere.core.grid.history import WEEK
@@ -13,7 +15,8 @@ from lowmere.core.limits.summed import BLOCK
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import NOT_COUNTED, PlainSum, Ranges
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from tests.secagg.eavesdrop import Seen
+from lowmere.lab.fleet.faults import Faults, SiteEvent
+from tests.secagg.eavesdrop import Seen, eavesdrop_quietly
 from tests.secagg.rebuild import LOAD, Attacker
 
 PER = 90  # ticks in an interval
@@ -73,13 +76,19 @@ class LiveView:
             )
         return sum_kw, ages
 
-    def from_meter(self) -> list[np.ndarray]:
-        """Clues to the largest loads, from the sizes of the total's steps."""
-        return self._from_steps(self.meter_kw)
+    def compare(self, farms: Sequence[int]) -> np.ndarray:
+        """For each farm, what `recovered` finds with the meter and with the live sum: farm x 2 x 2.
+
+        Fitting so many clues explains some variance by luck. So the meter is given as many, which are about
+        another farm.
+        """
+        steps, clues = self._from_steps(self.meter_kw), [self.from_sum(farm) for farm in farms]
+        pairs = ((steps + clues[at - 1][len(steps) :], clues[at]) for at in range(len(farms)))
+        return np.array([[self.recovered(farm, each) for each in pair] for farm, pair in zip(farms, pairs, strict=True)])
 
     def from_sum(self, farm: int) -> list[np.ndarray]:
         """The same from the live sum; and the farm's own draw, from the steps where it leaves and returns."""
-        ages, signs = self.ages[:, farm].astype(int), []
+        ages = self.ages[:, farm].astype(int)
         is_in = ages != NOT_COUNTED
         ticks = 1 + np.flatnonzero(is_in[1:] != is_in[:-1])
         signs = np.where(is_in[ticks], 1, -1)
@@ -94,8 +103,11 @@ class LiveView:
             clues += [_smoothed(at, own_kw - usual_kw[at % DAY], self._days * DAY, each) for each in (0.5, 3)]
         return clues
 
-    def from_later_sums(self, farm: int) -> list[np.ndarray]:
-        """A farm that was away from the live sum is in the hourly sums that follow. Take the difference."""
+    def read_from_later_sums(self, farm: int) -> float:
+        """Of the variance from day to day of a farm's load while it is away, the part that can be read.
+
+        It is missing from the live sum, but in the hourly sums that follow. So take the difference.
+        """
         seen, live_kw = self._seen, self._quarters(self._mended_kw(but=farm))
         is_away = self._quarters(self.ages[:, farm] == NOT_COUNTED) == 1
         rounds, is_whole, sums_kw = np.array(seen.rounds), np.all(seen.sets, 1), np.array(seen.sums_kw)
@@ -110,33 +122,36 @@ class LiveView:
         week_ago_kw = np.r_[history_kw, live_kw][HISTORY - WEEK :][: len(live_kw)]
         peaks_kw = np.nan_to_num(Attacker(self._fleet, seen).from_days(farm)[-1])
         live_peaks_kw = live_kw.reshape(-1, BLOCK).max(1).repeat(BLOCK)
-        rows = changes_kw + week_ago_kw - live_kw, (peaks_kw != 0) * (peaks_kw - live_peaks_kw), peaks_kw != 0
-        return [
-            is_away * 1.0,
-            *(is_away * row for row in rows),
-            *(is_away * self._routine(row) for row in rows[:2]),
-        ]
+        clues = [changes_kw + week_ago_kw, (peaks_kw != 0) * (peaks_kw - live_peaks_kw), peaks_kw != 0]
+        clues += [np.convolve(changes_kw + week_ago_kw - live_kw, np.ones(width), "same") for width in (3, 7)]
+        # The attacker is given the batteries' total, as if it knew when they are idle.
+        known = [np.ones(len(live_kw)), live_kw, self._others_battery_kw(farm), self._routine(self._load_kw[farm])]
+        known += [np.roll(known[2], WEEK) * (np.arange(len(live_kw)) >= WEEK)]
+        return self._explained(self._load_kw[farm], known, clues, is_away & (changes_kw != 0))
 
-    def recovered(
-        self, farm: int, clues: list[np.ndarray], where: np.ndarray | slice = slice(None)
-    ) -> np.ndarray:
+    def recovered(self, farm: int, clues: list[np.ndarray]) -> list[float]:
         """Of the variance of the farm's draw that the feeder's totals leave, the part that the clues explain.
 
-        The first figure is of all of it, and the second of what its usual day leaves. The fits see the truth,
-        as no attacker does, but each is scored on the days that it was not fitted to.
+        The first figure is of all of it, and the second of what its usual day leaves.
         """
-        true_kw, is_odd = self.draw_kw[farm][where], (np.arange(self._days * DAY) // DAY % 2 == 1)[where]
+        true_kw = self.draw_kw[farm]
+        knowns = self._public, [*self._public, self._routine(true_kw)]
+        return [self._explained(true_kw, known, clues, slice(None)) for known in knowns]
+
+    def _explained(self, true_kw: np.ndarray, known: list, clues: list, where: np.ndarray | slice) -> float:
+        """The fits see the truth, as no attacker does, but each is scored on days that it was not fitted to."""
+        true_kw, is_odd = true_kw[where], (np.arange(self._days * DAY) // DAY % 2 == 1)[where]
 
         def left(rows: list[np.ndarray]) -> float:
             columns = np.array(rows, float).T[where]
             columns /= np.abs(columns).max(0).clip(1e-12)
-            fits = (
-                (np.linalg.lstsq(columns[~days], true_kw[~days], 1e-4)[0], days) for days in (is_odd, ~is_odd)
-            )
+            fits = [(np.linalg.lstsq(columns[~days], true_kw[~days], 1e-4)[0], days) for days in (is_odd, ~is_odd)]
             return sum(np.square(true_kw[days] - columns[days] @ fit).sum() for fit, days in fits)
 
-        knowns = self._public, [*self._public, self._routine(self.draw_kw[farm])]
-        return np.array([1 - left(known + clues) / left(known) for known in knowns])
+        return float(1 - left(known + clues) / left(known))
+
+    def _others_battery_kw(self, farm: int) -> np.ndarray:
+        return np.delete(self._seen.battery_kw, farm, 0).sum(0)
 
     def steps_dated(self, total_kw: np.ndarray, farm: int) -> float:
         """Of as many guesses as the farm's load has steps, the part that are right to a tick."""
@@ -189,3 +204,16 @@ def _smoothed(at: np.ndarray, values: np.ndarray, length: int, spread: float) ->
         for each in (values, np.ones(len(at)))
     )
     return totals / (weights + 1)
+
+
+def with_a_farm_often_away(
+    fleet: Fleet, noise_kw: float | None = None, processes: int | None = 1
+) -> tuple[Seen, int, np.ndarray]:
+    """A study in which the largest farm is cut off for eight hours of each day; that farm; and `cut_off`."""
+    largest, rng = int(np.nanmean(fleet.demand_kw, 1).argmax()), np.random.default_rng(0)
+    starts = [24 * day + int(rng.integers(16)) for day in range(fleet.rounds // 24)]
+    cut_off = np.zeros((len(fleet.site_ids), 4 * fleet.rounds), bool)
+    for start in starts:
+        cut_off[largest, 4 * start : 4 * (start + 8)] = True
+    events = tuple(SiteEvent(start + 1, "cut_off", frozenset([fleet.site_ids[largest]]), 8) for start in starts)
+    return eavesdrop_quietly(fleet, processes, Faults(site_events=events), noise_kw), largest, cut_off
