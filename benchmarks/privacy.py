@@ -59,7 +59,9 @@ def print_live(fleet: Fleet, noise_kw: float | None, processes: int | None, seed
         view = LiveView(fleet, seen, seed, carries=carries)
         found = view.compare(farms)
         for label, (meter, summed) in ("mean farm", found.mean(0)), ("largest", found[-1]):
-            print(f"  {name}, {label}: {summed[0]:.0%}, {summed[1]:.0%}; a meter {meter[0]:.0%}, {meter[1]:.0%}")
+            print(
+                f"  {name}, {label}: {summed[0]:.0%}, {summed[1]:.0%}; a meter {meter[0]:.0%}, {meter[1]:.0%}"
+            )
     dated = [view.steps_dated(kw, largest) for kw in (view.sum_kw, view.meter_kw)]
     print(f"  the largest farm's steps that are dated: {dated[0]:.0%}; a meter {dated[1]:.0%}")
     later = LiveView(fleet, seen, seed, cut_off).read_from_later_sums(largest)

@@ -132,7 +132,9 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
     return seen
 
 
-def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS, noise_kw: float | None = None) -> Seen:
+def eavesdrop_quietly(
+    fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS, noise_kw: float | None = None
+) -> Seen:
     """With no check missed or retried. Those move a farm's limits, and so its rewards, more than its draw."""
     with tempfile.TemporaryDirectory() as folder:
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)

@@ -14,8 +14,8 @@ from lowmere.core.limits.reserve import floors_kw
 from lowmere.core.limits.summed import BLOCK
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import NOT_COUNTED, PlainSum, Ranges
-from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.faults import Faults, SiteEvent
+from lowmere.lab.fleet.folder import HISTORY, Fleet
 from tests.secagg.eavesdrop import Seen, eavesdrop_quietly
 from tests.secagg.rebuild import LOAD, Attacker
 
@@ -84,7 +84,9 @@ class LiveView:
         """
         steps, clues = self._from_steps(self.meter_kw), [self.from_sum(farm) for farm in farms]
         pairs = ((steps + clues[at - 1][len(steps) :], clues[at]) for at in range(len(farms)))
-        return np.array([[self.recovered(farm, each) for each in pair] for farm, pair in zip(farms, pairs, strict=True)])
+        return np.array(
+            [[self.recovered(farm, each) for each in pair] for farm, pair in zip(farms, pairs, strict=True)]
+        )
 
     def from_sum(self, farm: int) -> list[np.ndarray]:
         """The same from the live sum; and the farm's own draw, from the steps where it leaves and returns."""
@@ -125,7 +127,12 @@ class LiveView:
         clues = [changes_kw + week_ago_kw, (peaks_kw != 0) * (peaks_kw - live_peaks_kw), peaks_kw != 0]
         clues += [np.convolve(changes_kw + week_ago_kw - live_kw, np.ones(width), "same") for width in (3, 7)]
         # The attacker is given the batteries' total, as if it knew when they are idle.
-        known = [np.ones(len(live_kw)), live_kw, self._others_battery_kw(farm), self._routine(self._load_kw[farm])]
+        known = [
+            np.ones(len(live_kw)),
+            live_kw,
+            self._others_battery_kw(farm),
+            self._routine(self._load_kw[farm]),
+        ]
         known += [np.roll(known[2], WEEK) * (np.arange(len(live_kw)) >= WEEK)]
         return self._explained(self._load_kw[farm], known, clues, is_away & (changes_kw != 0))
 
@@ -139,13 +146,15 @@ class LiveView:
         return [self._explained(true_kw, known, clues, slice(None)) for known in knowns]
 
     def _explained(self, true_kw: np.ndarray, known: list, clues: list, where: np.ndarray | slice) -> float:
-        """The fits see the truth, as no attacker does, but each is scored on days that it was not fitted to."""
+        """The fits see the truth, as no attacker does, but each is scored on the other half of the days."""
         true_kw, is_odd = true_kw[where], (np.arange(self._days * DAY) // DAY % 2 == 1)[where]
 
         def left(rows: list[np.ndarray]) -> float:
             columns = np.array(rows, float).T[where]
             columns /= np.abs(columns).max(0).clip(1e-12)
-            fits = [(np.linalg.lstsq(columns[~days], true_kw[~days], 1e-4)[0], days) for days in (is_odd, ~is_odd)]
+            fits = [
+                (np.linalg.lstsq(columns[~days], true_kw[~days], 1e-4)[0], days) for days in (is_odd, ~is_odd)
+            ]
             return sum(np.square(true_kw[days] - columns[days] @ fit).sum() for fit, days in fits)
 
         return float(1 - left(known + clues) / left(known))
@@ -215,5 +224,7 @@ def with_a_farm_often_away(
     cut_off = np.zeros((len(fleet.site_ids), 4 * fleet.rounds), bool)
     for start in starts:
         cut_off[largest, 4 * start : 4 * (start + 8)] = True
-    events = tuple(SiteEvent(start + 1, "cut_off", frozenset([fleet.site_ids[largest]]), 8) for start in starts)
+    events = tuple(
+        SiteEvent(start + 1, "cut_off", frozenset([fleet.site_ids[largest]]), 8) for start in starts
+    )
     return eavesdrop_quietly(fleet, processes, Faults(site_events=events), noise_kw), largest, cut_off
