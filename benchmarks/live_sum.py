@@ -21,9 +21,12 @@ def main() -> None:
     parser.add_argument("--late", type=float, default=0.05, help="the part of all replies that are late")
     parser.add_argument("--late-s", type=float, nargs=2, default=(1.0, 12.0), help="by between these")
     parser.add_argument("--outages", type=float, default=0.08, help="of a farm in an hour, of 20 s to 2 h")
+    parser.add_argument(
+        "--polled", action="store_true", help="as if no farm got signals: each tick has a poll"
+    )
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    feeder, began_s = Feeder(options.farms, options.seed), time.process_time()
+    feeder, began_s = Feeder(options.farms, options.seed, repeats=not options.polled), time.process_time()
     rng = feeder.rng
     feeder.delay_s = lambda farm, reply: rng.uniform(*options.late_s) if rng.random() < options.late else 0.0
     for _ in range(options.hours * HOUR):

@@ -11,7 +11,7 @@ import numpy as np
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Poll
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Poll, Report
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
@@ -41,26 +41,38 @@ class Farm:
     def restart(self) -> None:
         self.machine = FarmLiveSum(self.card, self.keyring, 0.0, self._read)
         self.machine.entropy = self.feeder.rng.bytes
+        self.machine.can_repeat = lambda uptime_s: self.feeder.repeats
 
     def _read(self, uptime_s: float) -> tuple[float, float] | None:
         kw = self.feeder.kw[self.place]
         return None if math.isnan(kw) else (kw, self.feeder.battery_kw[self.place])
 
     def hear(self, message: LiveToFarm) -> LiveFromFarm | None:
-        if isinstance(message, Poll):
-            self.sent_kw[message.tick] = self.feeder.kw[self.place]
         try:
             reply = self.machine.received(self.feeder.now_s, message)
         except Refusal as refusal:
             self.feeder.refusals.append((self.site_id, str(refusal)))
             return None
-        return reply and self.tamper(reply)
+        return reply and self._said(reply)
+
+    def _said(self, reply: LiveFromFarm) -> LiveFromFarm | None:
+        if isinstance(reply, Report):
+            if reply.ciphers or reply.tick not in self.sent_kw:
+                self.sent_kw[reply.tick] = self.feeder.kw[self.place]
+            if reply.repeats:
+                self.feeder.after(self.machine.repeat_due_s - self.feeder.now_s, self._repeat)
+        return self.tamper(reply)
+
+    def _repeat(self) -> None:
+        if (report := self.machine.repeat(self.feeder.now_s + 1e-3)) and (said := self._said(report)):
+            self.feeder.send(self, said)
 
 
 class Feeder:
     """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact."""
 
-    def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0) -> None:
+    def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0, repeats: bool = True) -> None:
+        self.repeats = repeats  # whether farms send reports unasked
         self.rng, self.now_s, self.fence = np.random.default_rng(seed), START_S, 0
         self.farms = [Farm(self, place) for place in range(count)]
         self.by_id = {farm.site_id: farm for farm in self.farms}

@@ -37,18 +37,44 @@ def not_a_keeper(feeder: Feeder):
     return next(farm for farm in feeder.farms if farm.site_id not in feeder.owner.epochs[0].seats)
 
 
-def test_every_tick_gives_the_exact_sum_of_all_farms_across_epochs():
-    feeder = Feeder()
+@pytest.mark.parametrize("repeats", [False, True])
+def test_every_tick_gives_the_exact_sum_of_all_farms_across_epochs(repeats):
+    feeder = Feeder(repeats=repeats)
     readings = feeder.run(2 * EPOCH_TICKS + 20)
     assert_exact(feeder)
     assert np.diff([each.tick for each in readings]).tolist() == [1] * (2 * EPOCH_TICKS + 19)
     assert not np.any([each.age for each in readings])
     assert (feeder.owner.deals, feeder.refusals) == (3, [])
+    polled = feeder.messages["farm-0000", "Poll"] / len(readings)
+    assert polled < 0.05 if repeats else polled == 1
+
+
+def test_a_farm_whose_poll_was_slow_is_polled_again_and_does_not_stay_late():
+    feeder = Feeder()
+    feeder.run(3.5)
+    farm = not_a_keeper(feeder)
+    farm.machine.repeat_due_s += 4
+    feeder.after(farm.machine.repeat_due_s - feeder.now_s, farm._repeat)
+    assert [each.age[farm.place] for each in feeder.run(4)] == [1, 0, 0, 0]
+
+
+def test_reports_that_beat_the_owners_timer_count_but_cannot_speed_the_ticks_up():
+    feeder = Feeder()
+    feeder.run(3.5)
+    farm = not_a_keeper(feeder)
+    for tick in range(1, 41):
+        early = Report(feeder.owner.tick + tick, {}, 0)
+        for lead_s in 3.0, 0.25:
+            feeder.after(10 * tick - 4.8 - lead_s, lambda early=early: feeder.send(farm, early))
+    readings = feeder.run(40)
+    assert len(readings) == 40 and not np.any([each.age for each in readings])
+    assert readings[-1].taken_s - readings[0].taken_s == pytest.approx(390, abs=0.01)
+    assert_exact(feeder)
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_sums_are_exact_under_reboots_reconnections_repeated_deals_and_late_messages(seed):
-    feeder = Feeder(24, seed)
+    feeder = Feeder(24, seed, repeats=seed > 0)
     rng, feeder.log = feeder.rng, []
     feeder.delay_s = lambda farm, reply: rng.uniform(1, 12) if rng.random() < 0.05 else 0.0
     for _ in range(500):

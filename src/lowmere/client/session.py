@@ -80,6 +80,7 @@ class Session:
         self._report: messages.HealthReport | None = None
         self._report_is_due = asyncio.Event()
         self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
+        self._connection: Connection | None = None  # to `owner`
         self._has_hung_up = False  # since it last dialled
         self._first_patience_s = patience_s
 
@@ -88,6 +89,12 @@ class Session:
         if report != self._report:
             self._report = report
             self._report_is_due.set()
+
+    async def send(self, message: messages.FromFarm) -> None:
+        """Send the owner a message that answers nothing. With no connection, it is dropped."""
+        with contextlib.suppress(OSError):  # The listener hears of it too.
+            if self._connection:
+                await self._connection.send(message)
 
     def hang_up(self) -> None:
         """Take nothing more from the present connection, and make another."""
@@ -175,7 +182,7 @@ class Session:
             if not isinstance(answer, messages.Welcome) or self._has_hung_up:
                 return False
             deadline.reschedule(None)
-            self._deadline = deadline
+            self._deadline, self._connection = deadline, connection
             self.owner = self._lost = address
             self._failures = self._timeouts = 0
             self._take_welcome(answer)
@@ -184,7 +191,7 @@ class Session:
             try:
                 await self._listen(connection)
             finally:
-                self._deadline = None
+                self._deadline = self._connection = None
                 watch.cancel()
                 reporting.cancel()
 

@@ -56,6 +56,7 @@ class FarmApp:
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
                 link = self.round_client.link
                 tasks.create_task(link.run())
+                tasks.create_task(self.round_client.keep_repeating())
                 tasks.create_task(keep_renewed(self._config.tls, self._tls, link.addresses, self._renewal))
                 tasks.create_task(KeyRotator(self._config, self.round_client, self._tls).run())
                 tasks.create_task(self.loop.run())

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -37,6 +38,7 @@ from lowmere.core.protocol.messages import (
     ToFarm,
 )
 from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import Refusal
 from lowmere.farm.config import FarmConfig
@@ -130,6 +132,19 @@ class RoundClient:
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
         trouble = f"{self.skew_s:+.0f} s from the coordinator's" if self.clock_is_wrong else ""
         return self.machine.battery.turn(self.moment(), sample, trouble)
+
+    async def keep_repeating(self) -> NoReturn:
+        """Send the live sum's reports unasked, which saves a poll a tick. Without this task, each is polled.
+
+        It does so only while signals come, since otherwise polls are all that shows the owner to be alive.
+        """
+        live, clock = self.machine.live, self._clock
+        live.can_repeat = lambda uptime_s: self.machine.battery.fresh_signal(uptime_s) is not None
+        while True:
+            # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
+            await asyncio.sleep(min(live.repeat_due_s - clock.uptime_s(), TICK_S))
+            if report := live.repeat(clock.uptime_s()):
+                await self.link.send(report)
 
     def hello(self, lost: str | None) -> Hello:
         """The first message on a connection. `lost` is the owner that it has just lost."""

@@ -1,4 +1,4 @@
-"""A farm's side of the live sum, as a pure machine. It saves nothing, and has no timer."""
+"""A farm's side of the live sum, as a pure machine. It saves nothing."""
 
 import hashlib
 import math
@@ -29,6 +29,7 @@ from lowmere.core.secagg.live.keeper import Keeper
 from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
 from lowmere.core.secagg.live.values import (
     NOISE_WORDS,
+    TICK_S,
     Quantity,
     Ranges,
     ages_at,
@@ -43,6 +44,8 @@ from lowmere.core.secagg.masks import Keyring, Refusal
 from lowmere.core.secagg.proof import warm_up_proofs
 from lowmere.core.secagg.ranges import Integers
 
+# Reports that a farm may send unasked after a poll. With their acks, polls at every tick cost 38 MB a month.
+MOST_REPEATS = 30
 _MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
 
 T = TypeVar("T")
@@ -61,6 +64,10 @@ class FarmLiveSum:
         """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
         self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
         self.entropy: Entropy = os.urandom
+        # Whether, at an uptime, it may promise its next report. Whoever sets this must call `repeat` in time.
+        self.can_repeat: Callable[[float], bool] = lambda uptime_s: False
+        self.repeat_due_s = math.inf  # the uptime of the report that it has promised
+        self._polled = self._repeats = 0  # the last poll's tick, and the reports since
         # The seam for faults. Each is given an honest value, and returns the one that is used.
         self.kw_hook: Callable[[Quantity, float], float] | None = None
         self.level_hook: Callable[[int], int] | None = None
@@ -71,7 +78,8 @@ class FarmLiveSum:
         self._begun: set[bytes] = set()  # the digests of all that it has kept under this nonce
 
     def ready(self) -> Ready:
-        """What it tells an owner on connecting."""
+        """What it tells an owner on connecting. A promise that it made to the last one ends."""
+        self.repeat_due_s = math.inf
         self._nonce = self._nonce or self.entropy(NONCE_BYTES)
         return Ready(self._nonce, tuple(name for name, _ in self._stocks.values()))
 
@@ -79,7 +87,11 @@ class FarmLiveSum:
         """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
         match message:
             case Poll():
-                return self._report(uptime_s, message)
+                for held in self._stocks, self._kept:
+                    for epoch in held.keys() - message.epochs:
+                        del held[epoch]
+                self._polled, self._repeats, self.repeat_due_s = message.tick, 0, uptime_s
+                return self._report(uptime_s, message.tick)
             case Deal():
                 return self._stock(message)
             case StockQuery():
@@ -91,6 +103,13 @@ class FarmLiveSum:
                 return TickAnswer(message.entry.tick, self._kept[message.epoch][0].answer(message.entry))
         return None
 
+    def repeat(self, uptime_s: float) -> Report | None:
+        """The report that it has promised, once that is due."""
+        if uptime_s < self.repeat_due_s:
+            return None
+        self._repeats += 1
+        return self._report(uptime_s, self._polled + self._repeats)
+
     def _stock(self, deal: Deal) -> Stock:
         self._check_noise(deal.terms)
         pads = Pads(deal.terms, deal.range, self.entropy)
@@ -100,21 +119,20 @@ class FarmLiveSum:
         _put(self._stocks, deal.terms.epoch, (shared.name, pads), MAX_EPOCHS)
         return Stock(deal.terms.epoch, shared)
 
-    def _report(self, uptime_s: float, poll: Poll) -> Report:
-        for held in self._stocks, self._kept:
-            for epoch in held.keys() - poll.epochs:
-                del held[epoch]
+    def _report(self, uptime_s: float, tick: int) -> Report:
+        repeats = self._repeats < MOST_REPEATS and self.can_repeat(uptime_s)
+        self.repeat_due_s = self.repeat_due_s + TICK_S if repeats else math.inf
         sample, ciphers, beyond = self.read_kw(uptime_s), {}, 0
         if not sample:
-            return Report(poll.tick, {}, 0)
+            return Report(tick, {}, 0, repeats)
         for name, pads in self._stocks.values():
             quantity = pads.terms.quantity
             kw = self.kw_hook(quantity, sample[quantity]) if self.kw_hook else sample[quantity]
-            if pads.can_report(poll.tick) and math.isfinite(kw):
-                level = pads.level(poll.tick, kw)
-                ciphers[name] = pads.spend(poll.tick, self.level_hook(level) if self.level_hook else level)
+            if pads.can_report(tick) and math.isfinite(kw):
+                level = pads.level(tick, kw)
+                ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
                 beyond = steps_beyond(float(kw), pads.range.high_kw) if quantity == Quantity.DRAW else 0
-        return Report(poll.tick, ciphers, beyond)
+        return Report(tick, ciphers, beyond, repeats)
 
     def _sketch(self, query: StockQuery) -> StockSketch:
         """A query that is repeated after a reconnection gets the same answer."""
@@ -131,8 +149,8 @@ class FarmLiveSum:
         """Begin to keep an epoch. Beginning one twice would allow more challenges, which open the pads."""
         self._check_noise(terms)
         if len(self._begun) >= _MOST_ENDED:
-            self._nonce, self._begun = b"", set()
-        keeper = Keeper(self.keyring, terms, Seat(self.card, self.ready().nonce))
+            self._nonce, self._begun = self.entropy(NONCE_BYTES), set()
+        keeper = Keeper(self.keyring, terms, Seat(self.card, self._nonce))
         if keeper.digest in self._begun:
             raise Refusal(f"epoch {terms.epoch} has ended")
         self._begun.add(keeper.digest)

@@ -4,7 +4,7 @@
     once an epoch    Deal -> Stock                    each farm, and again after it restarts
                      StockQuery -> StockSketch        the keepers, for each batch of stocks
                      PassedSeeds                      a keeper that a farm gave no seed
-    every tick       Poll -> Report                   each farm
+    every tick       Poll -> Report                   each farm; one that promised a report gets no poll
                      TickEntry -> TickAnswer          the keepers
 
 Those of every tick have tags of one letter, since a byte a tick is 0.26 MB a month.
@@ -80,11 +80,12 @@ class Poll(Message, frozen=True, tag="P"):
 
 
 class Report(Message, frozen=True, tag="R"):
-    """A farm's answer to `Poll`. With no sound reading it has no cipher."""
+    """A farm's value for one tick. With no sound reading it has no cipher."""
 
     tick: Tick
     ciphers: Annotated[dict[StockName, Cipher], Meta(max_length=MAX_EPOCHS)]
     beyond: Annotated[int, Meta(ge=0, le=BEYOND_STEPS)]  # load beyond its connection: see `steps_beyond`
+    repeats: bool = False  # It will send the next tick's report unasked.
 
 
 class TickEntry(Message, frozen=True, tag="E"):

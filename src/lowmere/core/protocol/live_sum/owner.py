@@ -25,6 +25,7 @@ from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Sum
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
+EARLY_S = 0.25  # by which a promised report may beat our own timer
 GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
 RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
 OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
@@ -51,6 +52,8 @@ class OwnerLiveSum:
         self._present: dict[str, Seat] = {}
         self._heard: dict[str, int] = {}  # the tick in which each of those last connected or reported
         self._awaited: set[str] = set()  # in this tick
+        self._promised: set[str] = set()  # They reported in time, and will send the next report unasked.
+        self._named: tuple[int, ...] = ()  # the epochs in the last poll; none if every farm must get the next
         # The last keepers to be unreliable. If all were remembered, farms that force deals could go through
         # the feeder until two of their own shared a group.
         self._passed_over: deque[str] = deque(maxlen=_KEEPERS)
@@ -84,6 +87,7 @@ class OwnerLiveSum:
     def joined(self, now_s: float, card: SignedMaskKey, ready: Ready) -> None:
         """A farm has connected."""
         self._present[card.site_id], self._heard[card.site_id] = Seat(card, ready.nonce), self.tick
+        self._promised.discard(card.site_id)
         for epoch in self.epochs:
             epoch.greet(card.site_id, ready)
         self._consider_deal(now_s)
@@ -102,12 +106,17 @@ class OwnerLiveSum:
         """
         if site_id not in self._present:
             return None
+        is_next = isinstance(message, Report) and message.tick == self.tick + 1
+        if is_next and self.epochs and now_s >= self._poll_due_s - EARLY_S:
+            self._poll(now_s)
         match message:
             case Report() if message.tick <= self.tick:
                 self._heard[site_id] = max(self._heard[site_id], message.tick)
                 for epoch in self.epochs:
                     epoch.add_report(site_id, message)
                 if message.tick == self.tick:
+                    if message.repeats and now_s <= self._polled_s + REPORT_WAIT_S:
+                        self._promised.add(site_id)
                     self._stop_awaiting(now_s, site_id)
             case TickAnswer() if self.epochs and now_s < self._polled_s + TICK_S:
                 return self.epochs[0].add_answer(site_id, message)
@@ -120,8 +129,8 @@ class OwnerLiveSum:
 
     def advance(self, now_s: float) -> None:
         """Do whatever is due."""
-        if self._poll_due_s > now_s + TICK_S:  # The clock was set back.
-            self._poll_due_s = now_s
+        if self._poll_due_s > now_s + TICK_S + EARLY_S:  # The clock was set back.
+            self._poll_due_s, self._named = now_s, ()
         for epoch in self.epochs:
             if now_s >= epoch.batch_due_s:
                 epoch.check_batch()
@@ -138,16 +147,21 @@ class OwnerLiveSum:
         """Poll early when stocks have passed after a failure, since every grant is about to lapse."""
         if self._is_urgent and epoch is self.epochs[-1] and (farms := epoch.farms) >= MIN_SUM:
             wait_s = 0.0 if farms >= len(self._answering()) else 2 * BATCH_WAIT_S
-            self._poll_due_s = min(self._poll_due_s, now_s + wait_s)
+            self._poll_due_s, self._named = min(self._poll_due_s, now_s + wait_s), ()
             self.advance(now_s)
 
     def _poll(self, now_s: float) -> None:
-        self._count_ticks(now_s)
+        """Begin a tick. A farm that promised a report is polled only if the epochs or the timing changed."""
+        last, named = self.tick, tuple(epoch.terms.epoch for epoch in self.epochs)
+        self._count_ticks(max(now_s, self._poll_due_s))
+        promised = self._promised if (self.tick, named) == (last + 1, self._named) else set()
+        is_late = now_s > self._poll_due_s - TICK_S + EARLY_S  # So would the reports be that it sets off.
+        self._named, self._promised = () if is_late else named, set()
         self._is_urgent = self._is_urgent and self.epochs[-1].farms < MIN_SUM
         for epoch in self.epochs:
             epoch.end_tick()
         self._polled_s, self._close_due_s, self._awaited = now_s, now_s + REPORT_WAIT_S, set(self._present)
-        self._send(list(self._present), Poll(self.tick, tuple(epoch.terms.epoch for epoch in self.epochs)))
+        self._send([site_id for site_id in self._present if site_id not in promised], Poll(self.tick, named))
 
     def _count_ticks(self, now_s: float) -> None:
         """Count every tick that has become due, so that a report's age stays true across a pause."""
