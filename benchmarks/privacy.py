@@ -13,7 +13,7 @@ from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.secagg.eavesdrop import Seen, eavesdrop, eavesdrop_quietly, set_noise
-from tests.secagg.live_attacks import LiveView, with_a_farm_often_away
+from tests.secagg.live_attacks import LiveView
 from tests.secagg.rebuild import Attacker
 
 ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids")
@@ -50,8 +50,7 @@ def print_hours_from_scalars(fleet: Fleet, seen: Seen) -> None:
     print(f"  one price's hours, from scalars: median {np.median(found):.1%}, most {max(found):.1%}")
 
 
-def print_live(fleet: Fleet, noise_kw: float | None, processes: int | None, seed: int) -> None:
-    seen, largest, cut_off = with_a_farm_often_away(fleet, noise_kw, processes)
+def print_live(fleet: Fleet, seen: Seen, seed: int) -> None:
     by_size = np.argsort(np.nanmean(fleet.demand_kw, 1))
     farms = by_size[np.linspace(0, len(by_size) - 1, min(len(by_size), 20)).astype(int)]
     print(f"\n{len(by_size)} farms. Each pair is of all the variance, and of that from day to day")
@@ -62,10 +61,8 @@ def print_live(fleet: Fleet, noise_kw: float | None, processes: int | None, seed
             print(
                 f"  {name}, {label}: {summed[0]:.0%}, {summed[1]:.0%}; a meter {meter[0]:.0%}, {meter[1]:.0%}"
             )
-    dated = [view.steps_dated(kw, largest) for kw in (view.sum_kw, view.meter_kw)]
+    dated = [view.steps_dated(kw, by_size[-1]) for kw in (view.sum_kw, view.meter_kw)]
     print(f"  the largest farm's steps that are dated: {dated[0]:.0%}; a meter {dated[1]:.0%}")
-    later = LiveView(fleet, seen, seed, cut_off).read_from_later_sums(largest)
-    print(f"  its load while away, from later hourly sums: {later:.0%}", flush=True)
 
 
 def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
@@ -93,12 +90,13 @@ def main() -> None:
     print("Variance of a farm's readings recovered, of what public facts leave")
     for farms in options.farms:
         fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
+        quiet = eavesdrop_quietly(fleet, options.processes, options.noise_kw)
         if options.only != "hourly":
-            print_live(fleet, options.noise_kw, options.processes, options.seed)
+            print_live(fleet, quiet, options.seed)
         if options.only != "live":
             seen = eavesdrop(fleet, options.noise_kw, options.processes)
             print_attacks(fleet, seen)
-            print_hours_from_scalars(fleet, eavesdrop_quietly(fleet, options.processes))
+            print_hours_from_scalars(fleet, quiet)
             if options.cost_days:
                 shorter = generate(farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed)
                 print_cost(shorter, seen.noise_kw, options.processes)

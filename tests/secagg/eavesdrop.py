@@ -21,7 +21,7 @@ from lowmere.core.secagg.keeper import LockedTotal
 from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
 from lowmere.core.secagg.proof import add_levels
 from lowmere.core.secagg.ranges import from_total, lows_and_steps
-from lowmere.lab.fleet.faults import NO_FAULTS, Faults, SiteEvent
+from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
 
@@ -132,12 +132,10 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
     return seen
 
 
-def eavesdrop_quietly(
-    fleet: Fleet, processes: int | None = None, faults: Faults = NO_FAULTS, noise_kw: float | None = None
-) -> Seen:
+def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, noise_kw: float | None = None) -> Seen:
     """With no check missed or retried. Those move a farm's limits, and so its rewards, more than its draw."""
     with tempfile.TemporaryDirectory() as folder:
-        study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
+        study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
         seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 14), np.nan))

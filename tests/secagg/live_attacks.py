@@ -8,16 +8,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import floors_kw
-from lowmere.core.limits.summed import BLOCK
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import NOT_COUNTED, PlainSum, Ranges
-from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from tests.secagg.eavesdrop import Seen, eavesdrop_quietly
-from tests.secagg.rebuild import LOAD, Attacker
+from tests.secagg.eavesdrop import Seen
 
 PER = 90  # ticks in an interval
 HOUR = 4 * PER
@@ -27,10 +23,8 @@ LATE, OUTAGES_AN_HOUR, SWITCHED = 0.05, 0.08, 0.4
 class LiveView:
     """One feeder's every tick: the truth, the meter, and what the live sum gave."""
 
-    def __init__(
-        self, fleet: Fleet, seen: Seen, seed: int = 0, cut_off: np.ndarray | None = None, carries: bool = True
-    ) -> None:
-        """`cut_off` is farm x interval, for longer absences. Without `carries`, late farms are dropped."""
+    def __init__(self, fleet: Fleet, seen: Seen, seed: int = 0, carries: bool = True) -> None:
+        """Without `carries`, a late farm is dropped from the sum."""
         rng, (count, intervals) = np.random.default_rng(seed), seen.battery_kw.shape
         demand_kw, solar_kw = (
             np.nan_to_num(kw[:, HISTORY:][:, :intervals]) for kw in (fleet.demand_kw, fleet.solar_kw)
@@ -49,8 +43,6 @@ class LiveView:
         is_lost = rng.random(kw.shape, np.float32) < LATE
         for tick, farm in np.argwhere(rng.random(kw.shape, np.float32) < OUTAGES_AN_HOUR / HOUR):
             is_lost[tick : tick + int(2 * 360 ** rng.random()), farm] = True
-        if cut_off is not None:
-            is_lost |= cut_off.T.repeat(PER, 0)
         kw[is_lost] = np.nan
         self.sum_kw, self.ages = self._sums(kw, rng, carries)
         self._size_kw = demand_kw.mean(1)
@@ -105,37 +97,6 @@ class LiveView:
             clues += [_smoothed(at, own_kw - usual_kw[at % DAY], self._days * DAY, each) for each in (0.5, 3)]
         return clues
 
-    def read_from_later_sums(self, farm: int) -> float:
-        """Of the variance from day to day of a farm's load while it is away, the part that can be read.
-
-        It is missing from the live sum, but in the hourly sums that follow. So take the difference.
-        """
-        seen, live_kw = self._seen, self._quarters(self._mended_kw(but=farm))
-        is_away = self._quarters(self.ages[:, farm] == NOT_COUNTED) == 1
-        rounds, is_whole, sums_kw = np.array(seen.rounds), np.all(seen.sets, 1), np.array(seen.sums_kw)
-        # A slot's mean over the week changes once a day, by a seventh of its new reading less the oldest.
-        changes_kw = np.zeros(len(live_kw))
-        for hour in range(len(live_kw) // 4):
-            before, after = (is_whole & (rounds > hour - n) & (rounds <= hour - n + 24) for n in (24, 0))
-            if before.any() and after.any():
-                moved_kw = sums_kw[after, LOAD].mean(0) - sums_kw[before, LOAD].mean(0)
-                changes_kw[4 * hour : 4 * hour + 4] = 7 * moved_kw.reshape(24, 4)[hour % 24]
-        history_kw = np.nansum((self._fleet.demand_kw - self._fleet.solar_kw)[:, :HISTORY], 0)
-        week_ago_kw = np.r_[history_kw, live_kw][HISTORY - WEEK :][: len(live_kw)]
-        peaks_kw = np.nan_to_num(Attacker(self._fleet, seen).from_days(farm)[-1])
-        live_peaks_kw = live_kw.reshape(-1, BLOCK).max(1).repeat(BLOCK)
-        clues = [changes_kw + week_ago_kw, (peaks_kw != 0) * (peaks_kw - live_peaks_kw), peaks_kw != 0]
-        clues += [np.convolve(changes_kw + week_ago_kw - live_kw, np.ones(width), "same") for width in (3, 7)]
-        # The attacker is given the batteries' total, as if it knew when they are idle.
-        known = [
-            np.ones(len(live_kw)),
-            live_kw,
-            self._others_battery_kw(farm),
-            self._routine(self._load_kw[farm]),
-        ]
-        known += [np.roll(known[2], WEEK) * (np.arange(len(live_kw)) >= WEEK)]
-        return self._explained(self._load_kw[farm], known, clues, is_away & (changes_kw != 0))
-
     def recovered(self, farm: int, clues: list[np.ndarray]) -> list[float]:
         """Of the variance of the farm's draw that the feeder's totals leave, the part that the clues explain.
 
@@ -143,14 +104,14 @@ class LiveView:
         """
         true_kw = self.draw_kw[farm]
         knowns = self._public, [*self._public, self._routine(true_kw)]
-        return [self._explained(true_kw, known, clues, slice(None)) for known in knowns]
+        return [self._explained(true_kw, known, clues) for known in knowns]
 
-    def _explained(self, true_kw: np.ndarray, known: list, clues: list, where: np.ndarray | slice) -> float:
+    def _explained(self, true_kw: np.ndarray, known: list, clues: list) -> float:
         """The fits see the truth, as no attacker does, but each is scored on the other half of the days."""
-        true_kw, is_odd = true_kw[where], (np.arange(self._days * DAY) // DAY % 2 == 1)[where]
+        is_odd = np.arange(self._days * DAY) // DAY % 2 == 1
 
         def left(rows: list[np.ndarray]) -> float:
-            columns = np.array(rows, float).T[where]
+            columns = np.array(rows, float).T
             columns /= np.abs(columns).max(0).clip(1e-12)
             fits = [
                 (np.linalg.lstsq(columns[~days], true_kw[~days], 1e-4)[0], days) for days in (is_odd, ~is_odd)
@@ -158,9 +119,6 @@ class LiveView:
             return sum(np.square(true_kw[days] - columns[days] @ fit).sum() for fit, days in fits)
 
         return float(1 - left(known + clues) / left(known))
-
-    def _others_battery_kw(self, farm: int) -> np.ndarray:
-        return np.delete(self._seen.battery_kw, farm, 0).sum(0)
 
     def steps_dated(self, total_kw: np.ndarray, farm: int) -> float:
         """Of as many guesses as the farm's load has steps, the part that are right to a tick."""
@@ -191,9 +149,6 @@ class LiveView:
             *map(self._routine, rows),
         ]
 
-    def _quarters(self, values: np.ndarray) -> np.ndarray:
-        return values.reshape(-1, PER).mean(1)
-
     def _routine(self, values: np.ndarray) -> np.ndarray:
         return np.tile(values.reshape(-1, DAY).mean(0), self._days)
 
@@ -213,18 +168,3 @@ def _smoothed(at: np.ndarray, values: np.ndarray, length: int, spread: float) ->
         for each in (values, np.ones(len(at)))
     )
     return totals / (weights + 1)
-
-
-def with_a_farm_often_away(
-    fleet: Fleet, noise_kw: float | None = None, processes: int | None = 1
-) -> tuple[Seen, int, np.ndarray]:
-    """A study in which the largest farm is cut off for eight hours of each day; that farm; and `cut_off`."""
-    largest, rng = int(np.nanmean(fleet.demand_kw, 1).argmax()), np.random.default_rng(0)
-    starts = [24 * day + int(rng.integers(16)) for day in range(fleet.rounds // 24)]
-    cut_off = np.zeros((len(fleet.site_ids), 4 * fleet.rounds), bool)
-    for start in starts:
-        cut_off[largest, 4 * start : 4 * (start + 8)] = True
-    events = tuple(
-        SiteEvent(start + 1, "cut_off", frozenset([fleet.site_ids[largest]]), 8) for start in starts
-    )
-    return eavesdrop_quietly(fleet, processes, Faults(site_events=events), noise_kw), largest, cut_off
