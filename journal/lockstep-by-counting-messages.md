@@ -1,0 +1,60 @@
+# A lockstep that counts messages
+
+**Problem.** `lowmere simulate` stepped only metered feeders, and its lockstep knew their protocol: it asked the owner for its last
+signal, and farm hosts waited for that signal. With the closed loop every feeder has a tick every 10 s, and a tick is now a conversation:
+poll, reports, entry, keepers' answers, signal, and now and then a deal, stocks, a query and sketches. The owner also has timers inside a tick.
+Simulated time must not move on while any of that is on its way, or a slow process would look like a late farm.
+
+All figures are from one 32-core virtual machine that others were using, with a load of 30 to 60. They are single runs.
+
+## When is a tick over?
+
+| option | |
+|---|---|
+| Teach the runner the protocol: wait for n reports, nine answers and a signal | Not built. It needs the fewest round trips, about three, but it is a second copy of the protocol's rules, with every fault as a special case |
+| A ping on every farm's connection, as a barrier | Not built. It adds two messages to a farm's three, and messages are the cost |
+| Ask each process to drain its sockets, until none has work | Not built. It is sound only on loopback, where a write has arrived when it returns |
+| **Count messages on each connection, at both ends** | Kept. Owner and farms take turns until each has received all that the other has sent. Then the clock moves to the owner's next timer |
+
+Counting takes eight or nine round trips a tick, and the runner's share of the CPU is 9% at 24 farms and 2% at 300. It was written and run
+against the old protocol, before the live sum existed, and needed no change for it but more turns of the event loop before a worker answers.
+The production code gains two counters and a callback in `PeerSocket`. It must keep two rules: time the live path by the `Clock`, and handle a
+live message without a thread or the store.
+
+A count belongs to one connection, and a farm may reconnect between the count and the wait. Connections have no name that both ends know. So an
+end does not wait on a connection that is newer than its own last answer. That can let one tick pass early for that farm, just after it has connected.
+
+**Wrong guess.** At first every worker got only one heartbeat to answer while any feeder was in trouble, as before. But a new owner of many farms
+is busy with their stocks just then, and would have been taken for gone. The wait now goes by whether the worker's own replica has a fault.
+
+## What a poll is answered with
+
+A simulated farm samples once in 10 s, but a real one lets no sample older than 5 s into the sum, and polls are not aligned with the steps.
+Raising that limit to 10 s would have the owner count an increment as shown in a sample that was taken before it. So late in a step the farm
+reports its present draw, as a real farm's fresh sample would. Early in the step it reports the step's sample, as in a study.
+
+A farm that is away for two minutes has its live messages delayed, and not dropped: TCP loses no `Deal`, and old polls and signals do arrive late.
+
+## Speed
+
+| one simulated hour | real time | farm hosts' CPU | owner's | runner's | etcd's |
+|---|---|---|---|---|---|
+| the old protocol in this lockstep: 24 farms, two meters, 5 s steps, 2 cores | 10.4 to 11.2 s | 7.3 s | 2.3 s | 1.7 s | 2.8 s |
+| the closed loop: 24 farms, no meter, one host, 4 cores | 5.7 to 6.6 s | 4.6 s | 2.5 s | 0.9 s | 1.8 s |
+| the same, 300 farms in three hosts | 25 s | 46 s | 12 s | 1.7 s | 7 s |
+
+At 300 farms a tick costs a farm 425 µs, and the owner 110 µs for each farm. The floor is far lower. A bare send on loopback takes 7.9 µs here and a
+receive 6.5 µs, so the three messages need 22 µs at each end, and the compiled control step 7 µs. The rest is spread thin:
+
+- A third of a host's time is the controller's Python around that step. Its parts add up to 35 µs when timed in a loop, and to about 100 µs in a run, where caches are cold.
+  No single one is worth over 4% of the host.
+- Most of the remainder is TLS, WebSocket framing and the event loop. Two fifths of the owner's time is in its two writes to each farm.
+
+So a large gain needs a leaner transport, or relays, and belongs with the work on those. Stepping a host's farms in one compiled call, as a study does,
+would save a third, and would bypass the controller that the simulation is there to run.
+
+**Bytecode.** uv compiles none, and with `PYTHONDONTWRITEBYTECODE` set no import ever saved any. Importing a replica took 2.9 s of CPU, 2.1 s with
+the project's own modules compiled, and 1.4 s with the libraries too. A run starts 14 such processes, and four more after each kill. `make setup` now compiles both.
+
+**Compiling in mid-round.** One array in another layout had made every farm compile in its first check. Farm hosts and workers now log any function that
+numba compiles or loads after their warm-up, and every cluster test fails on such a line. It found three at once: that one, and two in the new owner's first tick.
