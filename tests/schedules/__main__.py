@@ -14,9 +14,8 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     # These two are off by default, since each replaces the plain schedules. Use --live after a change to the
-    # signal: 21 of its first 1,000 schedules failed, over an overtaken signal
-    # (journal/checking-the-live-signal.md).
-    parser.add_argument("--live", action="store_true", help="schedules of a metered feeder's live signal")
+    # live loop: it found two bugs in its first 300 (journal/checking-the-closed-loop.md).
+    parser.add_argument("--live", action="store_true", help="schedules of the live sum, signal and grants")
     # Use --hostile after a change to the secure sum: it found one bug in its first 300
     # (journal/checking-the-proved-sum.md).
     parser.add_argument("--hostile", action="store_true", help="with a hostile farm, and prying questions")
