@@ -20,4 +20,3 @@ fallback allowance, and those of the hourly round leave out the live sum.
 | schedules: a withdrawal is ignored | no withdrawals | a cut is ignored |
 | `test_a_battery_that_ignores_its_ceiling_is_caught` | limits are judged by step | it falsifies the steps too |
 | `test_a_metered_run_shows_its_meter_and_counts_its_cycling`: the plot of the level | | the plot of the grants |
-| 300 live schedules in the test | each now runs batteries and the live sum | 200 |

@@ -18,7 +18,7 @@ from tests.schedules.sweep import attempt, sweep
 
 QUICK_SEEDS = 20
 SURE_SEEDS = 100  # These run however slow the machine is.
-LIVE_SEEDS = 200
+LIVE_SEEDS = 300
 MORE_S = 50
 
 
