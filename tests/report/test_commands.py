@@ -135,24 +135,26 @@ def test_headroom_is_counted_only_where_it_was_measured():
     assert got == MeterTotals(0.75, 1.04, 1, 0.625, 0.75, 12.5, 0.05)
 
 
-def test_with_no_meter_the_report_says_that_the_draw_is_not_measured(tmp_path):
-    run = study(tmp_path, (False,), rounds=1)
-    assert "Draw not measured" in lowmere("report", run)
-    assert "Measured draw" not in (run / "report.html").read_text()
+def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(tmp_path):
+    run = study(tmp_path, (False,), rounds=24)
+    assert "On 1 feeder with no meter, this is the farms' live sum" in lowmere("report", run)
+    assert "Guard against one false draw" in (run / "report.html").read_text()
+    found = examine(read_run(run))
+    lifted_kw = found.lowmere.draw_kw + found.reserves_kw["floors_kw"]
+    assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
+    assert 0 < found.meters_worth < found.lowmere.optimum.sum()
 
 
 @pytest.mark.slow
 def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
-    # When a meter stops in the cheap hours, batteries give back what they have just charged beyond firm.
     faults = Faults(meter_events=tuple(MeterEvent(round, "silent") for round in range(2, 25, 2)))
     run = study(tmp_path, (True, False), 24, faults)
     found, summary = examine(read_run(run)), json.loads((run / "run.json").read_text())["summary"]
     assert found.run.cycled_kw.any()
     saving = found.lowmere.saving_by_farm.sum()
     assert found.accounts.savings(found.run.battery_kw).sum() > saving == pytest.approx(summary["saving"])
-    metered_kw, unmetered_kw = found.run.measured.draw_kw
+    metered_kw = found.run.measured.draw_kw[0]
     assert metered_kw == pytest.approx(found.lowmere.draw_kw[0], abs=0.05 * found.accounts.cap_kw[0, 0])
-    assert np.isnan(unmetered_kw).all()
 
     table = pq.read_table(run / "signal.parquet")
     rows = [row | {"measured_kw": 0.0} for row in table.to_pylist()]
@@ -160,9 +162,9 @@ def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
     pq.write_table(pa.Table.from_pylist(rows, table.schema), run / "signal.parquet")
     printed = lowmere("report", run)
     assert "Peak 125.0% of the cap. 1 interval over the cap." in printed
-    assert "0.25 of 24 hours had no readings. The draw of 1 feeder is not measured." in printed
+    assert "0.25 of 48 hours had no readings." in printed
     page = (run / "report.html").read_text()
-    assert 'aria-label="Measured draw on' in page
+    assert 'aria-label="Measured draw on' in page and 'aria-label="What the live signal granted"' in page
 
 
 def test_a_run_is_not_scored_on_a_fleet_that_has_changed_since(tmp_path):

@@ -115,7 +115,7 @@ def test_the_report_lists_the_faults_of_replicas_farms_and_meters(run):
 
 def with_reserves(run, guard_kw: float) -> None:
     times = [time_at(first_interval_of(FLEET, 1) + each) for each in range(4 * ROUNDS)]
-    figures = {"measured_kw": 100.0, "cut": 0.1, "reserve_guard_kw": guard_kw, "reserve_losses_kw": 6.0}
+    figures = {"measured_kw": 100.0, "cut": 0.1, "reserve_guard_kw": guard_kw, "reserve_absent_kw": 6.0}
     rows = [{"feeder_id": FEEDER.feeder_id, "time": time, **figures} for time in times]
     pq.write_table(pa.Table.from_pylist(rows), run / SIGNAL)
 
@@ -124,8 +124,9 @@ def test_the_report_gives_each_reserve_and_what_meters_would_be_worth(run):
     with_reserves(run, 60.0)
     small = examine(read_run(run))
     html = page(small, "run")
-    assert f"can hide</td><td>60</td><td>60</td><td>{60 / FEEDER.cap_kw:.1%}</td>" in html
-    assert "<td>All reserves</td><td>66</td>" in html and "a year</b>" in html
+    assert f"one false draw</td><td>60</td><td>60</td><td>{60 / FEEDER.cap_kw:.1%}</td>" in html
+    assert f"<td>All reserves</td><td>{66 + small.reserves_kw['floors_kw'].mean():.0f}</td>" in html
+    assert "a year</b>" in html
 
     with_reserves(run, FEEDER.cap_kw)
     assert examine(read_run(run)).meters_worth >= small.meters_worth >= 0

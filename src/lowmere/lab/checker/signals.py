@@ -17,6 +17,7 @@ from msgspec.structs import astuple
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.versions import listed_keys, verifies
 from lowmere.lab.run.history import OwnerSeen, SignalSeen
@@ -90,7 +91,7 @@ class GrantBound:
     """An upper bound on one farm's grant, from the valid signals and pongs that it has heard since it booted.
 
         base  = the battery's power less the cut, and at most what the owner can have counted for it:
-                its power at a sample since the reading, plus the increments issued too late to show in that
+                its power just after the reading, plus the increments issued too late to show in that
         grant = max(0, base + increment * its kW), or its discharge and more
 
     A farm must take the newest signal of the owner that sent its last pong. It may take any other until that
@@ -161,14 +162,18 @@ class GrantBound:
         return max(base_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
 
     def _counted_kw(self, heard: _Heard) -> float:
-        read_s, response_s = heard.issued_s - heard.signal.reading_age_s, heard.signal.response_s
-        earlier = [each for each in self._increments if read_s - response_s <= each[0] != heard.issued_s]
-        least_kw = math.inf
-        for sampled_s, measured_kw in self._samples:
-            if sampled_s < read_s:
-                break
-            unseen_kw = sum(kw for at_s, kw in earlier if at_s >= sampled_s - response_s)
-            least_kw = min(least_kw, measured_kw + unseen_kw)
+        """The owner's figure for a farm is from its oldest reading's time, or whole ticks later."""
+        signal, least_kw = heard.signal, math.inf
+        early_s = heard.issued_s + BINDING_S - heard.binds_until_s  # The farm may date it so much earlier.
+        for age_s in range(signal.reading_age_s, -1, -int(TICK_S)):
+            read_s, shown_kw = heard.issued_s - age_s, []
+            for sampled_s, measured_kw in self._samples:
+                if sampled_s <= read_s - early_s:
+                    break
+                shown_kw = [*shown_kw, measured_kw] if sampled_s <= read_s else [measured_kw]
+            since_s = read_s - signal.response_s - 1 / STEPS_PER_S
+            unshown_kw = sum(kw for at_s, kw in self._increments if since_s < at_s != heard.issued_s)
+            least_kw = min(least_kw, max(shown_kw, default=math.inf) + unshown_kw)
         return least_kw
 
     def over(

@@ -12,6 +12,8 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.limits.reserve import RESERVE_WORDS
+from lowmere.core.live.status import LIVE_RESERVE_WORDS
 from lowmere.lab.report import plots
 from lowmere.lab.report.events import chances_of, changes_of, effect_of, faults_of
 from lowmere.lab.report.plots import styled, svg
@@ -20,15 +22,9 @@ from lowmere.lab.report.score import WORSE_OFF, Findings, scored
 from lowmere.store.audit import AuditKind
 
 MOST_ROWS = 1000  # in a folded table; the run folder has the rest
+FLOORS = "Large farms that draw less than their reports can show"
 _CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
-_RESERVES = {
-    "guard": "Guard: the most that one farm can hide",
-    "absent": "Absent farms",
-    "losses": "Line losses",
-    "uninstalled": "Sites that are not installed",
-    "never_heard": "Farms that were never heard",
-    "over_listing": "Load beyond listed connections",
-}
+_RESERVES = RESERVE_WORDS | LIVE_RESERVE_WORDS | {"losses_kw": "Line losses", "floors_kw": FLOORS}
 
 
 class Headline(NamedTuple):
@@ -268,7 +264,7 @@ def _meter_section(found: Findings) -> Iterable[str]:
 
 
 def _reserves_section(found: Findings) -> Iterable[str]:
-    reserves_kw = {name: kw for name, kw in found.run.measured.reserves_kw.items() if np.nan_to_num(kw).any()}
+    reserves_kw = {name: kw for name, kw in found.reserves_kw.items() if np.nan_to_num(kw).any()}
     if not reserves_kw:
         yield "<p>The run records no reserve. A feeder needs none while two meters report.</p>"
         return
@@ -276,9 +272,7 @@ def _reserves_section(found: Findings) -> Iterable[str]:
         found.accounts.cap_kw.sum(0),
         {name: np.nansum(kw, 0) for name, kw in reserves_kw.items()},
     )
-    labelled_kw = {
-        _RESERVES.get(name, name.replace("_", " ").capitalize()): kw for name, kw in totals_kw.items()
-    }
+    labelled_kw = {_RESERVES.get(name, name): kw for name, kw in totals_kw.items()}
     labelled_kw["All reserves"] = np.sum(list(totals_kw.values()), 0)
     rows = [
         (name, f"{kw.mean():,.0f}", f"{kw.max():,.0f}", f"{kw.sum() / cap_kw.sum():.1%}")

@@ -14,6 +14,7 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.plant.feeder_load import STEPS
 from lowmere.lab.report.score import Findings, Score, scored
 
 # Colour-blind readers can tell these apart.
@@ -110,7 +111,7 @@ def measured_draw(axes: Axes, found: Findings) -> None:
 
 
 def grants(axes: Axes, found: Findings) -> None:
-    """Draws the grants, the charging and the reserves over the same days as `measured_draw`."""
+    """Draws the increments, the charging and the reserves over the same days as `measured_draw`."""
     (feeder, peak), measured = found.tightest_metered, found.run.measured
     span, (unit, kw) = _days_around(found, peak, 2), _unit(found.accounts.cap_kw[feeder])
     times = found.times[span.start : span.stop + 1]
@@ -118,8 +119,9 @@ def grants(axes: Axes, found: Findings) -> None:
     axes.fill_between(
         times, _steps(charging_kw, span) / kw, step="post", color="#cfe3f1", lw=0, label="Charging"
     )
-    reserved_kw = sum((each[feeder] for each in measured.reserves_kw.values()), np.zeros(len(charging_kw)))
-    lines = (measured.granted_kw[feeder], LOWMERE, "Granted"), (reserved_kw, UNCOORDINATED, "Reserved")
+    reserved_kw = np.nansum([0 * charging_kw, *(each[feeder] for each in found.reserves_kw.values())], 0)
+    offered_kw = measured.increment_kw[feeder] / STEPS
+    lines = (offered_kw, LOWMERE, "Mean increment"), (reserved_kw, UNCOORDINATED, "Reserved")
     for values_kw, colour, label in lines:
         if np.nan_to_num(values_kw).any():
             axes.step(times, _steps(values_kw, span) / kw, where="post", color=colour, lw=1.6, label=label)

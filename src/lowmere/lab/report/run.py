@@ -23,7 +23,7 @@ from lowmere.lab.run.store_records import OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
 
 THROUGHOUT = 0.75  # of an interval
-_RESERVE_COLUMN = re.compile(r"reserve_(\w+)_kw")
+_RESERVE_COLUMN = re.compile(r"reserve_(\w+_kw)")
 
 
 @dataclass(frozen=True, eq=False)
@@ -34,7 +34,7 @@ class Measured:
     signalled: Floats  # the part of the interval in which a signal was sent
     held_back: Floats  # and in which it held charging back
     cut: Floats  # the mean part of the charging that it took back
-    granted_kw: Floats  # the mean of the farms' summed grants
+    increment_kw: Floats  # the sum of its increments
     reserves_kw: dict[str, Floats]  # by name
 
 
@@ -69,12 +69,16 @@ def read_measured(path: Path, fleet: Fleet, intervals: int) -> Measured:
     reserves_kw = {
         found[1]: grids[name] for name in sorted(grids) if (found := _RESERVE_COLUMN.fullmatch(name))
     }
+    if reserves_kw:  # The live sum steered, and the owner's draw has the losses in it.
+        part = np.array([[each.losses / (1 + each.losses)] for each in fleet.feeders])
+        is_summed = np.isfinite(next(iter(reserves_kw.values())))
+        reserves_kw["losses_kw"] = np.where(is_summed, part * np.abs(grids["measured_kw"]), np.nan)
     return Measured(
         grids["measured_kw"],
         grids["signalled"],
         grids["held_back"],
         grids["cut"],
-        grids["granted_kw"],
+        grids["increment_kw"],
         reserves_kw,
     )
 

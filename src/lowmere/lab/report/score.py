@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
+from lowmere.core.limits.reserve import floors_kw
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
@@ -81,6 +82,7 @@ class Findings:
     fixed_part: float
     alone_kw: Floats  # feeder x interval, with whole shares
     uncoordinated_kw: Floats  # likewise
+    reserves_kw: dict[str, Floats]  # by name, likewise
     meters_worth: float | None  # what the optimum loses to reserves that meters would free; None with none
 
     @property
@@ -125,14 +127,28 @@ def examine(run: Run) -> Findings:
         accounts.draw_kw(each(accounts)) for each in (planning_alone, uncoordinated)
     )
     fixed = score(accounts, planning_alone(accounts, part))
-    worth = _meters_worth(run, accounts, lowmere)
-    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw, worth)
+    reserves_kw = run.measured.reserves_kw | _floors_kw(run, accounts)
+    worth = _meters_worth(run, accounts, lowmere, reserves_kw)
+    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw, reserves_kw, worth)
 
 
-def _meters_worth(run: Run, accounts: Accounting, lowmere: Score) -> float | None:
+def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
+    """What the floors of farms' ranges added to the live sums. No owner can know that, but the traces do."""
+    if not run.measured.reserves_kw:
+        return {}
+    draw_kw, lifted_kw = accounts.load_kw + run.battery_kw, np.zeros(accounts.cap_kw.shape)
+    for number, feeder in enumerate(run.fleet.feeders):
+        if not feeder.has_two_meters:
+            rows = [run.fleet.row(site.site_id) for site in feeder.installed_sites]
+            lifted_kw[number] = (floors_kw(feeder)[:, None] - draw_kw[rows]).clip(min=0).sum(0)
+    return {"floors_kw": lifted_kw}
+
+
+def _meters_worth(
+    run: Run, accounts: Accounting, lowmere: Score, reserves_kw: dict[str, Floats]
+) -> float | None:
     """The optimum, less the optimum under a cap that is lower by the reserves, which two meters free."""
-    reserved_kw = np.nansum([np.zeros(accounts.cap_kw.shape), *run.measured.reserves_kw.values()], axis=0)
-    reserved_kw[[feeder.metered and feeder.meters > 1 for feeder in run.fleet.feeders]] = 0
+    reserved_kw = np.nansum([np.zeros(accounts.cap_kw.shape), *reserves_kw.values()], axis=0)
     if not reserved_kw.any():
         return None
     reserved = copy(accounts)
