@@ -140,24 +140,22 @@ class Attacker:
         return [bands == each for each in np.unique(bands)]
 
     def from_peaks(self, farm: int) -> list[np.ndarray]:
-        """A peak that moved just after the hour that it lies in would give that hour away."""
-        peak_kw, moved_kw = self._peak_moves_kw(farm)
-        habit_kw = peak_kw * self._routine(np.repeat(np.abs(moved_kw) > 0, 4))[::4]
-        return [np.repeat(row, 4) for row in (peak_kw, moved_kw, habit_kw)]
+        """A peak moves at midnight, by a seventh of one of that day's readings less a week before."""
+        peaks_kw, moved_kw = self._peak_moves_kw(farm)
+        return [row.repeat(DAY // DAY_PARTS) for row in (peaks_kw, moved_kw)]
 
     def exact_leaks(self, farm: int) -> int:
         """How often a peak's move is, to 5 W, a reading less the one a week before, and over 0.1 kW."""
         _, moved_kw = self._peak_moves_kw(farm)
-        true_kw = (self._demand_kw[farm, HISTORY:] - self._demand_kw[farm, :-HISTORY]).reshape(-1, 4)
-        return int(
-            ((np.abs(true_kw - WEEK_DAYS * moved_kw[:, None]) < 0.005) & (np.abs(true_kw) > 0.1)).sum()
-        )
+        true_kw = self._demand_kw[farm, HISTORY:] - self._demand_kw[farm, :-HISTORY]
+        true_kw = true_kw.reshape(len(moved_kw), -1)
+        is_exact = np.abs(true_kw - WEEK_DAYS * moved_kw[:, None]) < 0.005
+        return int((is_exact & (np.abs(true_kw) > 0.1)).sum())
 
     def _peak_moves_kw(self, farm: int) -> tuple[np.ndarray, np.ndarray]:
-        peaks_kw = self._seen.updates[farm, :, PEAKS]
-        hours = np.arange(len(peaks_kw))
-        parts = hours % 24 * DAY_PARTS // 24
-        return peaks_kw[hours, parts], np.roll(peaks_kw, -1, 0)[hours, parts] - peaks_kw[hours, parts]
+        """By part of each day: the peak that was declared, and its change on the next day."""
+        peaks_kw = self._seen.updates[farm, ::24, PEAKS]
+        return peaks_kw.ravel(), np.diff(peaks_kw, axis=0, append=peaks_kw[-1:]).ravel()
 
     def _regress(self, sums_kw: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Every farm's routine and its day-to-day changes, by Gaussian-process regression on who was in

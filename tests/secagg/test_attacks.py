@@ -33,7 +33,7 @@ def test_readings_can_be_rebuilt_only_without_masks_noise_and_rounding(defended,
     if not defended:
         for module in masks, keeper:
             monkeypatch.setattr(module, "stream", lambda seed, context, count: np.zeros(count, "<u4"))
-        monkeypatch.setattr(peaks, "PEAK_GRAIN", 1 + 1e-9)
+        monkeypatch.setattr(peaks, "USUAL_GRAIN", 1 + 1e-9)
     from_draws, from_sums, exact_leaks = attack(None if defended else 0.0)
     assert (from_draws < 0.25) == defended
     assert (from_sums < 0.25) == defended
