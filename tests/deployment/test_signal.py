@@ -21,7 +21,6 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.meter_messages import FeederReading
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal import LIFE_S, sign_signal
@@ -51,16 +50,15 @@ def at_the_cap():
 
 
 class Farm(RoundClient):
-    """Keeps every signal and pong that reaches it. An attacker on its line can withhold signals."""
+    """Keeps every signal, and when it last heard each owner. An attacker on its line can withhold signals."""
 
     def __init__(self, config):
         super().__init__(config, WallClock())
-        self.config, self.signals, self.pongs, self.is_withheld = config, [], [], False
+        self.config, self.signals, self.heard_s, self.is_withheld = config, [], {}, False
         with_flat_history(self)
 
     def hear(self, message):
-        if isinstance(message, Pong):
-            self.pongs.append((uptime_s(), message.fence))
+        self.heard_s[self.link.owner] = uptime_s()
         if isinstance(message, Signal):
             self.signals.append(message)
             if self.is_withheld:
@@ -233,12 +231,13 @@ async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_s
 
 
 async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it(tmp_path):
-    async with metered(tmp_path, 3, beat_s=2.0) as scene:  # It keeps its farms for ten of these.
+    async with metered(tmp_path, 3, beat_s=3.0) as scene:  # It keeps its farms for ten of these.
         fence, farm = await scene.signalled(), scene.farms[0]
+        address = farm.link.owner
         with stopped(scene.owners_processes()[1]) as cut_s:
             await scene.signalled(after_fence=fence)
         assert max(issued_s(each) for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
-        assert max(at_s for at_s, by in farm.pongs if by == fence) > cut_s + LEASE_S + PERIOD_S
+        assert farm.heard_s[address] > cut_s + LEASE_S + PERIOD_S
 
 
 async def test_a_real_farms_status_follows_the_signal(tmp_path):

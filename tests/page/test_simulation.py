@@ -74,7 +74,7 @@ def test_the_page_follows_a_simulation_and_explains_a_refusal(address, page, tmp
         re.compile("refused.*Forecast over the cap")
     )
     expect(page.locator("#day rect.over").first).to_be_visible()
-    expect(page.locator("#terms td.bad")).to_be_visible()
+    expect(page.locator("#terms td.bad").first).to_be_visible()
     expect(page.locator("#learning")).to_contain_text("Nothing is published")
 
     # P5: farms are only ever named in plain lists, so no figure can be tied to one.
