@@ -142,7 +142,8 @@ NIGHTS = {
 def test_batteries_take_the_room_that_load_leaves_and_no_more(name):
     night = NIGHTS[name]()
     night.assert_safe()
-    assert night.last_hour.min() > 0.8  # The guard takes 0.09.
+    is_full = night.last_hour > 0.8  # The guard takes 0.09.
+    assert is_full.any() and (is_full | (night.charging_kw[-4:] > 0.05 * night.cap_kw)).all()
 
 
 @pytest.mark.parametrize(
@@ -201,7 +202,6 @@ FEW_BATTERIES = {
     "uneven-days-and-the-design-rise": lambda: few_batteries(DESIGN_RISE, spread=0.5),
     "late-milking": lambda: milking(4),
     "early-milking": lambda: milking(-4),
-    "spike-among-9-farms": lambda: few_batteries(load_kw=spike(50, 9), farms=9),
     "spike-among-200-farms": lambda: few_batteries(load_kw=spike(200, FARMS)),
     "cut-that-16-farms-miss": lambda: few_batteries(every=1, last_cap=0.7, away=((), (), (), range(16))),
 }

@@ -18,6 +18,7 @@ from tests.scenarios.night import (
     DESIGN_RISE,
     FARMS,
     FIRST_FARM,
+    HAS_BATTERY,
     NOW,
     START,
     WITH_BATTERY,
@@ -157,3 +158,10 @@ def test_batteries_in_shadow_mode_start_programmes_of_their_own(is_cut_off):
     night = Night(demand_kw, away=((), (), rows, rows) * is_cut_off, tamper=uncommanded)
     night.assert_safe_and_charging()
     assert set(night.outcomes) == {"published"}
+
+
+def test_the_meters_of_a_fifth_of_the_farms_die_and_read_nothing():
+    """Their load goes on as in the week before."""
+    night = Night(usual_kw(30) * ~np.outer(~HAS_BATTERY, since(0)))
+    night.assert_safe_and_charging()
+    assert night.excess_kw(unmetered_kw=(np.arange(16) >= 12) * 30 * len(PEAKING)) <= 0

@@ -12,7 +12,7 @@ import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from lowmere.core.control.grant import HeardSignal
-from lowmere.core.control.meter_validator import HUGE_IMPORT, SOUND, SiteRatings
+from lowmere.core.control.meter_validator import HUGE_IMPORT, SiteRatings
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.grid.arrays import Floats
@@ -30,13 +30,13 @@ from lowmere.lab.plant.feeder_meter import extra_delay_s
 # In kW, kWh and flags. IN and OUT are the battery's mean power each way, as far as the interval has run.
 # From _COMMANDS on are the last few setpoints, newest first. The battery obeys the one _LAG steps old.
 DEMAND, SOLAR, STORED, POWER, KWH, EFFICIENCY, IN, OUT, IS_BELIEVED, _LAG, _COMMANDS = range(11)
-# Then whether the history takes this interval's reading for true, and the parts of the plan.
-_IS_TRUSTED = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
+# Then the load that its history thinks the meter may be hiding, and the parts of the plan.
+_HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
     len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams, HeardSignal)
 )
 _RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, _COLUMNS = np.cumsum(
-    [_IS_TRUSTED + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
+    [_HIDDEN + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
 ).tolist()
 # A real meter's last digit moves. Without that, a trace's steady load would be tested as a stuck meter.
 FLICKER_KW = 1e-9
@@ -63,7 +63,7 @@ class SimulatedSite:
         self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._hour: list[Dispatch] = []
-        self.row = np.zeros(_IS_TRUSTED)  # of the interval in progress
+        self.row = np.zeros(_HIDDEN)  # of the interval in progress
 
     def resume(self, interval: int, stored_kwh: float) -> None:
         """Move to the start of `interval`, with this charge."""
@@ -89,8 +89,8 @@ class SimulatedSite:
         """Begin an interval, and return its row."""
         machine.battery.observe(interval, reading := self.reading(interval))
         targets, bounds, battery = machine.battery.plan(moment, interval)
-        is_trusted = not math.isnan(machine.battery.history.at(interval)[0])
-        self.begin(reading, is_trusted, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
+        hidden_kw = machine.battery.history.hidden_kw(interval)
+        self.begin(reading, hidden_kw, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
         self.note_version(machine, moment)
         return self.row
 
@@ -124,7 +124,7 @@ class SimulatedSite:
     def begin(self, reading: SiteReading, *plan: float) -> None:
         """Make the row of an interval with this reading."""
         hardware = self.row[POWER], self.battery.kwh, self.battery.efficiency
-        commands = self._lag, *self.row[_COMMANDS:_IS_TRUSTED].tolist()
+        commands = self._lag, *self.row[_COMMANDS:_HIDDEN].tolist()
         self.row = np.array([*reading[:3], *hardware, 0, 0, 0, *commands, *plan], float)
         self._running = None, True
 
@@ -161,8 +161,8 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         total_kw += row[POWER]
-        if is_linked[site] and (verdict == HUGE_IMPORT or (verdict == SOUND and row[_IS_TRUSTED])):
-            reports_kw[site] = figures[0] if is_draw else figures[2]
+        if is_linked[site] and verdict <= HUGE_IMPORT:
+            reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else figures[2]
     return total_kw, reports_kw
 
 
