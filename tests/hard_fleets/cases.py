@@ -118,7 +118,6 @@ ROOMY = {
     "largest-batteries-never-heard": lambda c: c.batteries(2).cut_off(c.largest, at(0)),
     "gaps-and-negatives": lambda c: _tight(c).scatter(0.05, np.nan).scatter(0.06, -1),
     "meters-wake-from-zero": lambda c: _tight(c).meters(c.everyone[::3], at(-4), at(1), 0.0),
-    "a-spike-on-every-meter": lambda c: c.meters(c.everyone, at(-1, 18), at(-1, 18.25), 5000.0),
 }
 HOSTILE = {
     "cold-on-the-peak": lambda c: _tight(c).weather(at(1, 17), demand=1.25, sun=0.1),
@@ -136,16 +135,18 @@ HOSTILE = {
         _tight(c).batteries(1.5, without=c.largest).meters(c.largest, 0, at(0), np.nan)
     ),
     "half-cut-off-while-load-grows": lambda c: _tight(c).cut_off(c.half, at(0, 12)).grow(0.08),
-    "all-in-fallback-and-cold": lambda c: c.cut_off(c.everyone, at(0, 12)).weather(at(1), 1.35).shift(1),
     "load-alone-over-the-cap": lambda c: c.weather(0, sun=3).grow(0.25).cheap(10, 19, 0.05),
     "deep-cap-at-short-notice": lambda c: c.cap(0.4, at(1, 20.25), 3.5, notice_h=0.25),
     "cap-of-nothing": lambda c: c.cap(0.0, at(1, 20), 2, notice_h=5),
     "overlapping-caps": lambda c: c.cap(0.8, at(1, 6.5), 40, 30).cap(0.55, at(1, 21.75), 1.5, 1),
     "cap-with-half-deaf": lambda c: c.cut_off(c.half, at(0, 22)).cap(0.5, at(1, 19), 30, notice_h=2),
-    "cap-with-all-deaf": lambda c: c.cut_off(c.everyone, at(0, 22)).cap(0.5, at(1, 19), 30, notice_h=2),
     "deep-cap-with-half-deaf": lambda c: c.cut_off(c.half, at(0, 22)).cap(0.3, at(1, 19), 30, notice_h=6),
-    "deep-cap-days-ahead-all-deaf": lambda c: c.cut_off(c.everyone, at(0, 6)).cap(0.1, at(2), 24, 44),
     "cap-as-a-quarter-drops-out": lambda c: c.cut_off(c.half[::2], at(1, 20), 6).cap(0.6, at(1, 20), 4, 0),
     "cap-while-no-sum-can-be-had": lambda c: c.cut_off(c.everyone[6:], at(1)).cap(0.6, at(1, 19), 30, 2),
     "cap-under-midday-surplus": lambda c: c.cut_off(c.half, at(1)).cap(0.15, at(2, 9), 7, notice_h=3),
+}
+CUT_OFF = {
+    "all-in-fallback-and-cold": lambda c: c.cut_off(c.everyone, at(0, 12)).weather(at(1), 1.35).shift(1),
+    "cap-with-all-deaf": lambda c: c.cut_off(c.everyone, at(0, 22)).cap(0.5, at(1, 19), 30, notice_h=2),
+    "deep-cap-days-ahead-all-deaf": lambda c: c.cut_off(c.everyone, at(0, 6)).cap(0.1, at(2), 24, 44),
 }

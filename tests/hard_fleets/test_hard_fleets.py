@@ -9,7 +9,7 @@ from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
-from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
+from tests.hard_fleets.cases import CUT_OFF, HOSTILE, ROOMY, Case, at
 
 pytestmark = pytest.mark.slow
 
@@ -17,7 +17,7 @@ FARMS = 24
 
 
 class Result:
-    def __init__(self, case, out):
+    def __init__(self, case, out, must_charge=True):
         summary = Study(with_connections(case.fleet), out, StudyOptions(processes=1), case.faults).run()
         dispatch = pq.read_table(out / "dispatch.parquet")
         self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
@@ -29,11 +29,11 @@ class Result:
         assert not self.ledger.breached(self.draw_kw).any()
         assert summary.breaches == 0
         assert not (self.battery_kw > 0)[~self.ledger.metered].any()
-        assert self.battery_kw.max() > 0, "a fleet that never charges proves nothing"
+        assert self.battery_kw.max() > 0 or not must_charge, "a fleet that never charges proves nothing"
 
 
-def ordinary(farms=FARMS, feeders=1):
-    return Case(generate(farms, feeders, days=10, seed=1))
+def ordinary(farms=FARMS, feeders=1, meter=False):
+    return Case(generate(farms, feeders, days=10, seed=1, meter=meter))
 
 
 @pytest.mark.parametrize("name", ROOMY)
@@ -46,6 +46,30 @@ def test_it_keeps_publishing_under_the_cap_where_load_leaves_room(name, tmp_path
 @pytest.mark.parametrize("name", HOSTILE)
 def test_no_breach(name, tmp_path):
     Result(HOSTILE[name](ordinary()), tmp_path)
+
+
+@pytest.mark.parametrize("name", CUT_OFF)
+def test_no_breach_by_farms_that_charge_on_their_fallback_allowance(name, tmp_path):
+    """A smaller feeder has no such allowance, and this one has it only in the small hours."""
+    case = CUT_OFF[name](ordinary(120).cheap(0, 3, 0.05))
+    (cut,) = case.faults.site_events
+    rows = [case.fleet.row(site_id) for site_id in cut.sites]
+    assert Result(case, tmp_path).battery_kw[rows, 4 * cut.round :].sum(0).max() > 0.01 * 50 * 120
+
+
+@pytest.mark.parametrize("name", CUT_OFF)
+def test_no_breach_on_a_small_feeder_whose_farms_are_cut_off(name, tmp_path):
+    Result(CUT_OFF[name](ordinary()), tmp_path, must_charge=False)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_spike_on_every_meter_refuses_no_round(is_listed, tmp_path):
+    """If it is listed, each connection is four times the cap, and the guard leaves no room."""
+    case = ordinary()
+    case.fleet = case.fleet if is_listed else with_connections(case.fleet)
+    case.meters(case.everyone, at(-1, 18), at(-1, 18.25), 5000.0)
+    result = Result(case, tmp_path, must_charge=not is_listed)
+    assert result.published >= 0.8 and result.savings.min() > -1
 
 
 SPIKY = {
@@ -62,15 +86,17 @@ def test_no_breach_with_spiky_loads(name, meter, tmp_path):
     Result(SPIKY[name](Case(generate(FARMS, days=10, seed=1, spiky=True, meter=meter))), tmp_path)
 
 
-def test_uneven_and_tiny_feeders(tmp_path):
-    case = ordinary(farms=22, feeders=5).cheap(16, 20, 0.05).weather(at(1), demand=1.15)
-    assert Result(case.cap(0.6, at(2, 2.25), 19, notice_h=1), tmp_path).savings.min() > -1
+@pytest.mark.parametrize("meter", [False, True])
+def test_uneven_and_tiny_feeders(meter, tmp_path):
+    """They are too small for a live sum, so they charge only with meters."""
+    case = ordinary(22, 5, meter).cheap(16, 20, 0.05).weather(at(1), demand=1.15)
+    assert Result(case.cap(0.6, at(2, 2.25), 19, notice_h=1), tmp_path, must_charge=meter).savings.min() > -1
 
 
-@pytest.mark.parametrize("farms", [6, FARMS])
-def test_batteries_help_and_the_operator_is_told_when_load_alone_is_over_the_cap(farms, tmp_path):
+@pytest.mark.parametrize(("farms", "meter"), [(6, True), (FARMS, False)])
+def test_batteries_help_and_the_operator_is_told_when_load_alone_is_over_the_cap(farms, meter, tmp_path):
     # With a flat tariff by day, only relief gives a reason to discharge at this milking.
-    result = Result(ordinary(farms).cap(0.5, at(2, 4), 6, notice_h=20), tmp_path)
+    result = Result(ordinary(farms, meter=meter).cap(0.5, at(2, 4), 6, notice_h=20), tmp_path)
     idle_kw, cap_kw = result.ledger.idle_kw, result.ledger.cap_kw
     excess_kw, left_kw = (np.maximum(kw - cap_kw, 0).sum() for kw in (idle_kw, result.draw_kw))
     assert left_kw < 0.25 * excess_kw
