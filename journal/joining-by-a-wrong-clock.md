@@ -19,3 +19,11 @@ Refusing brings back the outage that never ends. So it is with any clock that is
 **Cost.** After an outage, a survivor whose only peer is past the token's end takes it only once rounds go on, or the clock is confirmed. An older `join` stops at the 421, with its sentence. A certificate from clocks that are all ahead lasts longer by as much.
 
 **Tests.** `test_a_replica_with_a_wrong_clock_judges_no_token`, `test_a_slow_survivor_takes_no_token_that_has_expired_by_the_others_clock` and `test_a_good_token_works_after_an_outage_and_so_does_its_certificate`, in `tests/hostile/test_a_replicas_wrong_clock.py`.
+
+## Later: joins wait for a witness
+
+The exception for a clock that is later than the last round is gone. A join now waits, as an invitation does, until farms' clocks have let a round open or the operator has confirmed the time.
+A lone survivor's word is refused for a token that has expired by the other's, whatever the last round.
+
+**Cost.** A co-op that has an outage of over a round before most of any feeder's farms run needs one `lowmere confirm-clock`, which the refusal names. Its rounds needed that already.
+That is cheaper than a token that outlives its date. **Left:** clocks that all go on from where they stopped show no outage at all.

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.replica.coordinator.owner import Owner, read_clocks
@@ -16,7 +17,6 @@ from lowmere.store import layout
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor
 from tests.coordinator.test_monitor import FARMS, QUICK, ROSTER, WORKER_IDS
-from tests.open_bugs import still_open
 
 scene, roster = test_monitor.scene, test_monitor.roster
 MONTH_S = 30 * 86400
@@ -92,7 +92,12 @@ async def test_a_feeder_that_is_added_long_after_a_restore_is_not_held(held):
     assert not clock_problem(QUICK, now_s, 0, 0, gap, nothing)
 
 
-@still_open("a feeder with no farm running has a meter, or no feeder has farms")
-async def test_a_co_op_with_no_farm_at_all_goes_on_by_itself(held):
+async def test_a_co_op_with_no_farm_at_all_is_held_until_the_operator_confirms_the_clock(held):
     held.others = []
+    assert await told(held) == (False, ["clock_wrong"])
+    assert held.owner.machine.round == 1
+    orders = Overrides(clock_confirmed_s=held.clock.now_s())
+    held.store.put(layout.FeederKeys(ROSTER.feeder_id).orders, encode(orders))
+    held.owner.notice()
+    await held.decide(10)
     assert await told(held) == (True, [])

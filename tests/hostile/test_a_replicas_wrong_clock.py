@@ -2,7 +2,6 @@
 
 import asyncio
 import base64
-import contextlib
 import secrets
 import time
 from datetime import UTC, datetime
@@ -33,7 +32,6 @@ from lowmere.runtime.pki.authority import Authority, new_key, public_der
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
 from tests.hostile.api import serving
-from tests.open_bugs import still_open
 
 DAY_S, TRUE_TIME = 86400, time.time
 
@@ -102,36 +100,52 @@ async def test_a_replica_with_a_wrong_clock_judges_no_token(scene, kind, own_day
     assert (await join())["certificate"]
 
 
+async def end_the_doubt(scene, by: str) -> None:
+    if by == "the operator":
+        await scene.must("POST confirm-clock", {"now": datetime.fromtimestamp(time.time(), UTC).isoformat()})
+    else:  # Farms' clocks have agreed with the owner's, so it has opened a round.
+        settings = decode(scene.store.items[layout.SETTINGS].value, Settings)
+        scene.store.put(layout.FeederKeys("feeder").tip, encode(Tip(round=settings.round_at(time.time()))))
+
+
+@pytest.mark.parametrize("by", ["the operator", "farms"])
 @pytest.mark.parametrize("kind", ["farm", "meter"])
-async def test_a_good_token_works_after_an_outage_and_so_does_its_certificate(scene, kind, monkeypatch):
-    """Rounds may be waiting for that farm's clock. And if every replica's is ahead, no harm is done."""
+async def test_after_an_outage_a_good_token_works_once_the_clock_is_vouched_for(scene, kind, by, monkeypatch):
+    """So does its certificate, even if every replica's clock is ahead."""
     monkeypatch.setattr("lowmere.runtime.pki.authority.datetime", OwnDates)
     scene.store.put(layout.FeederKeys("feeder").tip, encode(Tip(round=1)))
     join = await invite(scene, kind)
     scene.set_clocks(2 * DAY_S, 2 * DAY_S)
+    with pytest.raises(Unavailable, match="confirm-clock"):
+        await join()
+    await end_the_doubt(scene, by)
     certificate = x509.load_pem_x509_certificate(base64.b64decode((await join())["certificate"]))
     assert certificate.not_valid_before_utc.timestamp() < TRUE_TIME()
 
 
+@pytest.mark.parametrize("own_days", [0, 2], ids=["it has gone on from the last round", "it is later"])
 @pytest.mark.parametrize("kind", ["farm", "meter"])
-async def test_a_slow_survivor_takes_no_token_that_has_expired_by_the_others_clock(scene, kind):
-    """Its clock is later than the last round, and of two replicas neither is outvoted."""
+async def test_a_slow_survivor_takes_no_token_that_has_expired_by_the_others_clock(scene, kind, own_days):
+    """Of two replicas, neither is outvoted."""
     scene.store.put(layout.FeederKeys("feeder").tip, encode(Tip(round=1)))
     join = await invite(scene, kind)
-    scene.set_clocks(2 * DAY_S, 15 * DAY_S, beating="b")
+    scene.set_clocks(own_days * DAY_S, 15 * DAY_S, beating="b")
     with pytest.raises(Unavailable, match="clock"):
         await join()
-    scene.set_clocks(2 * DAY_S, 3 * DAY_S, beating="b")
+    scene.set_clocks(own_days * DAY_S, 3 * DAY_S, beating="b")
+    await end_the_doubt(scene, by="farms")
     assert (await join())["certificate"]
 
 
-@still_open("every clock is slow, yet later than the last round")
-async def test_nor_do_replicas_whose_clocks_all_lost_time_in_an_outage(scene, monkeypatch):
+@pytest.mark.parametrize("kind", ["farm", "meter"])
+async def test_replicas_whose_clocks_all_lost_time_in_an_outage_take_no_expired_token(
+    scene, kind, monkeypatch
+):
     scene.store.put(layout.FeederKeys("feeder").tip, encode(Tip(round=1)))
-    join = await invite(scene, "farm")
+    join = await invite(scene, kind)
     monkeypatch.setitem(globals(), "TRUE_TIME", lambda before=TRUE_TIME: before() + 15 * DAY_S)
     scene.set_clocks(-13 * DAY_S, -13 * DAY_S)
-    with contextlib.suppress(Unavailable):
+    with pytest.raises(Unavailable, match="clock"):
         await join()
     assert not any(each.startswith("joined") for each in await scene.changes())
 
@@ -154,6 +168,7 @@ async def post(scene, monkeypatch):
         return True
 
     monkeypatch.setattr(MeterSession, "deliver", deliver)
+    await add_meter(scene, meter_id="second", posts_to_api=True)
     token, path = (await add_meter(scene, posts_to_api=True))["secret"], "feeders/feeder/meters/m/readings"
     return lambda error_s=0: scene.ask(f"POST {path}", {"kw": 1, "time": TRUE_TIME() + error_s}, token)
 

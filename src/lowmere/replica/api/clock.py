@@ -44,11 +44,11 @@ async def confirm_clock(call: RequestContext, body: ClockConfirmation) -> Done:
     return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
 
 
-async def check_clock_against_rounds(client: Client, now_s: float, *, may_be_ahead: bool = False) -> None:
+async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     """Raises WrongClock if `now_s` is far from every feeder's last round.
 
     That is so if all replicas' clocks have jumped. A change made then would drop caps and free shares whose
-    time is not up. `may_be_ahead` allows any later time, as after an outage.
+    time is not up. After an outage it lasts until farms' clocks have let a round open.
     """
     spans = Get(layout.SETTINGS), Get(layout.GAP), under(layout.TIPS), under(layout.ORDERS)
     stored, gaps, tips, orders, progresses = await client.read(*spans, under(layout.PROGRESS))
@@ -59,7 +59,7 @@ async def check_clock_against_rounds(client: Client, now_s: float, *, may_be_ahe
     rounds += filter(None, (decode(each.value, FeederProgress).waiting_round for each in progresses))
     if any(is_confirmed(decode(each.value, Overrides).clock_confirmed_s, settings, now_s) for each in orders):
         return
-    doubts = (is_in_the_future,) if may_be_ahead else (is_in_the_future, would_skip_rounds)
+    doubts = is_in_the_future, would_skip_rounds
     if all(any(doubt(round, settings, now_s) for doubt in doubts) for round in rounds):
         distance = duration_in_words(now_s - settings.start_of(max(rounds)))
         raise WrongClock(

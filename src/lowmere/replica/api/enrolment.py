@@ -20,6 +20,7 @@ from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext,
 from lowmere.replica.coordinator.heartbeat import (
     DEAD_AFTER_BEATS,
     Heartbeat,
+    WrongClock,
     may_be_slow_by_s,
     refuse_if_outvoted,
 )
@@ -186,13 +187,12 @@ def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, E
 async def check_clock_for_joining(call: RequestContext, enrolment: Enrolment | MeterEnrolment) -> None:
     """Raises WrongClock if our clock is in doubt, since it expires tokens.
 
-    After an outage, rounds may be waiting for this very farm. So any time after the last round will do,
-    if the token is good by every clock that may be right.
+    Replicas may all lose the same time in an outage, so after one, farms' clocks or the operator must agree.
     """
     await refuse_if_outvoted(call.client)
-    now_s = call.clock.now_s()
-    may_have_expired = 0 < enrolment.invited_until_s <= now_s + await may_be_slow_by_s(call.client)
-    await check_clock_against_rounds(call.client, now_s, may_be_ahead=not may_have_expired)
+    await check_clock_against_rounds(call.client, now_s := call.clock.now_s())
+    if now_s < enrolment.invited_until_s <= now_s + await may_be_slow_by_s(call.client):
+        raise WrongClock("the token has expired by another replica's clock, and none agrees with this one's")
 
 
 def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, now_s: float) -> None:
