@@ -31,3 +31,14 @@ A sound farm is shut out too, and must be invited again, if a replica missed ove
 **Still open.** Nothing is known of a rotation that no other replica saw: on a lone replica, before the upgrade, within 2 s of the keys being put back, or if every other has lost its disk since.
 A confirmation within 2 s of the revocation can come before the disputes. Nor is an earlier invitation listed if the farm was last invited before the first fix, or from another copy of the folder.
 After a leak, revoke and invite again. The last test of `test_earlier_claims.py` is expected to fail.
+
+## Later: the farm is the witness
+
+The farm's `Hello` holds its own line of rotations, so it knows what no replica saw. Keys that were only put back give way to its later ones, as after a restore.
+If the stored keys and its own were both signed by one invitation, and neither leads to the other, the owner revokes the farm: nothing says which holder is the farm.
+That replaces `store/latest_keys.py`, its file on each replica, its two reads every 2 s and the stored disputes. It also covers a lone replica, and a thief that rotates first with no replica's help.
+
+Asking for a common ancestor as proof was turned down: a thief with the store can drop the stored rotations, or make nine more. The invitation's signature is required, since cards are public and any replica's folder can make a certificate.
+
+**Cost.** While the farm is away, the copy speaks for it; the file would have shown that at the confirmation, if a replica had seen the rotation. A copy that had a certificate for new keys before the farm
+rotated can now have the farm revoked, once, and so can a folder from over eight rotations ago. Either shows a leak, and a new invitation ends it.

@@ -36,7 +36,7 @@ from lowmere.store.credentials import read_register
 from tests.deployment.coop import eventually, in_background, store_of, until
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks"]
+REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks", "fork"]
 
 
 def copy_of(coop, site_id):
@@ -175,6 +175,21 @@ async def test_no_rotation_is_taken_from_old_or_revoked_keys_or_to_a_card_that_k
     await parts(farm)[1]._rotate()
     assert coop.post("farms/thief-1/revoke") is None
     assert "revoked" in (await coop.greeting(farm, parts(farm)[0].hello(None))).detail
+
+
+async def test_a_thief_that_rotates_first_is_shut_out_with_the_farm_until_that_joins_again(coop):
+    farm = coop.join("fork-1")
+    thief = copy_of(coop, "fork-1")
+    for each in farm, thief:
+        await parts(each)[1]._rotate()
+    async with running(coop, thief) as (controller,):
+        assert (await coop.greeting(farm, parts(farm)[0].hello(None))).is_shut_out
+        await until(lambda: not controller.link.owner)
+    assert "revoked" in (await coop.greeting(thief, parts(thief)[0].hello(None))).detail
+    assert any("its folder has been copied" in each["what"] for each in coop.ask("changes"))
+    again = coop.join("fork-1", "fork-1-again")
+    assert isinstance(await coop.greeting(thief, parts(thief)[0].hello(None)), Rejected)
+    assert await coop.admits(again)
 
 
 async def test_an_owner_can_ask_for_only_so_many_rotations(coop):

@@ -15,6 +15,7 @@ from msgspec import Struct
 from lowmere.core.grid.site import Feeder, Site
 from lowmere.core.limits.scales import FALLBACK_LIFE
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.key_changes import leads_to
 from lowmere.core.protocol.messages import KeyChange
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.runtime.clock import INTERVAL_S
@@ -57,7 +58,7 @@ class KeyClaim(Struct, frozen=True, array_like=True):
     card: SignedMaskKey
     tls_key: bytes  # as it was signed: DER on joining, and the fingerprint on rotating
     signature: bytes  # see `SignedMaskKey.claims`
-    changes: tuple[KeyChange, ...] = ()  # the last rotations that led to these keys: see latest_keys.py
+    changes: tuple[KeyChange, ...] = ()  # the last rotations that led to these keys
 
     @property
     def fingerprint(self) -> bytes:
@@ -77,6 +78,20 @@ class KeyClaim(Struct, frozen=True, array_like=True):
             and enrolment.key == self.fingerprint
             and card.is_signed_by(enrolment_key)
             and card.claims(self.tls_key, self.signature)
+        )
+
+    def is_forked_by(self, other: "KeyClaim") -> bool:
+        """Whether the same invitation signed other keys, which neither led to these nor follow from them.
+
+        A farm has one line of keys, so someone else then has a copy of its folder.
+        """
+        mine, theirs = (self.fingerprint, self.card.key), (other.fingerprint, other.card.key)
+        return (
+            mine != theirs
+            and other.card.invitation_key == self.card.invitation_key
+            and other.card.claims(other.tls_key, other.signature)
+            and not leads_to(other.changes, self.fingerprint, other.fingerprint, other.card)
+            and not leads_to(self.changes, other.fingerprint, self.fingerprint, self.card)
         )
 
 

@@ -43,7 +43,6 @@ from lowmere.runtime.pki.authority import load_key
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
-from lowmere.store.latest_keys import LatestKeys
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 from lowmere.store.versions import keep_packed
 
@@ -82,9 +81,6 @@ class Api:
         self._copy = None
         if config.outside_copy:
             self._copy = OutsideCopy(Path(config.outside_copy), member.cluster_id, self._client, clock)
-        self._farm_keys = LatestKeys(
-            self._client, config.member.name, Path(config.member.data_dir) / "farm-keys"
-        )
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -116,14 +112,10 @@ class Api:
                 tasks.create_task(keep_packed(self._client))
                 if self._copy:
                     tasks.create_task(self._copy.follow())
-                tasks.create_task(self._farm_keys.follow(self._is_on_hold))
         finally:
             await runner.cleanup()
             await self._monitor.close()
             await self._client.close()
-
-    def _is_on_hold(self) -> bool:
-        return self._config.replica_list_cache().replicas.holds_charging
 
     async def _close_if_anonymous(self, request: web.Request, response: web.StreamResponse) -> None:
         """Allow one request without a login, or answers that are never read would pile up."""

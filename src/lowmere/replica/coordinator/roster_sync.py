@@ -1,6 +1,8 @@
 """An owner's use of the register: who may connect, rotated keys, and telling farms of changed figures."""
 
 import asyncio
+import contextlib
+import logging
 from collections import Counter
 from collections.abc import Mapping
 from functools import partial
@@ -10,20 +12,24 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Feeder, Site, is_refitted
+from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.key_changes import leads_to
 from lowmere.core.protocol.messages import Hello, Rotate, SiteConfig, SiteConfigAck
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
 from lowmere.store.audit import AuditEvent, AuditKind, change
-from lowmere.store.client import Client
+from lowmere.store.client import Client, read_record
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register
 from lowmere.store.feeder_log import persist
+from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import RecoveryMarker
+
+log = logging.getLogger(__name__)
 
 MAX_ROTATIONS = 3  # by one farm in one round, since each is a write and a record that is kept for ever
 MAX_NAMED = 20  # farms in that record
 MAX_AT_ONCE = 1000  # rotations in one write, since each claim is an operation of its own
-CLAIMED_CHANGES = 8  # of a farm's rotations, for a replica that has not seen them all
+CLAIMED_CHANGES = 8  # of a farm's rotations. Keys from before those are taken for a fork.
 
 
 def refusal(
@@ -142,6 +148,28 @@ class RosterSync:
                         await self._store_rotations()
             finally:
                 self._rotating.pop(connection, None)
+        if hello.key_changes and refusal(self.register, connection, hello.card):
+            await self._revoke_if_forked(connection, hello)
+
+    async def _revoke_if_forked(self, connection: PeerSocket, hello: Hello) -> None:
+        """Shut out both holders of a farm's keys, since nothing tells which is the farm (P7).
+
+        The other may have rotated first, or had a replica's thief put its keys in the store.
+        """
+        register, site_id, claim = self.register, connection.site_id, None
+        if not register or is_shut_out(register, site_id):
+            return
+        with contextlib.suppress(Malformed):  # A confirmation shuts out keys with no claim.
+            claim = await read_record(self._client, FeederKeys(self._feeder_id).claim(site_id), KeyClaim)
+        shown = KeyClaim(hello.card, connection.fingerprint, hello.key_changes[-1].claim, hello.key_changes)
+        if not claim or not claim.is_forked_by(shown):
+            return
+        what = f"revoked farm {site_id}: its keys were rotated in two ways, so its folder has been copied"
+        event = AuditEvent(what, AuditKind.REVOCATION, site_id)
+        revoked = register.put({site_id: replace(register.of(site_id), revoked=True)})
+        if await change(self._client, f"farm {site_id}", event, register.unchanged(), [revoked]):
+            log.warning("%s; invite it again", what, extra={"farm": site_id})
+        await self.refresh()
 
     def _rotated(self, connection: PeerSocket, hello: Hello) -> Enrolment | None:
         """The farm's enrolment with the keys that it shows, if they are new and follow from its own."""
