@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from lowmere.store.versions import pack_oldest
 from tests.coordinator import test_stored_versions
 from tests.coordinator.test_stored_versions import KEYS, A, B, C, in_virtual_time, read_evidence, refuse_as
 from tests.protocol.world import SETTINGS, TARIFF
+from tests.upgrade.test_stored_data import under as released_under
 
 cluster = test_stored_versions.cluster
 
@@ -95,9 +97,14 @@ async def test_a_backup_waits_a_moment_for_signatures_that_are_on_their_way(clus
 async def test_an_older_release_marked_no_version_so_the_next_base_shows_it(cluster):
     await cluster.found(A, B, C)
     await cluster.until(3, 60)
+    stored = (
+        zlib.decompress(each)[1:] for each in released_under(KEYS.evidence(0).rpartition("/")[0]).values()
+    )
+    in_format_1 = next(each for each in map(msgspec.msgpack.decode, stored) if each["version"])
     for each in await read_evidence(cluster, "feeder"):
-        older = replace(each, base_version=2 if each.round == 3 else 0, marks_unsigned=False)
-        cluster.put(KEYS.evidence(each.round), zlib.compress(encode(older)))
+        older = in_format_1 | {"round": each.round, "version": each.round}
+        older |= {"base_version": 2 if each.round == 3 else 0, "marks_unsigned": False}
+        cluster.put(KEYS.evidence(each.round), zlib.compress(b"\x01" + msgspec.msgpack.encode(older)))
     assert await cluster.rounds() == {1: ("unsigned", 0), 2: ("published", 2), 3: ("published", 3)}
 
 

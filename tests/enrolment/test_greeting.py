@@ -12,9 +12,9 @@ from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Saved, SiteReading
-from lowmere.core.protocol.messages import Hello, SiteConfig, from_farm, to_farm
+from lowmere.core.protocol.messages import SiteConfig, from_farm, to_farm
 from lowmere.core.protocol.owner.round_config import RoundConfig
-from lowmere.replica.coordinator.roster_sync import RosterSync, _knows_its_share
+from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.store.credentials import Enrolment, Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests import one_farm
@@ -312,21 +312,6 @@ def test_a_farm_that_only_restarts_keeps_its_share_once_it_has_heard_of_the_loss
     assert world.farms[ONE].site.share_kw == 50
 
 
-def test_so_does_one_whose_disk_shows_that_only_by_its_outcome():
-    world = roomy_world()
-    world.take_over(LOSS.first_round, LOSS.end)
-    world.play(2)
-    restart(world)
-    assert not world.disks[ONE].no_rises_until_s
-    connect(world, loss=LOSS)
-    assert world.farms[ONE].site.share_kw == 50
-
-
-@pytest.mark.parametrize("rebooted", [False, True])
-def test_a_farm_of_an_earlier_release_is_believed_unless_it_has_rebooted(rebooted):
-    assert _knows_its_share(Hello(None, rebooted), LOSS) != rebooted
-
-
 def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has_not_metered():
     world = roomy_world()
     site = replace(world.sites[ONE], share_kw=80)
@@ -367,10 +352,12 @@ def test_a_farm_with_an_empty_disk_goes_by_no_share_that_it_gave_away():
     assert world.farms[ONE].site.share_kw == 50  # as this roster has it
 
 
-def test_a_disk_with_an_outcome_but_no_listing_goes_by_the_share_that_it_joined_with():
+def test_a_disk_with_an_outcome_but_no_listing_gets_its_share_from_the_owner():
     world = roomy_world()
     world.play(1)
     restart(world, replace(world.disks[ONE], site=None))  # as release 0.3.0 could leave it
+    assert (world.farms[ONE].site.share_kw, world.farms[ONE].heard_round) == (0, 1)
+    connect(world)
     assert world.farms[ONE].site.share_kw == 50
 
 

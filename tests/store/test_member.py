@@ -74,7 +74,7 @@ async def test_another_authoritys_certificate_opens_nothing(tmp_path: Path) -> N
                 with pytest.raises(StoreUnavailable, match="can't be reached"):
                     await client.read(Get("/a"))
                 await client.close()
-        async with SupervisorClient(cluster.tls, PATIENCE_S) as link:
+        async with SupervisorClient(cluster.tls, 2.0) as link:
             assert (await link.ask(peer)).name == "r0"
         with pytest.raises(SetupError, match="replica r0 of cluster test"):
             Supervisor(replace(cluster.configs[0], cluster_id="another"))

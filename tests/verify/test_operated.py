@@ -43,7 +43,7 @@ NO_LEARNING = Bug(  # after the first round
 )
 
 
-def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
+def operated(folder, rounds: int, commands: dict[int, str], rule: str = RULE) -> Run:
     """Each command is given after its round, while the director waits."""
     write_fleet(generate(12, days=8, seed=8), folder / "fleet")
     run = Run(read_fleet(folder / "fleet"), folder / "run")
@@ -59,7 +59,7 @@ def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
                 assert time.monotonic() < until_s, "the API did not start"
             subprocess.run([*LOWMERE, *words, *config], check=True)
 
-    options = SimulationOptions(rounds, replicas=1, farms_per_process=4, upload_window_s=30, rule=RULE)
+    options = SimulationOptions(rounds, replicas=1, farms_per_process=4, upload_window_s=30, rule=rule)
     Simulation(run.fleet, run.path, options).run(on_round)
     return run
 
@@ -102,13 +102,13 @@ def test_orders_are_judged_in_full(tmp_path):
 
 
 def test_a_revoked_farms_fallback_breaks_nothing(tmp_path):
-    run = operated(tmp_path, 4, {2: "farms revoke {farm}"})
+    run = operated(tmp_path, 4, {2: "farms revoke {farm}"}, rule="default")
     assert verify_run(run.path, processes=1).examples == {}
 
 
 def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tmp_path):
     commands = {1: "caps add {feeder} {kw}", 3: "farms change {farm} --battery-kwh 20 --battery-kw 10"}
-    result = CliRunner().invoke(app, ["verify", str(operated(tmp_path, 6, commands).path)])
+    result = CliRunner().invoke(app, ["verify", str(operated(tmp_path, 6, commands, "default").path)])
 
     assert result.exit_code == 5
     assert result.output.startswith("Operated     round 2: capped ")

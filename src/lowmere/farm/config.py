@@ -54,10 +54,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     round_s: Seconds
     site: Site  # as installed. A listing overrides this, but can't raise `import_kw` or lower `backup_kwh`.
     tls: TlsFiles
-    # Above 0, replicas can't read this farm by asking for a sum with no noise, which once gave its demand to
-    # 0.003 kW. Off by default, since no one floor suits feeders of every size. A join sets it; do so by hand
-    # in a farm.toml that lacks it. See journal/cheating-replicas.md.
-    least_noise_kw: Amount = 0.0  # from its token: it takes no part in a sum with less
+    least_noise_kw: Amount  # from its token: it takes no part in a sum with less
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
     # On, the installer can check readings and signs before the battery moves; that gain was not measured. Off
     # by default, since the farm then saves nothing, but a join writes it as true. Turn it on again after

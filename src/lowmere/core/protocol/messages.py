@@ -65,14 +65,13 @@ class Hello(Message, frozen=True):
     site: Site | None = None  # as it was last listed
     wall_s: float | None = None  # its clock, by which the owner judges its own
     key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
-    # The highest share that it knows to be its own; by default, that of `site`.
-    own_share_kw: Annotated[float, Meta(ge=0)] | None = None
+    own_share_kw: Annotated[float, Meta(ge=0)] = 0.0  # the highest share that it knows to be its own
     wants_listing: bool = False  # It can't tell which rounds were checked with its figures.
     refitted_s: float = 0.0  # of its last `SiteConfig`
-    # It has heard a listing or an outcome since it started, and within a week. By default, unless `rebooted`.
-    is_share_current: bool | None = None
+    is_share_current: bool = (
+        False  # It has heard a listing or an outcome since it started, and within a week.
+    )
     no_rises_until_s: float = 0.0  # of its last `SiteConfig`
-    lost_before: Number = 0  # of its saved outcome
     live_sum: Ready | None = None  # Without it, the farm is absent from the live sum.
 
 

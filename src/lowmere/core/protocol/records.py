@@ -98,7 +98,6 @@ class Evidence(Struct, frozen=True):
     median_reward: float = 0.0  # of the counted updates
     measured_kw: bytes = b""  # as in `Measured`
     named: dict[str, str] = {}  # the farms that were surely at fault in this round, and why
-    marks_unsigned: bool = False  # Its owner marks a version that it gives up. An older release's did not.
     measured_caps_kw: bytes = b""
 
 

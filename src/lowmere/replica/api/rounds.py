@@ -14,6 +14,7 @@ from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.protocol.breakdown import Breakdown, breakdowns, checked_caps_kw
 from lowmere.core.protocol.codec import Number
+from lowmere.core.protocol.format1.evidence import was_given_up_unmarked
 from lowmere.core.protocol.records import Evidence
 from lowmere.learning.update import PARAMETERS
 from lowmere.replica.api.feeders import named_feeders
@@ -157,10 +158,7 @@ def _ending(evidence: Evidence, after: Evidence | None, mark: bytes | None, last
         return "unknown"
     if is_last:
         return "waiting" if last.is_waiting else "published" if last.is_signed else "unsigned"
-    is_marked = mark is not None
-    if after and not after.marks_unsigned:  # Then only a base that has not moved shows it.
-        is_marked |= after.base_version == evidence.base_version
-    return "unsigned" if is_marked else "published"
+    return "unsigned" if mark is not None or was_given_up_unmarked(evidence, after) else "published"
 
 
 def _caps_kw(evidence: Evidence) -> Floats:

@@ -70,10 +70,8 @@ def _knows_its_share(hello: Hello, loss: RecoveryMarker) -> bool:
     """Whether a farm would know if it had given its share away, in changes that the store has lost.
 
     Its disk may be from before such a change, so a disk counts only if it was written since the loss.
-    One that release 0.3.0 wrote can show that only by its outcome.
     """
-    is_current = not hello.rebooted if hello.is_share_current is None else hello.is_share_current
-    return is_current or hello.no_rises_until_s == loss.no_rises_until_s or 0 < hello.lost_before == loss.end
+    return hello.is_share_current or hello.no_rises_until_s == loss.no_rises_until_s
 
 
 class RosterSync:
@@ -219,9 +217,7 @@ class RosterSync:
     def greet(self, connection: PeerSocket, hello: Hello) -> None:
         """Tell a new connection of changed figures, or to rotate its keys. Call it before any outcome."""
         register, site_id, loss = self.register, connection.site_id, self._loss
-        listed_kw = hello.site.share_kw if hello.site else 0.0
-        own_kw = listed_kw if hello.own_share_kw is None else hello.own_share_kw
-        self._shares_kw[site_id] = own_kw if not loss or _knows_its_share(hello, loss) else 0.0
+        self._shares_kw[site_id] = hello.own_share_kw if not loss or _knows_its_share(hello, loss) else 0.0
         if not register:
             return
         enrolment = register.of(site_id)

@@ -54,7 +54,7 @@ class Trust:
         self.installed = installed  # as the installer last confirmed it
         drawn_as, saved = saved.drawn_as, _for_this_join(saved, installed, identity)
         # A farm joins with a listing on its disk. If that is lost, the share may since have gone to another.
-        self._list_as(saved.site or (installed if saved.outcome else replace(installed, share_kw=0.0)))
+        self._list_as(saved.site or replace(installed, share_kw=0.0))
         if drawn_as and is_refitted(drawn_as, self.site):  # The installer has changed it.
             saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
         self.saved = saved  # what is on disk, and whatever must be part of the next save
@@ -135,7 +135,6 @@ class Trust:
             # After a week, a share that was lowered unheard may go to another farm.
             is_share_current=moment.uptime_s - self._share_known_uptime_s < FALLBACK_LIFE * INTERVAL_S,
             no_rises_until_s=self.saved.no_rises_until_s,
-            lost_before=self.outcome.lost_before if self.outcome else 0,
         )
 
     def use_keys(self, identity: Identity) -> None:

@@ -52,6 +52,7 @@ class _Evidence(Struct, frozen=True):
     limit: Limits
     policy: Raw
     version: int | None
+    marks_unsigned: bool = False
 
 
 class EarlierEvidence(Evidence, frozen=True, kw_only=True):
@@ -59,6 +60,7 @@ class EarlierEvidence(Evidence, frozen=True, kw_only=True):
 
     bold: _Verdict
     sale: Limits
+    marks_unsigned: bool  # Its owner marked a version that it gave up. The first releases' did not.
 
 
 def converted_evidence(body: bytes | Raw) -> Evidence:
@@ -68,7 +70,15 @@ def converted_evidence(body: bytes | Raw) -> Evidence:
     kept = msgspec.msgpack.decode(
         with_fields(body, policy=policy, limit=old.limit.converted()), type=Evidence
     )
-    return EarlierEvidence(**asdict(kept), bold=old.verdict, sale=old.limit)
+    return EarlierEvidence(
+        **asdict(kept), bold=old.verdict, sale=old.limit, marks_unsigned=old.marks_unsigned
+    )
+
+
+def was_given_up_unmarked(evidence: Evidence, after: Evidence | None) -> bool:
+    """Whether a version was given up by an owner that stored no mark. The next round then has its base."""
+    is_unmarked = isinstance(after, EarlierEvidence) and not after.marks_unsigned
+    return is_unmarked and after is not None and after.base_version == evidence.base_version
 
 
 @breakdowns.register

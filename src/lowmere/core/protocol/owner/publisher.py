@@ -196,7 +196,6 @@ class Publisher:
             measured_kw=measured.draw_kw,
             measured_caps_kw=measured.cap_kw,
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
-            marks_unsigned=True,
         )
         # The list tells a later owner whose signatures were enough for this one to send the outcome.
         unsigned = SignedOutcome(encode(outcome), (), self._own.replica_list)
