@@ -10,11 +10,11 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from lowmere.compile_cache import COMPILED_LATE
-from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, UNSTATED_KW, Feeder
 from lowmere.core.protocol.records import Evidence
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Faults, read_faults
-from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import LOGS, stored_evidence
 
@@ -82,7 +82,13 @@ def congested(sites: int = 24, feeders: int = 1, meters: int = 2) -> Fleet:
     rows = [fleet.row(site_id) for site_id in fleet.site_ids if not fleet.site(site_id).battery.kwh]
     demand_kw[rows, HISTORY:] += 0.15 * share_kw.sum() / len(rows)
     import_price = np.roll(fleet.import_price, 4 * INTERVALS_PER_HOUR)
-    return replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
+    fleet = replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
+    return with_connections(replace(fleet, feeders=tuple(map(_unlisted, fleet.feeders))))
+
+
+def _unlisted(feeder: Feeder) -> Feeder:
+    sites = (msgspec.structs.replace(site, import_kw=UNSTATED_KW) for site in feeder.sites)
+    return msgspec.structs.replace(feeder, sites=tuple(sites))
 
 
 def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Run:

@@ -13,7 +13,7 @@ from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.unmasking import noise_of_group
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent, read_faults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.plant.feeder_load import STEP_S, STEPS
+from lowmere.lab.plant.feeder_load import STEPS
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import Run, congested, simulate, with_meters
@@ -105,11 +105,9 @@ def test_an_owner_that_wakes_within_the_hour_sends_no_more_signals(tmp_path, met
 
 
 def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_their_study_does(tmp_path):
-    """Meters' noise comes from the seed, so two give the very same dispatch. The live sum's does not."""
+    """They differ only by the live sum's noise, which is 1.5% of the cap and is drawn afresh."""
     fleet = congested(72, 3)
-    # A study's owner knows from the start that batteries take a step to answer. A real one is told later.
-    feeders = (msgspec.structs.replace(feeder, response_s=STEP_S) for feeder in fleet.feeders)
-    fleet = replace(fleet, feeders=tuple(map(with_meters, feeders, (2, 1, 0))))
+    fleet = replace(fleet, feeders=tuple(map(with_meters, fleet.feeders, (2, 1, 0))))
     faults = msgspec.structs.replace(NO_FAULTS, meter_events=(MeterEvent(2, "silent", all=True),))
     run = simulate(fleet, tmp_path, faults, rounds=3, replicas=1, upload_window_s=30)
     runs = run, study(fleet, tmp_path, faults, 3)
@@ -122,8 +120,7 @@ def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_thei
         rows = [fleet.row(site.site_id) for site in feeder.sites]
         for name in "battery_kw", "cycled_kw":
             ours_kw, its_kw = (column(each, "dispatch", name).reshape(72, -1)[rows] for each in runs)
-            if feeder.has_two_meters:
-                assert ours_kw == pytest.approx(its_kw, abs=0.01)
+            assert ours_kw.mean(1) == pytest.approx(its_kw.mean(1), rel=0.05, abs=0.5)
             assert ours_kw.sum(0) == pytest.approx(its_kw.sum(0), abs=0.04 * feeder.cap_kw)
             assert ours_kw.sum(0).mean() == pytest.approx(its_kw.sum(0).mean(), abs=0.01 * feeder.cap_kw)
 

@@ -245,6 +245,7 @@ def warm_up() -> None:
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
+    farm.history.demand_rise(now, now)
     warm_up_live_sum()
     inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL)
