@@ -34,7 +34,15 @@ so they delay discharge and hide breaches. Each kW of floor now costs 0.1 kW mor
 
 ## The declared guard
 
-DECLARED
+With `guard = declared` there are no floors. G is the largest bound that any farm has when absent, and no farm charges above it. It covers a failed meter, but not a planned lie.
+
+| | 30 homes | 30 factories |
+|---|---|---|
+| `connection`, with floors | 0.674 | 0.703 |
+| `declared` | 0.690 | 0.636 |
+
+I expected it to win on both. But a declared peak, rounded up and with the design rise, is nearly the whole connection where that is listed tightly, as it is in these fleets.
+Floors do better there. It pays where a connection is listed far above what its farm ever draws.
 
 ## The fallback allowance's guard
 

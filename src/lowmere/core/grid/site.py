@@ -136,8 +136,9 @@ class Feeder(msgspec.Struct, frozen=True):
     # With no meter: line losses and other load that no farm measures, as a part of the farms' summed draw.
     losses: Losses = ASSUMED_LOSSES
     # With no meter: "connection" reserves for the most that one farm can hide. "declared" trusts farms'
-    # declared peaks, so it leaves more room, and covers a failed meter but not a planned lie. Choose it where
-    # one connection is a large part of the cap and its owner is trusted. See journal/the-guard.md.
+    # declared peaks, so it covers a failed meter but not a planned lie. It gained 0.02 of the optimum on one
+    # small fleet, and lost 0.07 on another. Choose it where a large connection is mostly unused, and its
+    # owner is trusted. See journal/the-guard.md.
     guard: Guard = "connection"
 
     @property
