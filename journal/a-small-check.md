@@ -65,8 +65,8 @@ if the worst day's demand with the design rise fits the known cap. It ends at th
 One-sided exponential noise has a sharp edge, so many looks at one value find it quickly. Gaussian noise needs a margin of five deviations to keep P3, which is 7.5% of a small cap.
 The sum of three exponentials has no such edge, can't be negative, and costs 1.7 deviations. It is in use.
 
-That margin is what `january` with two meters lacks: it gets 0.849, and 0.861 if the noise's mean is taken off the bids' sums. But the awards could then be over the week's mean, which breaks P3.
-Taking it off the headroom alone, which only plans go by, gave 0.848.
+That margin is what `january` with two meters lacks: it gets 0.849 and 0.843 on two seeds, and 0.861 and 0.856 if the noise's mean is taken off the bids' sums. But the awards could then be over the week's mean, which breaks P3.
+Taking it off the headroom alone, which only plans go by, gave 0.848 and 0.844.
 
 ### New batteries
 
@@ -86,7 +86,7 @@ No run breached, and no farm was worse off.
 | no meter, before | 0.28 | 0.54 |
 | no meter, seeds 0 and 1 | 0.674, 0.679 | 0.703, 0.689 |
 | two meters, before | 0.85 | 0.81 |
-| two meters, seed 0 | 0.891 | 0.849 |
+| two meters | 0.891 on seed 0 | 0.849, 0.843 |
 
 These gains are those of the whole closed loop. The check can't be run without it.
 
