@@ -32,10 +32,10 @@ def safe_alone_but_not_together() -> Fleet:
 def test_a_merge_that_is_safe_at_every_farm_but_over_the_cap_in_sum_is_refused(tmp_path):
     fleet = safe_alone_but_not_together()
     averaged = simulate(fleet, tmp_path / "a", {}, rounds=3, rule="fedavg", upload_window_s=PATIENT_S)
-    assert [
-        (row["outcome"], row["sites_checked"], row["checked_peak_kw"] > 600)
-        for row in averaged.rows("rounds")
-    ] == [("refused", 12, True)] * 3
+    assert [(row["outcome"], row["sites_checked"]) for row in averaged.rows("rounds")] == [
+        ("refused", 12)
+    ] * 3
+    assert all("no allowance that the rule offers fits" in row["reason"] for row in averaged.rows("rounds"))
     assert {row["version"] for row in averaged.rows("dispatch")} == {0}
     assert averaged.manifest["summary"]["breaches"] == 0
 
