@@ -44,7 +44,7 @@ FAULTS = {
         },
     ),
     "none": (2, 1, {}),
-    "cut-off farms": (3, 1, {"events": [{"round": 2, "do": "cut_off", "sites": 0.2, "rounds": 2}]}),
+    "cut-off farms": (2, 1, {"events": [{"round": 2, "do": "cut_off", "sites": 0.2}]}),
     "hostile farms": (
         3,
         1,
@@ -203,9 +203,9 @@ BUGS = {
     ),
     "no start gate": Bug(
         "old disk",
-        "store/etcd/start_policy.py",
-        "step = _decide(seen)",
-        "if seen.me.state == 'waiting' and seen.me.log: return NextStep(Action.START, 'Starting.')",
+        "store/etcd/supervisor.py",
+        "if step.action is Action.FOUND:",
+        "if seen.me.state == 'waiting' and seen.me.log: return own.start()",
         {Invariant.BASE},
         stalls=True,
     ),
@@ -363,7 +363,7 @@ def simulate_and_verify(folder: Path, faults: str, bug: Bug | None = None) -> Ch
     rounds, replicas, file = FAULTS[faults]
     options = f"--rounds {rounds} --replicas {replicas} --farms-per-process 7"
     # Absent farms must have declared their peaks before they leave, or their connections are reserved.
-    options += " --upload-window 30" * (faults in ("none", "cut-off farms"))
+    options += " --upload-window 10" * (faults in ("none", "cut-off farms"))
     stop_at = bug.caught_by if bug and bug.stalls else None
     with simulating(folder, flat_fleet(), file, options) as run:
         try:

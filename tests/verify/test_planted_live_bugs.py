@@ -31,6 +31,7 @@ class Scenario(NamedTuple):
     rounds: int = 1
     replicas: int = 1
     deaf: float = 0.0  # the chance that a farm hears no signal in a round
+    delay_s: float = 10.0  # from a reading until batteries answer it
     shock_kw: float = 0.0  # at every farm, in the second half of round 1
     backup_part: float = 0.0  # of every battery
     large_kw: float = 100.0
@@ -71,6 +72,7 @@ SCENARIOS = {
     "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
     "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
     "shock": Scenario(True, shock_kw=50.0),
+    "late meters": Scenario(True, delay_s=30.0),
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
     "replays": Scenario(True, (), (REPLAYING,)),
     "one meter": Scenario(True, ({"round": 2, "do": "meter", "how": "silent"},), rounds=2),
@@ -113,7 +115,7 @@ BUGS = {
         "replays",
         "core/protocol/signal.py",
         "if signal.issued <= self._newest",
-        "self.held = self.held._replace(issued_s=uptime_s)",
+        "if signal.issued in self._newest.values(): self.held = self.held._replace(issued_s=uptime_s)",
         {Invariant.ALLOWANCE},
     ),
     "a farm takes twice the increment": Bug(
@@ -166,9 +168,9 @@ BUGS = {
         {Invariant.SIGNAL},
     ),
     "increments in flight are forgotten": Bug(
-        "shock",
-        CONTROLLER,
-        "parts = self._regulator.decide(",
+        "late meters",
+        "core/live/regulator.py",
+        "increment = _within(",
         "seen = seen._replace(unseen_kw=0.0)",
         {Invariant.INCREMENT},
     ),
@@ -180,7 +182,11 @@ BUGS = {
         {Invariant.INCREMENT},
     ),
     "one meter releases the awards": Bug(
-        "one meter", CONTROLLER, "decision = Decision(", "releases_awards = True", {Invariant.TWO_METERS}
+        "one meter",
+        "core/protocol/signal.py",
+        "return Signal(",
+        "decision = decision._replace(releases_awards=True)",
+        {Invariant.TWO_METERS},
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
@@ -258,9 +264,9 @@ def fleet_for(scenario: Scenario) -> Fleet:
 
 def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> CheckReport:
     copy_source(folder / "source", *scenario.provocations, bug)
-    faults = {"meter": {"deaf": scenario.deaf}, "events": scenario.events}
+    faults = {"meter": {"deaf": scenario.deaf, "delay_s": scenario.delay_s}, "events": scenario.events}
     options = f"--rounds {scenario.rounds} --replicas {scenario.replicas} --farms-per-process 14"
-    simulating(folder, fleet_for(scenario), faults, options + " --upload-window 30").wait()
+    simulating(folder, fleet_for(scenario), faults, options + " --upload-window 10").wait()
     assert (folder / "run/history/store").exists(), "the run did not reach its end"
     return verify_run(folder / "run", processes=1)
 
@@ -272,6 +278,13 @@ def test_a_planted_bug_is_caught(tmp_path, name):
 
     print(name, {claim.name: count for claim, count in report.broken.items()})
     assert bug.caught_by <= set(report.broken), report.examples
+
+
+def test_the_steps_of_batteries_that_obey_late_are_called_unjudged(tmp_path):
+    report = simulate_and_verify(tmp_path, Scenario(False, delay_s=30.0), None)
+
+    assert report.examples == {}
+    assert Invariant.GRANT in report.unjudged and report.checked[Invariant.INCREMENT]
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
