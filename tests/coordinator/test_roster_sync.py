@@ -17,7 +17,10 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     roster_sync.register = Register(world.terms.feeder, {}, (1, 1))
     loss = RecoveryMarker(2, no_rises_until_s=1e6)
     roster_sync.begin(loss)
-    roster_sync.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))
+    roster_sync.greet(
+        connection,
+        Hello(card, False, None, replace(site, share_kw=10), own_share_kw=10, is_share_current=True),
+    )
     for each in loss, None, None:
         roster_sync.begin(each)
     payloads = [framed[4 if framed[1] == 126 else 2 :] for framed in written]  # after the WebSocket header
