@@ -18,3 +18,16 @@ A disk that is put back to before the change gives its old share too, until the 
 
 Such a farm has the very bytes of one that only restarted, and nobody to ask, so both must go by the same share. Starting every farm at 0 was tried on the test rig. A farm with a share of 30 kW and 30 kWh stored spent that on
 two hours of a load of 20 kW, and then drew all of a peak of 60 kW, where it now draws 30. That breaks FRM-1 after any restart in an outage, which is worse, so it was not kept.
+
+## A share with an expiry was weighed, and not built
+
+A lease would end it: each listing lasts a set time, and a lowered share goes to another farm only when the last lease has run out. The cost is the same whatever the time:
+
+| lease | moving a share takes | a farm that is cut off for longer |
+|---|---|---|
+| none, as now | seconds, once the farm confirms | keeps to its share |
+| a day | a day, always | has no share, so it empties its battery early and then passes its share, as in the trial above |
+| a week | a week, always | the same, after a week |
+
+So every move of a share would wait, or every long outage would break FRM-1, to cover a farm whose disk was put back while no owner can be reached. That farm has rebooted, so it charges nothing.
+It only discharges less than its share asks, until it first connects: no battery adds to the draw. The fix is worse than the bug, and the test stays.

@@ -29,3 +29,22 @@ and a replica or farm that took such a round would let one stolen key do the sam
 
 That leaves changing what a number means. The co-op could sign a new timetable, or rounds could go on refusing with a version above their own number. Either changes a rule
 that every farm, signer and stored record goes by, and lets the outcome that was signed early be replayed on its date. Neither was built.
+
+## Later: the co-op signs a new timetable
+
+It still can't be prevented, but `lowmere skip-rounds` now undoes it. The replica list gains an earlier epoch, so the present hour has a round number above every one that was used.
+One write stores that list, the settings with that epoch, and the marker that a restore leaves, which fences every owner and holds rounds until an unused one.
+
+| option | why not |
+|---|---|
+| Refuse rounds under a version above their own number | Nothing is ever published, and one stolen key could do the same |
+| A new feeder in the same cluster | Every farm must still be visited, to join again |
+| Only the new epoch in the list | Farms would drop the early outcome and take version 0, against P4 |
+| The new epoch, and no check of earlier rounds' times | Signers can't check a number against its start, so a thief could have a second policy signed for a number beforehand (P7) |
+| **Every epoch, with its first round** | chosen |
+
+An outcome of an earlier timetable stays valid, so refused rounds carry its version on. It steers nothing, which ends the replay on its date. A restore puts the list's epoch into an older backup's settings.
+
+**Cost.** Every feeder is in fallback for up to three rounds, since signers refuse the first after one from the future, and reserves for a week as after a restore. The list's format is now 2.
+
+**Tests.** `tests/protocol/test_skipped_rounds.py`, and the whole story on real replicas in `tests/deployment/test_wrong_clock.py`.

@@ -8,6 +8,8 @@
 | `test_a_good_token_works_after_an_outage_and_so_does_its_certificate` | It was the same history as the expired token's, with the opposite answer. The join must now wait, and work once farms or the operator vouch for the clock |
 | `test_a_co_op_with_no_farm_at_all_goes_on_by_itself` (expected to fail) | The hold is right. It now tests the hold, and that `confirm-clock` ends it |
 | `test_a_confirmation_keeps_only_a_farms_latest_keys`, `test_keys_that_are_put_back_before...` (expected to fail), `test_keys_that_a_farm_had_rotated_are_shut_out_if_a_thief_puts_them_back` | The replicas' files are gone. The same stored keys are in `tests/enrolment/test_earlier_claims.py`, and must stop working when the farm connects; `test_rotation.py` has a fork on real replicas |
+| `test_nor_when_their_machines_have_rebooted` (expected to fail) | It was the history of `test_and_after_one_in_which_the_farms_were_switched_off`, with the opposite answer. `test_wrong_clock.py` now publishes such a version, and requires rounds to go on after `skip-rounds` |
+| `test_a_share_that_was_withheld_after_a_restore...` | Its `Hello` now states the two fields that a real farm does |
 | `test_so_does_one_whose_disk_shows_that_only_by_its_outcome`, `test_a_farm_of_an_earlier_release_is_believed...` | They were of farms that run 0.3.0, which are now refused |
 | `test_a_disk_with_an_outcome_but_no_listing...` | Such a disk still opens and keeps its outcome. Its share now comes from the owner, as for any disk with no listing |
 

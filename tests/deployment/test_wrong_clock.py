@@ -115,6 +115,42 @@ def test_a_round_from_the_future_is_flagged_and_then_withdrawn(tmp_path):
         assert withdrawal.startswith("withdrew the rounds of feeder") and confirmation.startswith("confirmed")
 
 
+def test_rounds_go_on_after_a_version_from_the_future_once_the_co_op_skips_past_it(tmp_path, monkeypatch):
+    true_time = time.time
+    with wrong_coop(tmp_path) as coop:
+        eventually(lambda: coop.run("changes").returncode == 0 and coop.rounds())
+        coop.keys.save(tmp_path / "keys")
+        assert "not in the future" in coop.run("skip-rounds", "--yes").stderr
+        coop.ask("backup", backup := tmp_path / "before")
+        coop.set_clocks(MONTH_S)
+        coop.restart()
+        monkeypatch.setattr(time, "time", lambda: true_time() + MONTH_S)
+        with running_farms(coop) as farms:
+            eventually(lambda: min(farm.machine.version for farm in farms) > MONTH_S / 3)
+            coop.ask("pause")
+            paused_in = farms[0].machine.heard_round
+            eventually(lambda: min(farm.machine.heard_round for farm in farms) > paused_in + 1)
+            monkeypatch.undo()
+            early = farms[0].machine.version
+            coop.set_clocks(0)
+            coop.restart()
+            coop.await_stopped("skip-rounds")
+
+            coop.ask("skip-rounds", "--yes")
+            eventually(lambda: in_fallback(farms) == {False})
+            assert {farm.machine.version for farm in farms} == {early}  # Refused rounds carry it on (P4).
+
+        with running_farms(coop) as farms:
+            coop.ask("resume")
+            eventually(lambda: min(farm.machine.version for farm in farms) > early)
+            eventually(lambda: coop.health()["running"] and in_fallback(farms) == {False})
+            assert all(abs(farm.machine.outcome.start_s - time.time()) < 120 for farm in farms)
+
+            coop.ask("restore", backup, "--yes", "--force")  # It has the earlier timetable.
+            held = max(farm.machine.version for farm in farms)
+            eventually(lambda: min(farm.machine.version for farm in farms) > held + 1)
+
+
 def test_rounds_resume_by_themselves_after_a_real_outage(tmp_path, monkeypatch):
     """A cluster whose last round was a month ago: it was founded and run with its clock a month slow."""
     true_time = time.time

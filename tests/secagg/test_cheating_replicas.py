@@ -1,5 +1,6 @@
 """Replicas with every key but the co-op's, against real farm machines."""
 
+import contextlib
 import dataclasses
 
 import numpy as np
@@ -10,11 +11,14 @@ from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import DAY, UNSTATED_KW
 from lowmere.core.limits.summed import BLOCK
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.messages import Open, SiteConfig
+from lowmere.core.protocol.messages import Check, Open, SiteConfig
 from lowmere.core.protocol.owner.round_config import RoundConfig, with_noise_floor
+from lowmere.core.protocol.records import Attempted
 from lowmere.core.protocol.summing import MAX_CHECKS
+from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
+from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 from tests.secagg.cheating_replicas import CheatingReplicas
 
@@ -109,3 +113,18 @@ def test_rounds_go_on_when_the_cap_changes_after_the_floor_was_pinned(times):
         world.farms[site_id] = world.boot(site_id)
     world.terms = RoundConfig.of(SETTINGS, replace(feeder, cap_kw=times * feeder.cap_kw))
     assert len(world.play(1).checked) == len(world.farms)
+
+
+@still_open("a farm can't know who is present")
+def test_a_farm_refuses_keepers_that_the_replicas_picked():
+    world = World(farms=60)
+    world.run(1, until=Attempted)
+    (check,) = (message for _, message in world.owner.outbox() if isinstance(message, Check))
+    last = set(world.sites)
+    while len(last) > 9:  # the farms that the day's draw would come to last
+        last -= set().union(*draw_keepers("feeder", int(SETTINGS.epoch_s // 86400), last))
+    picked = tuple((world.identities[site_id].card,) for site_id in sorted(last)[:3])
+    answer = None
+    with contextlib.suppress(Malformed):
+        answer = world.tell(min(set(world.sites) - last), replace(check, keepers=picked))
+    assert answer is None

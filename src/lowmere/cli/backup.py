@@ -101,8 +101,9 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
 
     member = (config := read_replica_config(path)).member
     check_cluster(saved, member.cluster_id)
+    saved = saved.with_timetable_of(listed := config.replica_list_cache().replicas)
     if not force:
-        check_not_unconfirmed(saved, config.replica_list_cache().replicas, bytes.fromhex(config.cluster_key))
+        check_not_unconfirmed(saved, listed, bytes.fromhex(config.cluster_key))
     client = Client(
         member.local_client_url, member.tls.client(), member.deadline_s, config.replica_list_cache()
     )

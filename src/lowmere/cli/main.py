@@ -19,7 +19,7 @@ from lowmere.cli.operators import changes, operators, tokens
 from lowmere.cli.remote import with_api_options
 from lowmere.cli.replicas import replica, replicas
 from lowmere.cli.report import compare, report, verify
-from lowmere.cli.rounds import confirm_clock, go_back, pause, resume, rounds, to_share, why
+from lowmere.cli.rounds import confirm_clock, go_back, pause, resume, rounds, skip_rounds, to_share, why
 from lowmere.cli.simulate import simulate, study
 from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
@@ -34,7 +34,7 @@ app = typer.Typer(
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
     "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators, tokens],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
-    "Back up and repair": [backup, restore, recover, confirm_clock],
+    "Back up and repair": [backup, restore, recover, confirm_clock, skip_rounds],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],
 }
 for panel, commands in PANELS.items():

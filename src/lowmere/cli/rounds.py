@@ -104,6 +104,28 @@ def confirm_clock(api: ApiClient) -> None:
     api.change("POST", "confirm-clock", {"now": now.isoformat()})
 
 
+def skip_rounds(
+    api: ApiClient, yes: Annotated[bool, typer.Option("--yes", help="Don't ask.")] = False
+) -> None:
+    """Go on after wrong clocks have published a version in the future. Run it in the co-op's folder."""
+    from lowmere.core.grid.time import Timetable
+    from lowmere.provision.replicas import CoopFolder
+    from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
+
+    coop = CoopFolder(api.config)
+    coop.adopt(list_from_text(api.ask("GET", "replicas")["replica_list"]))
+    used = api.ask("GET", "skip-rounds")
+    timetable, last = Timetable(used["epoch_s"], used["round_s"]), used["last_round"]
+    if last <= timetable.latest_round(time.time()) + 1:  # A restore holds the next.
+        raise UserError(f"the last round, {last}, is not in the future by this machine's clock")
+    question = f"Skip from round {timetable.round_at(time.time())} past round {last}? It can't be undone."
+    if not yes:
+        typer.confirm(question, abort=True, err=True)
+    signed, now = coop.lists.skip(last, timetable, time.time()), datetime.fromtimestamp(time.time(), UTC)
+    api.change("POST", "skip-rounds", {"now": now.isoformat(), "replica_list": list_as_text(signed)})
+    coop.adopt(signed)
+
+
 def go_back(
     api: ApiClient,
     feeder: str,

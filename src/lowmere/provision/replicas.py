@@ -8,6 +8,9 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
+from lowmere.core.grid.time import Timetable
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.replica_list import (
     UNTIL_CONFIRMED,
@@ -69,13 +72,22 @@ class ListIssuer:
         entries += [self._keys.of_replica(name, since).listed] if since else []
         entries.sort(key=lambda each: each.name)
         charge_from_s = UNTIL_CONFIRMED if is_stolen else self.list_cache.replicas.charge_from_s
-        listed = ReplicaList(self.take_number(), tuple(entries), charge_from_s, lone)
+        listed = ReplicaList(self.take_number(), tuple(entries), charge_from_s, lone, last.epochs)
         return sign_list(listed, self._keys.signing)
 
     def confirmation(self, charge_from_s: float) -> SignedReplicaList:
         """The next list: the same replicas, and farms may charge again from the round that starts then."""
-        listed = ReplicaList(self.take_number(), self.list_cache.replicas.replicas, charge_from_s)
+        last = self.list_cache.replicas
+        listed = ReplicaList(self.take_number(), last.replicas, charge_from_s, epochs=last.epochs)
         return sign_list(listed, self._keys.signing)
+
+    def skip(self, last_round: int, timetable: Timetable, now_s: float) -> SignedReplicaList:
+        """The next list: the same, with a timetable by which `last_round` is over."""
+        last = self.list_cache.replicas
+        listed = last.skipping(last_round, last.timetable(timetable), now_s)
+        if listed.timetable(timetable).epoch_s < 0:
+            raise UserError(f"round {last_round} is too far ahead to skip; found a new cluster")
+        return sign_list(replace(listed, number=self.take_number()), self._keys.signing)
 
 
 class CoopFolder:

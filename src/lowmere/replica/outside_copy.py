@@ -102,6 +102,7 @@ async def restore_if_rolled_back(config: ReplicaConfig, client: Client, clock: C
                 and has_lost(values, copy.values)
             ):
                 log.warning("this replica's disk is older than %s, which is being restored", path)
+                copy = copy.with_timetable_of(config.replica_list_cache().replicas)
                 await restore(client, copy, f"replica {config.member.name}", clock.now_s(), force=False)
             return
         except StoreUnavailable:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.records import Head
@@ -50,6 +51,14 @@ class Backup(Struct, frozen=True):
     def settings(self) -> Settings:
         """The cluster's settings, as the backup has them."""
         return decode(self.values[layout.SETTINGS], Settings)
+
+    def with_timetable_of(self, replicas: ReplicaList) -> "Backup":
+        """The backup, with this list's timetable if rounds have been skipped since. Farms go by that."""
+        if not replicas.epochs:
+            return self
+        epoch_s = min(self.settings.epoch_s, replicas.timetable(self.settings.timetable).epoch_s)
+        moved = {layout.SETTINGS: encode(replace(self.settings, epoch_s=epoch_s))}
+        return replace(self, values=self.values | moved)
 
 
 def pack(backup: Backup) -> bytes:

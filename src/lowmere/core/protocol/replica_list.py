@@ -8,17 +8,19 @@ import contextlib
 import math
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from typing import Annotated, Self
+from typing import Annotated, ClassVar, Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.time import Timetable
 from lowmere.core.protocol.codec import Malformed, Message, Number, decode, encode
 
 _PURPOSE = b"lowmere replica list"
 UNTIL_CONFIRMED = math.inf
+SKIP_MARGIN = 2  # rounds between timetables, so that no farm takes an earlier one's outcome for a recent one
 
 Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
@@ -48,12 +50,31 @@ class LoneHistory(Struct, frozen=True):
 class ReplicaList(Struct, frozen=True, array_like=True):
     """The replicas whose signatures count, as of one numbered list."""
 
+    FORMAT: ClassVar[int] = 2
+
     number: Number  # from 1
     replicas: Annotated[tuple[ListedReplica, ...], Meta(min_length=1)]
     # No farm charges under the outcome of a round that started earlier, since a thief may have set its caps
     # or its roster. It is UNTIL_CONFIRMED from a theft until the operator has confirmed those.
     charge_from_s: float = 0.0
     lone_history: LoneHistory | None = None  # from growing a cluster of one, until a replica is revoked
+    # Empty until `lowmere skip-rounds`. Then each timetable that there has been: its first round and epoch.
+    epochs: tuple[tuple[Number, float], ...] = ()
+
+    def timetable(self, given: Timetable, round: float = math.inf) -> Timetable:
+        """The timetable that is in force, or that this round ran by. `given` is any that there has been."""
+        epochs_s = [epoch_s for first, epoch_s in self.epochs if first <= round]
+        return given._replace(epoch_s=epochs_s[-1]) if epochs_s else given
+
+    def is_skipped(self, round: int) -> bool:
+        """Whether a round is of an earlier timetable, so that a wrong clock may have dated it."""
+        return bool(self.epochs) and round < self.epochs[-1][0]
+
+    def skipping(self, last_round: int, timetable: Timetable, now_s: float) -> Self:
+        """The list with a timetable by which `last_round` is long over at `now_s`. Rounds start as before."""
+        rounds = last_round + SKIP_MARGIN - timetable.earliest_round(now_s)
+        epoch_s = timetable.epoch_s - rounds * timetable.round_s
+        return replace(self, epochs=(*(self.epochs or [(0, timetable.epoch_s)]), (last_round + 1, epoch_s)))
 
     @property
     def holds_charging(self) -> bool:

@@ -24,7 +24,7 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.grid.time import MAX_SKEW_S, Timetable
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Signature, SignedOutcome, SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, signature_of, signers, verify_earlier
@@ -209,7 +209,10 @@ def _was_published(outcome: Outcome, basis: SignedOutcome | None, own: Credentia
         return False
     # A signer has no timetable, so it can't check a round's number against its start. So require the same
     # spacing as the earlier outcome; farms check the rest.
-    start_s = outcome.start_s - (outcome.round - was.round) * outcome.length_s
+    implied = Timetable(outcome.start_s - (outcome.round - 1) * outcome.length_s, outcome.length_s)
+    start_s = own.replicas.timetable(implied, was.round).start_of(was.round)
+    if abs(own.replicas.timetable(implied, outcome.round).epoch_s - implied.epoch_s) > ROUNDING_S:
+        return False
     if not (was.length_s == outcome.length_s and abs(was.start_s - start_s) <= ROUNDING_S):
         return False
     return (was.feeder_id, was.version, was.policy) == (outcome.feeder_id, outcome.version, outcome.policy)

@@ -39,9 +39,9 @@ async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
     """
     backup = await asyncio.to_thread(unpack, await call.request.read())
     check_cluster(backup, call.config.member.cluster_id)
+    backup = backup.with_timetable_of(listed := call.config.replica_list_cache().replicas)
     if not force:
-        listed, cluster_key = call.config.replica_list_cache().replicas, call.config.cluster_key
-        check_not_unconfirmed(backup, listed, bytes.fromhex(cluster_key))
+        check_not_unconfirmed(backup, listed, bytes.fromhex(call.config.cluster_key))
     # Nothing that it could undo may be stored once its caller may have given up.
     since = call.caller.since if call.caller else None
     since = await store_revision(call) if since is None else since

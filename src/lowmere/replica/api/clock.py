@@ -1,25 +1,28 @@
-"""Confirming the replicas' clocks, and refusing changes that rest on the time while it is in doubt."""
+"""Confirming the replicas' clocks, refusing changes while they are in doubt, and skipping rounds."""
 
 from datetime import UTC, datetime
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Settings
+from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.overrides import FeederSelection, store_orders
-from lowmere.replica.api.routes import Done, RequestContext, Routes
+from lowmere.replica.api.replicas import offered_list
+from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.replica.coordinator.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
 from lowmere.replica.coordinator.heartbeat import WrongClock
 from lowmere.replica.coordinator.status_records.progress import FeederProgress
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
-from lowmere.store.audit import AuditKind
-from lowmere.store.client import Client, Get, under
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import Client, Get, Put, under
 from lowmere.store.feeder_log import Tip
-from lowmere.store.recovery_marker import marker_in
+from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes()
 
@@ -30,18 +33,73 @@ class ClockConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
     now: Annotated[datetime, Meta(tz=True)]  # by the caller's own clock
 
 
+class RoundsUsed(Struct, frozen=True):
+    """The timetable, and the highest round that any feeder or restore has used."""
+
+    epoch_s: float
+    round_s: float
+    last_round: int
+
+
+class RoundSkip(Struct, frozen=True, forbid_unknown_fields=True):
+    """A new timetable, which only the co-op's key can sign."""
+
+    now: Annotated[datetime, Meta(tz=True)]  # by the caller's own clock
+    replica_list: str  # the next, in base64
+
+
 @routes.post("/api/v1/confirm-clock", role="operator")
 async def confirm_clock(call: RequestContext, body: ClockConfirmation) -> Done:
     """Vouch for the replicas' clocks, so that rounds go on without waiting for farms' clocks to agree."""
+    now_s = _agreed_now_s(call, body.now)
+    what = f"confirmed that the time is {datetime.fromtimestamp(now_s, UTC):%Y-%m-%d %H:%M} UTC"
+    await store_orders(call, FeederSelection(), what, AuditKind.OTHER, clock_confirmed_s=now_s)
+    return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
+
+
+@routes.get("/api/v1/skip-rounds", role="viewer")
+async def rounds_used(call: RequestContext) -> RoundsUsed:
+    """What a new timetable must get past."""
+    settings, (gaps,) = await read_settings(call), await call.read(layout.GAP)
+    if (gap := marker_in(gaps)).is_restoring:
+        raise Conflict("a restore has not finished; wait for it, or run it again")
+    (tips,) = await call.client.read(under(layout.TIPS))
+    last_round = max([gap.first_round - 1, *(decode(tip.value, Tip).round for tip in tips)])
+    return RoundsUsed(settings.epoch_s, settings.round_s, last_round)
+
+
+@routes.post("/api/v1/skip-rounds", role="operator")
+async def skip_rounds(call: RequestContext, body: RoundSkip) -> Done:
+    """Go on after a version that a wrong clock published in the future, by raising the rounds' numbers.
+
+    No number is used twice (P1), and none goes back (P4). Every feeder misses up to three rounds.
+    """
+    now_s, (signed, listed) = _agreed_now_s(call, body.now), offered_list(call, body.replica_list)
+    used, kept = await rounds_used(call), call.config.replica_list_cache()
+    settings, (gaps,), last = await read_settings(call), await call.read(layout.GAP), kept.refresh()
+    moved = replace(settings, epoch_s=listed.timetable(settings.timetable).epoch_s)
+    is_next = listed.number > last.number and replace(listed, number=last.number, epochs=last.epochs) == last
+    if not (is_next and listed.is_skipped(used.last_round) and moved.round_at(now_s) > used.last_round):
+        raise Conflict(
+            f"replica list {listed.number} must follow the cluster's, {last.number}, "
+            f"and only move the timetable past round {used.last_round}; try again"
+        )
+    gap = replace(marker_in(gaps), first_round=first_unused_round(moved, now_s))
+    what = f"skipped from round {settings.round_at(now_s)} to round {gap.first_round}"
+    writes = Put(layout.SETTINGS, encode(moved)), Put(layout.REPLICA_LIST, encode(signed)), *gap.writes()
+    await call.commit(AuditEvent(what), *writes)
+    kept.offer(signed)
+    return Done(f"You have {what}. `lowmere status` shows when rounds go on.")
+
+
+def _agreed_now_s(call: RequestContext, callers: datetime) -> float:
     now_s = call.clock.now_s()
-    if abs(error_s := now_s - body.now.timestamp()) > MAX_SKEW_S:
+    if abs(error_s := now_s - callers.timestamp()) > MAX_SKEW_S:
         raise WrongClock(
             f"this replica's clock is {duration_in_words(error_s)} {'ahead of' if error_s > 0 else 'behind'} "
             f"yours, and may differ by {MAX_SKEW_S:.0f} s at most; set the wrong one right"
         )
-    what = f"confirmed that the time is {datetime.fromtimestamp(now_s, UTC):%Y-%m-%d %H:%M} UTC"
-    await store_orders(call, FeederSelection(), what, AuditKind.OTHER, clock_confirmed_s=now_s)
-    return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
+    return now_s
 
 
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:

@@ -176,7 +176,7 @@ def clock_problem(
         if not is_in_the_future(opened, settings, now_s):
             return f"{what}rounds go on after it."
         if version >= first_unused_round(settings, now_s):
-            return f"{what}version {version} was published by a wrong clock: see the runbook."
+            return f"{what}version {version} was published by a wrong clock: run `lowmere skip-rounds`."
         return f"{what}it is withdrawn once most farms' clocks agree, or on `lowmere confirm-clock`."
     if gap.first_round > 1 and is_in_the_future(gap.first_round - 1, settings, now_s):
         distance = duration_in_words(settings.start_of(gap.first_round) - now_s)

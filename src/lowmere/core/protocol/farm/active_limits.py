@@ -51,7 +51,9 @@ class LimitSelector:
 
     def running_version(self, moment: Clocks) -> int | None:
         """The version that steers. None from a boot until an outcome is heard: the disk may be an old one."""
-        return None if self._trust.rebooted or self.holds_a_future_outcome(moment) else self._trust.version
+        trust = self._trust
+        is_misdated = self.holds_a_future_outcome(moment) or trust.replicas.is_skipped(trust.heard_round)
+        return None if trust.rebooted or is_misdated else trust.version
 
     def in_fallback(self, moment: Clocks) -> bool:
         """Whether it must keep to its share. Either clock is enough, since one may have been set back."""

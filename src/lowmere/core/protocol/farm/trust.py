@@ -59,9 +59,10 @@ class Trust:
             saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
         self.saved = saved  # what is on disk, and whatever must be part of the next save
         self.use_keys(identity)
-        self.feeder_id, self.timetable = identity.card.feeder_id, identity.timetable
+        self.feeder_id = identity.card.feeder_id
         self._list = highest_list(identity.cluster_key, identity.replica_list, saved.replica_list)
         self.replicas = verify_list(self._list, identity.cluster_key)
+        self.timetable = self.replicas.timetable(identity.timetable)
         self.outcome: Outcome | None = None
         self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
         self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
@@ -204,6 +205,7 @@ class Trust:
         new = verify_list(signed, self.identity.cluster_key)
         if is_newer := new.number > self.replicas.number:
             self._list, self.replicas, self.saved = signed, new, replace(self.saved, replica_list=signed)
+            self.timetable = new.timetable(self.timetable)
         return is_newer
 
     def forget_unsigned(self, moment: Clocks) -> None:
@@ -259,5 +261,5 @@ class Trust:
         """The outcome. Raises Malformed if it is for another feeder, or has a value out of range."""
         if outcome.feeder_id != self.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}, not {self.feeder_id}")
-        validate_outcome(outcome, self.timetable)
+        validate_outcome(outcome, self.replicas.timetable(self.timetable, outcome.round))
         return outcome

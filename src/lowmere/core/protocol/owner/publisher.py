@@ -92,7 +92,7 @@ class Publisher:
         try:
             outcome = signed and verify_earlier(signed, self._own.cluster_key, self._own.replicas, least)
             if outcome:
-                validate_times(outcome, self._timetable)
+                validate_times(outcome, self._own.replicas.timetable(self._timetable, outcome.round))
         except Malformed:
             return None
         return outcome if outcome and outcome.feeder_id == feeder_id else None
