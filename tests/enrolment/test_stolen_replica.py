@@ -28,7 +28,6 @@ from lowmere.core.protocol.messages import (
     Rejected,
     Renew,
     Rotate,
-    Signal,
     SiteConfig,
     SiteConfigAck,
     Unmask,
@@ -36,6 +35,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign
 from lowmere.core.protocol.signal import sign_signal
+from lowmere.core.protocol.signal_messages import WHOLE, Signal
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm import app
 from lowmere.farm.app import FarmApp
@@ -191,7 +191,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
             outlook = RoundInputs(now, now, flat(-9.0), flat(-9.0), 1e9, flat(1e9))
             battery = replace(hello.site.battery, kwh=1e6)
             site = replace(hello.site, share_kw=1e6, import_kw=1e6, backup_kwh=99.0, battery=battery)
-            signal = Signal(LAST, LAST, owner.revision, 1e18, 1.0)
+            signal = Signal(owner.revision, 2**48 - 1, 0, WHOLE, 0, 0, 0, 0, releases_awards=True)
             is_misled = hello.card.site_id == misled.site.site_id
             return [
                 Welcome(thief.address, 86400.0, junk),
