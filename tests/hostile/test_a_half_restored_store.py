@@ -23,6 +23,7 @@ async def test_every_answer_is_the_backups_or_says_to_run_the_restore_again(tmp_
     monkeypatch.setattr(MeterSession, "deliver", deliver)
     monkeypatch.setattr("lowmere.store.restore.BATCH_KEYS", 1)
     async with serving(tmp_path, monkeypatch) as scene:
+        await scene.must("POST feeders/feeder/meters", {"meter_id": "second", "posts_to_api": True})
         meter = await scene.must("POST feeders/feeder/meters", {"meter_id": "m", "posts_to_api": True})
         backup, farms = unpack(await scene.must("GET backup")), await scene.must("GET farms")
         for last in itertools.count():
