@@ -89,7 +89,7 @@ def test_a_failing_meter_causes_no_breach_while_the_other_is_sound(how, into_s):
     feeder = after(900 + into_s)
     feeder.meters["main"] = FAILURES[how]
     feeder.run(2700 - into_s)
-    assert feeder.worst_mean < 1 and "second" not in feeder.alarm_text
+    assert feeder.worst_mean < 1 and min(feeder.charged_kw) >= 0 and "second" not in feeder.alarm_text
     assert blames_main(feeder) or how == "frozen"  # which shows only once the draw changes
 
 

@@ -70,3 +70,12 @@ def test_sound_meters_are_not_accused_while_loads_jump_and_batteries_start_stop_
         feeder.set_load(rng.uniform(500, 800))
         feeder.run(int(rng.integers(20, 200)))
     assert not feeder.told
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_meters_that_read_a_tenth_low_are_found_within_three_hours_while_farms_are_absent(seed):
+    feeder = FeederModel(seed=seed)
+    feeder.is_off[0], feeder.late_reports, feeder.other_kw = True, 0.05, 70.0
+    feeder.run(900)
+    reading_low(feeder, 0.9).run(3 * 3600)
+    assert is_found(feeder)

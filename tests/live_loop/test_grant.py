@@ -52,6 +52,10 @@ def test_it_is_zero_at_boot_and_then_climbs_slowly_to_the_fallback_allowance():
     assert np.diff(setpoints_kw).max() <= BATTERY_KW / CLIMB_S + 1e-5
 
 
+def test_a_signal_that_lapsed_before_the_boot_does_not_hasten_the_climb():
+    assert Farm().hear(age_s=600, increment=1.0, seconds=20) == 0
+
+
 def test_increments_add_up_to_the_award_and_a_cut_takes_its_part():
     farm = Farm()
     assert [farm.hear(increment=0.25) for _ in range(3)] == approx([25, 50, AWARD_KW])

@@ -76,8 +76,8 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
     row = state.sample_count % _SAMPLES
     state.samples[row, 0], state.samples[row, 1] = uptime_s, measured_kw
     state.sample_count += 1
-    if state.lapses_s == math.inf:
-        state.lapses_s = uptime_s + LIFE_S
+    if state.lapses_s == math.inf:  # A signal that lapsed before the boot must not shorten this wait.
+        state.signal_s, state.lapses_s = uptime_s - LIFE_S, uptime_s + LIFE_S
     is_new = state.signal_s < signal.issued_s  # though it may have lapsed while the farm had no sound sample
     if is_new:
         _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)

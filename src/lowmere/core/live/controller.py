@@ -30,9 +30,7 @@ from lowmere.core.live.status import LiveStatus
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges, SumReading
 
 LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
-PAUSE_S = (
-    2 * 3600.0
-)  # after a lapse, if the allowances don't fit. By then a cut-off farm keeps its share (P4).
+PAUSE_S = 2 * 3600.0  # after a lapse, if the allowances don't fit; a cut-off farm then keeps its share (P4)
 FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
 ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 SUM_LIFE_S = 1.2 * TICK_S

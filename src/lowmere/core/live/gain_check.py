@@ -2,9 +2,9 @@
 
 When batteries' summed power jumps from one steady level to another, the feeder's draw jumps with it. A jump
 of which the meters show too little proves nothing, since load may have changed with it: meters that begin
-to read low look just like a fall in load. So it starts a test:
-the loop cuts all charging and lets it return, at moments of its own choosing, until the median of those jumps
-clears the meters or convicts them. A feeder that has been full for long with no telling jump is tested too.
+to read low look just like a fall in load. So it starts a test: the loop cuts all charging and lets it return,
+at moments of its own choosing, until the median of those jumps clears the meters or convicts them. A feeder
+that has been full for long with no telling jump is tested too.
 
 It checks the meters' gain, and can't see an offset, such as load that bypasses both. journal/gain-check.md
 has the trials.
@@ -91,7 +91,8 @@ class GainCheck:
         last, self._last, sigma_kw = self._last, _Pair(reading, meter_kw), self._sigma_kw(reading, cap_kw)
         if meter_kw > FULL * cap_kw and reading.total_kw > TELLING_SIGMAS * sigma_kw:
             self._untold_s += TICK_S
-        if self._untold_s > UNTOLD_S if self.gain == 1 else not 0 <= now_s - self._tested_s < RETEST_S:
+        is_retest = self.gain < 1 and not 0 <= now_s - self._tested_s < RETEST_S
+        if is_retest or (self.gain == 1 and self._untold_s > UNTOLD_S):
             self._test = self._test or _Test()
         if not last or abs(reading.total_kw - last.batteries.total_kw) > STEADY_SIGMAS * sigma_kw:
             return
@@ -106,9 +107,8 @@ class GainCheck:
         if not level or not 0 < reading.taken_s - level.batteries.taken_s <= LONGEST_JUMP_S:
             return
         before, jump_kw = level.batteries, reading.total_kw - level.batteries.total_kw
-        if abs(jump_kw) < (JUMP_SIGMAS if self._test else SUSPECT_SIGMAS) * sigma_kw or len(
-            before.age
-        ) != len(battery_kw):
+        least_kw = (JUMP_SIGMAS if self._test else SUSPECT_SIGMAS) * sigma_kw
+        if abs(jump_kw) < least_kw or len(before.age) != len(battery_kw):
             return
         # A farm that has come or gone moves the sum, and not the feeder.
         if battery_kw @ (reading.absent != before.absent) < abs(jump_kw) / 10:
