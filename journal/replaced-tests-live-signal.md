@@ -16,6 +16,7 @@ The old tests drove the owner with a plant of their own, in which charging was t
 | `test_slow_batteries` | the same file | A battery that does nothing is reported once there is headroom. Batteries that have yet to answer don't count. A sudden load under 50 s batteries stays open; at 30 s and 50 s it is answered within the delay and 15 s, and the mean holds. A late device is a driver's test |
 | `test_studies` | the same file | A lone meter's failure must leave the live sum steering. Meters that all read low must be told in their first hour; the signal goes on |
 | `farm/test_signal`: the holds and `withheld.json` | a signal lost before an outcome; a restart on any disk | After a restart the owner's signals go on. With none, the farm climbs to its allowance, which the old hold forbade until a later round |
+| `protocol/test_signal` | `test_signal` | The replays are the same, with a cut for a withdrawal. A cut acts only once it is dated, which takes one ping. There is no short form |
 | `coordinator/test_signal_sender`, `test_between_rounds` | the same files | Every 10 s, not 5. A farm that joins gets the next signal, not the last. Increments must fit the headroom whichever farms are connected |
 | `control/test_site_limits`: the worst case bounds the draw | charging keeps to the allowance and the connection | The sum no longer holds a farm's draw under a candidate |
 

@@ -71,6 +71,24 @@ def test_a_new_owner_counts_once_it_has_answered_a_ping_and_the_last_one_then_do
     assert farm.held.cut == 1
 
 
+def test_a_replay_does_not_displace_a_cut_that_awaits_its_pong(farm):
+    farm.heard(110, signal(110, FENCE + 1, cut=1.0))
+    farm.heard(110, signal(105, FENCE + 1, increment=1.0))
+    farm.synchronised(Pong(110.0, FENCE + 1, 110 + AHEAD_S))
+    assert (farm.held.cut, farm.held.increment) == (1, 0)
+
+
+def test_a_replay_does_not_undo_a_cut_after_a_visit_to_another_owner(farm):
+    for now_s, fence, issued_s, cut in (
+        (110, FENCE, 110, 1.0),
+        (111, FENCE + 1, 111, 1.0),
+        (112, FENCE, 105, 0.0),
+    ):
+        farm.heard(now_s, signal(issued_s, fence, cut=cut))
+        farm.synchronised(Pong(now_s, fence, now_s + AHEAD_S))
+    assert (farm.held.issued_s, farm.held.cut) == (111, 1)
+
+
 def test_a_farm_pings_again_before_the_clocks_can_drift_and_only_while_signals_come(farm):
     assert not farm.needs_sync(RESYNC_S + 1)
     farm.heard(RESYNC_S + 1, signal(RESYNC_S + 1))
