@@ -18,6 +18,7 @@ from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Seconds
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key
+from lowmere.core.secagg.noise import noise_for
 from lowmere.devices.batteries import DriverContext, ReservingDriver, open_driver
 from lowmere.errors import UserError
 from lowmere.farm.keys import KeyFiles
@@ -54,7 +55,9 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     round_s: Seconds
     site: Site  # as installed. A listing overrides this, but can't raise `import_kw` or lower `backup_kwh`.
     tls: TlsFiles
-    least_noise_kw: Amount  # from its token: it takes no part in a sum with less
+    # From its token: it takes no part in a sum with less. By default, that of the smallest feeder that could
+    # hold its share.
+    least_noise_kw: Amount | None = None
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
     # On, the installer can check readings and signs before the battery moves; that gain was not measured. Off
     # by default, since the farm then saves nothing, but a join writes it as true. Turn it on again after
@@ -81,7 +84,8 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
         card = SignedMaskKey(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
         timetable = Timetable(self.epoch_s, self.round_s)
-        return Identity(card, secret, *keys, timetable, self._first_list(), self.least_noise_kw)
+        noise_kw = noise_for(self.site.share_kw) if self.least_noise_kw is None else self.least_noise_kw
+        return Identity(card, secret, *keys, timetable, self._first_list(), noise_kw)
 
 
 def read_farm_config(path: Path) -> FarmConfig:
