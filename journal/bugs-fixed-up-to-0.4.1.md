@@ -1,6 +1,6 @@
 # Bugs found by testing the promises
 
-The bugs on this page are fixed; [known issues](known-issues.md) lists those that are not. P1 to P8 are in [guarantees](guarantees.md). Breaches of the cap found on hostile fleets are in [the journal](../journal/hard-fleets.md).
+The bugs on this page are fixed; [known issues](../docs/known-issues.md) lists those that are not. P1 to P8 are in [guarantees](../docs/guarantees.md). Breaches of the cap found on hostile fleets are in [the journal](hard-fleets.md).
 
 ## The protocol, the store and the simulator
 
@@ -30,7 +30,7 @@ The bugs on this page are fixed; [known issues](known-issues.md) lists those tha
 | An owner whose clock jumped forward could open the round for that time before its next beat outvoted it; no earlier round could then run (a year's jump stops the feeder for a year) | a replica with a wrong clock owns nothing | reading, while planning the clock faults | tests/coordinator/test_worker.py |
 | A farm's link watcher outlived its connection when a ping failed as the connection broke (`wait_for` swallowed the cancellation), and raised in the log | none (a stray task and a traceback) | random faults at 900 farms | tests/farm/test_link.py |
 | Reported peaks were exact, so each day's change, times 7, was one reading less that of a week before, unmasked | P5 | benchmarks/privacy | tests/secagg/test_attacks.py |
-| Small feeders got so little noise that sums over changing sets gave away most of the largest farm's day-to-day variance ([its mean day still leaks](../journal/privacy-attacks.md)) | P5 | benchmarks/privacy | tests/secagg/test_attacks.py, test_masks.py |
+| Small feeders got so little noise that sums over changing sets gave away most of the largest farm's day-to-day variance ([its mean day still leaks](privacy-attacks.md)) | P5 | benchmarks/privacy | tests/secagg/test_attacks.py, test_masks.py |
 | The first keeper of a group to answer was believed, so one bad keeper could refuse every round or shift the sum | hostile clients | reading the check | tests/hostile/test_keepers.py |
 | One keeper whose group was silent could have every farm barred for 24 rounds; or, by accusing nobody, hide its own junk seeds | hostile clients | reading the check | tests/hostile/test_keepers.py |
 | After an implausible sum the limit could be looser than the one before | hostile clients | hostile test | tests/hostile/test_keepers.py |
@@ -72,7 +72,7 @@ The bugs on this page are fixed; [known issues](known-issues.md) lists those tha
 | The store's tests asked once to add a replica, just after freezing two others, and failed when the machine was busy | none (a flaky test) | CI | tests/store/test_member_list.py |
 | An etcd that can answer a linearizable read with a stale value after a pause was accepted, and recommended | P6 | an independent check | tests/store/test_process.py |
 | A quick test allowed 30 heartbeats of 10 ms for a round, and failed if one fsync took 0.2 s | none (a flaky test) | an independent check | tests/coordinator/test_worker.py |
-| Four cluster tests could fail by chance: on a port that was let go, the turn of the hour, a new owner's first reading, and a process that was reaped | none (flaky tests) | reading the tests | tests/deployment/test_revocation.py, and [three more](../journal/four-tests-that-could-fail-by-chance.md) |
+| Four cluster tests could fail by chance: on a port that was let go, the turn of the hour, a new owner's first reading, and a process that was reaped | none (flaky tests) | reading the tests | tests/deployment/test_revocation.py, and [three more](four-tests-that-could-fail-by-chance.md) |
 | A test compared the bold limit of one round with the firm limit of the next, which were within the noise of the sum | none (a flaky test) | reading the tests | tests/deployment/test_signal.py |
 | A test of `verify` missed its planted bug if round 1 counted no update, since guessed peaks covered the missing reserve | none (a flaky test) | a run on a busy machine | tests/verify/test_planted_bugs.py |
 | One farm that proved a full export had every round refused as implausible, and was not named | P7 | an independent check | tests/hostile/test_one_liar.py |
@@ -193,7 +193,7 @@ The bugs on this page are fixed; [known issues](known-issues.md) lists those tha
 | An import took running totals, watts as kW, negative solar and zeros, and dropped rows with blank solar | farm.md (a bad file is refused) | an independent check | tests/farm/test_import.py |
 | A `data_dir` that can't be made, or a NUL in a farm's paths, gave a traceback | farm.md (a bad config names its key) | an independent check | tests/farm/test_program.py |
 | With a load that crossed the ceiling several times, the battery made up too slowly, and charging left the mean over it | farm.md (the mean stays under the ceiling) | widening a property, and searching its extremes | tests/control/test_steering.py |
-| With the battery's own figure a few seconds late, its charging looked like load, and it charged [far too little](../journal/live-meter.md) | farm.md (it charges up to the ceiling) | a test of late figures | tests/farm/test_doubts.py |
+| With the battery's own figure a few seconds late, its charging looked like load, and it charged [far too little](live-meter.md) | farm.md (it charges up to the ceiling) | a test of late figures | tests/farm/test_doubts.py |
 | A late meter, or many jumps and then an idle last minute, let charging leave the mean over the ceiling | farm.md (the mean stays under the ceiling) | searching a property's extremes | tests/control/test_steering.py |
 | After all disks were lost, a restore raised a farm's share at once, while a cut-off farm could still be using what it had been given of it since the backup | enrolment.md (shares never over the cap) | `benchmarks/operations` | tests/deployment/test_backup.py, tests/coordinator/test_roster_sync.py |
 | A `go-back` between such a restore and its first round was confirmed, and then dropped | operating.md (go back) | `benchmarks/operations` | tests/deployment/test_backup.py |
