@@ -1,10 +1,14 @@
+from dataclasses import replace
+
+import msgspec
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
-from tests.cluster.runs import Run, simulate
+from tests.cluster.runs import Run, congested, simulate
 
 
 def study(fleet, path, faults=Faults(), **options) -> Run:  # noqa: B008
@@ -13,13 +17,30 @@ def study(fleet, path, faults=Faults(), **options) -> Run:  # noqa: B008
 
 
 @pytest.mark.cluster
-def test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster(tmp_path):
-    fleet = generate(36, 2, 8, 3)
-    real = simulate(fleet, tmp_path / "real", {}, rounds=8, seed=5, upload_window_s=60)
-    studied = study(fleet, tmp_path / "study", rounds=8, seed=5)
-    assert len(set(real.published().values())) == 16
-    assert studied.published() == real.published()
-    assert studied.rows("dispatch") == real.rows("dispatch")
+def test_without_faults_a_study_runs_a_feeder_as_the_real_cluster_does(tmp_path):
+    """Only the live sum's noise differs. From round 2 that changes the bids, and so the hourly noise too."""
+    fleet = congested(24, 2)
+    metered, other = fleet.feeders
+    fleet = replace(fleet, feeders=(metered, msgspec.structs.replace(other, metered=False)))
+    real = simulate(fleet, tmp_path / "real", {}, rounds=4, seed=5, upload_window_s=60)
+    studied = study(fleet, tmp_path / "study", rounds=4, seed=5)
+    assert studied.published_rounds() == real.published_rounds() == [1, 2, 3, 4]
+    first_studied, first_real = (
+        {each.feeder_id: (each.policy, each.limit, each.weights) for each in run.evidence if each.round == 1}
+        for run in (studied, real)
+    )
+    assert first_studied == first_real
+    states = [[(row["version"], row["mode"]) for row in run.rows("dispatch")] for run in (studied, real)]
+    assert states[0] == states[1]
+    for feeder in fleet.feeders:
+        rows = [fleet.row(site.site_id) for site in feeder.sites]
+        studied_kw, real_kw = (
+            np.reshape([row["battery_kw"] for row in run.rows("dispatch")], (24, -1))[rows].sum(0)
+            for run in (studied, real)
+        )
+        assert real_kw.max() > 0.1 * feeder.cap_kw
+        assert studied_kw[:4] == pytest.approx(real_kw[:4], abs=0.02 * feeder.cap_kw)
+        assert studied_kw.mean() == pytest.approx(real_kw.mean(), abs=0.03 * feeder.cap_kw)
 
 
 def test_the_result_depends_on_the_seed_and_not_on_the_number_of_processes(tmp_path):
