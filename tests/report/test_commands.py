@@ -16,7 +16,7 @@ from typer.testing import CliRunner
 from lowmere.cli.main import app
 from lowmere.errors import UserError
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent
-from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.folder import HISTORY, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.report.baselines import planning_alone, uncoordinated
 from lowmere.lab.report.page import answers, page
@@ -24,6 +24,7 @@ from lowmere.lab.report.run import Measured, MeterTotals, read_run, totals
 from lowmere.lab.report.score import examine, score
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.verify.test_planted_bugs import flat_fleet
 
 PNG = b"\x89PNG"
 
@@ -118,8 +119,11 @@ def test_compare_turns_down_an_unknown_rule(made, tmp_path):
 # What the report says of a run with a feeder meter, and of one without.
 
 
-def study(folder, metered: tuple[bool, ...], rounds: int, faults=NO_FAULTS):
+def study(folder, metered: tuple[bool, ...], rounds: int, faults=NO_FAULTS, shock_kw: float = 0.0):
     fleet = generate(12 * len(metered), feeders=len(metered), days=8)
+    demand_kw = fleet.demand_kw.copy()
+    demand_kw[:, HISTORY + 5 :: 8] += shock_kw
+    fleet = replace(fleet, demand_kw=demand_kw)
     feeders = (msgspec.structs.replace(f, metered=m) for f, m in zip(fleet.feeders, metered, strict=True))
     write_fleet(replace(fleet, feeders=tuple(feeders)), folder / "fleet")
     Study(
@@ -136,11 +140,12 @@ def test_headroom_is_counted_only_where_it_was_measured():
 
 
 def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(tmp_path):
-    run = study(tmp_path, (False,), rounds=24)
+    write_fleet(flat_fleet(), tmp_path / "fleet")
+    Study(read_fleet(tmp_path / "fleet"), run := tmp_path / "run", StudyOptions(rounds=24, processes=1)).run()
     assert "On 1 feeder with no meter, this is the farms' live sum" in lowmere("report", run)
     assert "Guard against one false draw" in (run / "report.html").read_text()
     found = examine(read_run(run))
-    lifted_kw = found.lowmere.draw_kw + found.reserves_kw["floors_kw"]
+    lifted_kw = found.lowmere.draw_kw + found.reserves_kw["floors_kw"] + found.reserves_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
     assert 0 < found.meters_worth < found.lowmere.optimum.sum()
 
@@ -148,7 +153,9 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
 @pytest.mark.slow
 def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
     faults = Faults(meter_events=tuple(MeterEvent(round, "silent") for round in range(2, 25, 2)))
-    run = study(tmp_path, (True, False), 24, faults)
+    run = study(
+        tmp_path, (True, False), 24, faults, shock_kw=40.0
+    )  # Batteries charge, and must then discharge.
     found, summary = examine(read_run(run)), json.loads((run / "run.json").read_text())["summary"]
     assert found.run.cycled_kw.any()
     saving = found.lowmere.saving_by_farm.sum()
@@ -158,6 +165,7 @@ def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
 
     table = pq.read_table(run / "signal.parquet")
     rows = [row | {"measured_kw": 0.0} for row in table.to_pylist()]
+    rows.sort(key=lambda row: row["feeder_id"])
     rows[5]["measured_kw"], rows[6]["measured_kw"] = 1.25 * found.accounts.cap_kw[0, 5], np.nan
     pq.write_table(pa.Table.from_pylist(rows, table.schema), run / "signal.parquet")
     printed = lowmere("report", run)

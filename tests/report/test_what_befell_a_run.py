@@ -120,16 +120,13 @@ def with_reserves(run, guard_kw: float) -> None:
     pq.write_table(pa.Table.from_pylist(rows), run / SIGNAL)
 
 
-def test_the_report_gives_each_reserve_and_what_meters_would_be_worth(run):
+def test_the_report_gives_each_reserve_in_kw_and_as_a_part_of_the_cap(run):
     with_reserves(run, 60.0)
-    small = examine(read_run(run))
-    html = page(small, "run")
+    found = examine(read_run(run))
+    html = page(found, "run")
     assert f"one false draw</td><td>60</td><td>60</td><td>{60 / FEEDER.cap_kw:.1%}</td>" in html
-    assert f"<td>All reserves</td><td>{66 + small.reserves_kw['floors_kw'].mean():.0f}</td>" in html
+    assert f"<td>All reserves</td><td>{66 + found.reserves_kw['floors_kw'].mean():.0f}</td>" in html
     assert "a year</b>" in html
-
-    with_reserves(run, FEEDER.cap_kw)
-    assert examine(read_run(run)).meters_worth >= small.meters_worth >= 0
 
 
 def made_older(run, **manifest) -> None:

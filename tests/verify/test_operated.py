@@ -113,7 +113,7 @@ def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tm
     assert result.exit_code == 5
     assert result.output.startswith("Operated     round 2: capped ")
     assert all(verdict in result.output for verdict in ("P2  kept", "P3  in part", "Cap in part"))
-    of_caps, of_roster = result.output.split("P3 ")[1].split("P4 ")[0].split("not judged ")[1:]
+    of_caps, of_roster = sorted(result.output.split("P3 ")[1].split("P4 ")[0].split("not judged ")[1:])
     assert of_caps.startswith("from round 2, since an operator changed the caps")
     assert of_roster.startswith("from round 4, since an operator changed the roster")
     assert Invariant.UNDER_CAP.text in of_caps and Invariant.SUM.text in of_roster
@@ -130,7 +130,7 @@ def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp
     report = verify_run(run, processes=1)
 
     assert NO_CEILING.caught_by <= set(report.broken)
-    assert report.unjudged[Invariant.GRANT][0] == 3
+    assert report.unjudged[Invariant.NO_BREACH][0] == 3
     assert CliRunner().invoke(app, ["verify", str(run)]).exit_code == 1
 
 

@@ -206,7 +206,8 @@ def cut_short(run):
     events = list(read_events(path))
     path.unlink()
     history = History(str(run / "history"), 0)
-    for event in events[:-1]:  # as on a full disk, where nothing is torn
+    last = max(index for index, event in enumerate(events) if isinstance(event, Dispatched))
+    for event in events[:last]:  # as on a full disk, where nothing is torn
         history.add(event)
 
 

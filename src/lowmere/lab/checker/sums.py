@@ -52,7 +52,8 @@ class Sums:
         within = self._declared.wrongly_named(evidence)
         self._expect(Invariant.OVER_LISTING, not within, round, f"{within[:3]} declared no such load")
         check = self._check_of(evidence)
-        if evidence.policy:
+        is_lost = not check and any(self._observed.may_have_lost(each, round) for each in evidence.checked)
+        if evidence.policy and not is_lost:
             is_checked = check and is_candidate(evidence.policy, check, evidence.limit.fallback_allowance)
             self._expect(Invariant.CANDIDATE, is_checked, round, "no farm was asked to check it")
         found = self._recompute(evidence, check) if evidence.policy or evidence.verdict.summed_kw else None
