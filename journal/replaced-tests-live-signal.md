@@ -17,6 +17,9 @@ The old tests drove the owner with a plant of their own, in which charging was t
 | `test_studies` | the same file | A lone meter's failure must leave the live sum steering. Meters that all read low must be told in their first hour; the signal goes on |
 | `farm/test_signal`: the holds and `withheld.json` | a signal lost before an outcome; a restart on any disk | After a restart the owner's signals go on. With none, the farm climbs to its allowance, which the old hold forbade until a later round |
 | `protocol/test_signal` | `test_signal` | The replays are the same, with a cut for a withdrawal. A cut acts only once it is dated, which takes one ping. There is no short form |
+| `farm/test_link` | the same file | Signals come every 10 s, so a silent owner is left after 13 s, not 8 |
+| `farm/test_loop`, `test_round_start` | the same files | There is one allowance, which no longer falls as demand rises; that test is gone. The plan goes by the room for sale |
+| `farm/test_records`: a damaged battery power | a damaged demand in the same row | Nothing reads the battery's power back |
 | `coordinator/test_signal_sender`, `test_between_rounds` | the same files | Every 10 s, not 5. A farm that joins gets the next signal, not the last. Increments must fit the headroom whichever farms are connected |
 | `control/test_site_limits`: the worst case bounds the draw | charging keeps to the allowance and the connection | The sum no longer holds a farm's draw under a candidate |
 

@@ -155,16 +155,15 @@ def test_an_owner_that_pauses_just_after_our_handshake_is_soon_left(virtual_time
 
 
 class Signalling(Scripted):
-    """Sends a signal every 5 s, and then says nothing unless it `answers` pings."""
+    """Sends a signal every 10 s, and then says nothing unless it `answers` pings."""
 
-    def __init__(self, levels, answers=False):
+    def __init__(self, signals, answers=False):
         super().__init__()
         self._inbox, self._answers = asyncio.Queue(), answers
         self._inbox.put_nowait(Welcome("standby", 5.0))
-        for number, level in enumerate(levels):
-            asyncio.get_running_loop().call_later(
-                5 * number, self._inbox.put_nowait, Signal(1, 1, 1, 0, level)
-            )
+        for number in range(signals):
+            signal = Signal(1, number, 0, 0, 0, 0, 5, 0, True)
+            asyncio.get_running_loop().call_later(10 * number, self._inbox.put_nowait, signal)
 
     async def send(self, message):
         await super().send(message)
@@ -197,15 +196,14 @@ def between_rounds(seconds, *arguments):
 
 
 def test_signals_need_no_pings_and_their_silence_sends_a_farm_to_the_standby_within_seconds(virtual_time):
-    pings_s, greeted_s = between_rounds(520, [0.5] * 101)
-    assert pings_s == [pytest.approx(506, abs=0.01)]
-    assert greeted_s[0] == pytest.approx(508, abs=0.2)
+    pings_s, greeted_s = between_rounds(520, 51)
+    assert pings_s == [pytest.approx(511, abs=0.01)]
+    assert greeted_s[0] == pytest.approx(513, abs=0.2)
 
 
-@pytest.mark.parametrize(("last", "pings"), [(0.5, 4), (None, 0)])
-def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking(virtual_time, last, pings):
-    pings_s, greeted_s = between_rounds(64, [0.5, last], True)
-    assert (len(pings_s), greeted_s) == (pings, [])
+def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking(virtual_time):
+    pings_s, greeted_s = between_rounds(64, 2, True)
+    assert (len(pings_s), greeted_s) == (2, [])
 
 
 def test_a_farm_keeps_new_addresses_and_forgets_those_that_were_left(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ from pytest import approx
 
 from lowmere.cli.farm_text import _now, account_text
 from lowmere.client.connection import Connection
-from lowmere.core.limits import settings
+from lowmere.core.limits.envelope import PLANNED_SHARES
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import Report, Stock, TickAnswer
 from lowmere.core.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
@@ -19,7 +19,7 @@ from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
-from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
+from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig, flat
 
 
 @pytest.fixture
@@ -38,13 +38,6 @@ async def troubles(rig: Rig) -> dict[str, str]:
     return {part: text for part, text in (await rig.program.describe()).troubles.items() if part != "link"}
 
 
-@pytest.fixture
-def fixed_ceiling(monkeypatch):
-    """The firm limit does not fall as demand rises, so the mean draw has one figure to meet."""
-    monkeypatch.setattr(settings, "BACK_OFF_FROM", 1e9)
-
-
-@pytest.mark.usefixtures("fixed_ceiling")
 async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_under_the_ceiling(rig):
     await rig.run(600)
     assert rig.draws_kw[-1] == approx(CEILING_KW, abs=0.01)
@@ -53,12 +46,6 @@ async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_unde
     await rig.run(294)
     assert CEILING_KW - 1 < np.mean(rig.draws_kw) <= CEILING_KW + 0.01
     assert {hold_s for _, hold_s in rig.commands} == {control_loop.COMMAND_TIMEOUT_S}
-
-
-async def test_a_load_far_above_the_usual_keeps_the_mean_further_under_the_ceiling(rig):
-    await rig.run(600)
-    await rig.run(300, load_kw=90)
-    assert 0.85 * CEILING_KW < np.mean(rig.draws_kw) < CEILING_KW - 1
 
 
 def relist(rig: Rig, **limits: float) -> None:
@@ -172,7 +159,6 @@ async def test_a_wrong_clock_means_no_charging_and_no_readings(rig):
     assert rig.logbook.last_entry(NOW + 1) is None
 
 
-@pytest.mark.usefixtures("fixed_ceiling")
 async def test_a_restart_in_mid_interval_keeps_its_readings_and_what_it_has_charged(rig):
     await rig.run(450)
     await rig.program.describe()
@@ -326,7 +312,10 @@ async def test_shadow_mode_commands_nothing_and_saves_what_a_live_farm_does(tmp_
     assert rig.program.loop.battery.stored_kwh == approx(stored_kwh[1], abs=0.1)
 
 
-async def test_the_plan_charges_while_it_is_cheap_and_within_the_ceiling(rig):
+async def test_the_plan_charges_while_it_is_cheap_and_within_the_room_that_it_expects(rig):
+    trust = rig.program.round_client.machine.trust
+    limit = replace(trust.outcome.limit, headroom=flat(0.2 / PLANNED_SHARES))
+    trust.outcome = replace(trust.outcome, limit=limit)
     await rig.run(3)
     plan = (await rig.program.describe()).plan
     assert [step.battery_kw for step in plan[:8]] == approx([CEILING_KW - USUAL_KW] * 8, abs=0.1)

@@ -111,7 +111,7 @@ async def test_a_silent_solar_inverter_does_not_lower_the_recorded_demand(tmp_pa
     "damage",
     [
         f"UPDATE imported SET demand_kw = '@' WHERE interval = {NOW - 5}",
-        "UPDATE measured SET covered_s = '@', battery_kw = NULL",
+        "UPDATE measured SET covered_s = '@', demand_kw = '@'",
         "INSERT INTO sent VALUES (NULL, 0, 'a', 'Hello', 1, '{')",
         "INSERT INTO sent VALUES (NULL, '@', 'a', 'Hello', 1, '{}')",
         None,

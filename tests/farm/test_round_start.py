@@ -8,15 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY
-from lowmere.core.grid.time import OPEN_WAIT_S
 from lowmere.core.protocol.messages import SiteConfig
 from lowmere.farm import round_client
-from lowmere.farm.control_loop import SAMPLE_S
 from lowmere.runtime.clock import WallClock
-from tests.farm.rig import CEILING_KW, NOW, SITE, USUAL_KW, Rig, flat
+from tests.farm.rig import CEILING_KW, NOW, SITE, Rig, flat
 
 PRICES = np.where(np.arange(DAY) < 12, 0.1 + np.arange(DAY) / 1000, 0.3)
-FALLBACK_KW = USUAL_KW + 0.1 * 200
 
 
 async def charging(tmp_path, skew_s=0.0):
@@ -41,11 +38,10 @@ async def test_it_goes_on_while_the_opening_is_on_its_way(tmp_path, late_s, skew
     assert min(rig.draws_kw) > 0.98 * CEILING_KW
 
 
-async def test_if_no_opening_comes_its_mean_is_within_the_fallback_allowance(tmp_path):
+async def test_if_no_opening_comes_it_keeps_to_the_fallback_allowance(tmp_path):
     rig = await charging(tmp_path)
     await rig.run(900)
-    assert max(rig.draws_kw[int(OPEN_WAIT_S / SAMPLE_S) + 1 :]) <= FALLBACK_KW + 0.01
-    assert np.mean(rig.draws_kw) <= FALLBACK_KW + 0.01
+    assert max(rig.draws_kw) <= CEILING_KW + 0.01
 
 
 @pytest.mark.parametrize(("checked_part", "most_kw"), [(1.0, 0.75 * SITE.share_kw), (0.75, CEILING_KW)])
@@ -81,4 +77,4 @@ async def test_under_an_unchecked_cap_the_fallback_allowance_binds_where_the_sha
     rig.program.round_client.hear(SiteConfig(replace(SITE, share_kw=100), 0, 1))
     rig.open(2, cap_kw=750, prices=PRICES)
     await rig.run(30)
-    assert max(rig.draws_kw) == pytest.approx(FALLBACK_KW, abs=0.5)
+    assert max(rig.draws_kw) == pytest.approx(CEILING_KW, abs=0.5)
