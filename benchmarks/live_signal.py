@@ -95,7 +95,7 @@ class Coop:
         parts = [await asyncio.to_thread(pipe.recv) for pipe in self._pipes]
         return Counts(
             [each for part in parts for each in part.resumed],
-            sum(part.polls for part in parts),
+            max(part.ticks for part in parts),
             parts[0].deal_bytes,
             {port: each for part in parts for port, each in part.tcp.items()},
         )
@@ -137,14 +137,14 @@ class Coop:
 
 async def measure_traffic(coop: Coop) -> None:
     """From the kernel's counters: a stretch with only ticks, and then one with round 2."""
-    samples, polls, second_s = [], [], coop.settings.start_of(2)
+    samples, ticks, second_s = [], [], coop.settings.start_of(2)
     for moment_s in second_s - ROUND_S + BUSY_S, second_s - TICK_S, second_s + BUSY_S:
         await WallClock().sleep_until(moment_s)
         counts = await coop.counts(with_tcp=True)
         assert len(counts.tcp) == coop.farms, f"{len(counts.tcp)} connections for {coop.farms} farms"
         samples.append([counts.tcp[port] for port in sorted(counts.tcp)])
-        polls.append(counts.polls / coop.farms)
-    (quiet, busy), (quiet_ticks, busy_ticks) = np.diff(samples, axis=0), np.diff(polls)
+        ticks.append(counts.ticks)
+    (quiet, busy), (quiet_ticks, busy_ticks) = np.diff(samples, axis=0), np.diff(ticks)
     each_tick = quiet / quiet_ticks  # by farm: bytes and segments
     each_round = busy - busy_ticks * each_tick
     evidence = await read_evidence(coop.stores["a"], coop.feeder.feeder_id)

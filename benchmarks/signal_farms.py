@@ -18,7 +18,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.live_sum.messages import Deal, Poll
+from lowmere.core.protocol.live_sum.messages import Deal
 from lowmere.core.protocol.messages import FromFarm, Pong, ToFarm
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.farm.config import read_farm_config
@@ -37,7 +37,7 @@ class Counts(NamedTuple):
     resumed: list[
         tuple[int, float]
     ]  # by battery: its owner's fence, and when it first held that one's signal
-    polls: int
+    ticks: int  # the most signals that one farm has had
     deal_bytes: int  # of the last deal and its stock, at one farm
     tcp: dict[int, tuple[int, int]]  # by port: each connection's bytes and segments, both ways
 
@@ -45,11 +45,11 @@ class Counts(NamedTuple):
 class TimedFarm(RoundClient):
     """Notes when it first holds a fresh signal from each owner."""
 
-    resumed, polls, deal_bytes, _fence = (0, math.nan), 0, 0, 0
+    resumed, signals, deal_bytes, _fence = (0, math.nan), 0, 0, 0
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         was_held, reply = self.machine.battery.signal.held, super().hear(message)
-        self.polls += isinstance(message, Poll)
+        self.signals += isinstance(message, Signal)
         if isinstance(message, Deal):
             self.deal_bytes = len(encode(message) + encode(reply))
         if isinstance(message, Signal | Pong):
@@ -90,11 +90,12 @@ def run_farms(histories: dict[Path, History], pipe: Connection) -> None:
     def answer() -> None:
         tcp = tcp_counters() if pipe.recv() else {}
         resumed = [farm.resumed for farm in farms if farm.machine.site.battery.kwh]
-        pipe.send(Counts(resumed, sum(farm.polls for farm in farms), next(iter(farms)).deal_bytes, tcp))
+        pipe.send(Counts(resumed, max(farm.signals for farm in farms), next(iter(farms)).deal_bytes, tcp))
 
     async def run() -> None:
         asyncio.get_running_loop().add_reader(pipe.fileno(), answer)
         sampling = (farm.keep_sampling(history) for farm, history in farms.items())
-        await asyncio.gather(*(farm.link.run() for farm in farms), *sampling)
+        repeating = (farm.keep_repeating() for farm in farms)
+        await asyncio.gather(*(farm.link.run() for farm in farms), *sampling, *repeating)
 
     uvloop.run(run())

@@ -11,6 +11,7 @@ For an independent check. Each line says what a test asserted, what it asserts n
 | `congested` fleets | sites with no battery drew up to 27 times their listed connections | they are listed at what they draw | load beyond twice a connection is outside the fault model of the live sum |
 | `test_rolling_out`: farms cut off for over a day | charged over 3% of the cap in hours 25 to 27 | **looser:** the cap is doubled, and it is hours 25 and 26 | the fallback allowance now leaves room for a farm at its connection. **At this fleet's own cap it is zero, so cut-off farms no longer charge there** |
 | `test_rounds`: a merge that is over the cap in sum is refused | the refusal's checked peak was over the cap | its reason is that no allowance of the rule's fits | a check now stores the terms of the highest allowance that fits, and not the candidate's |
+| duplicate and stale uploads change nothing | at the fleet's own cap | at ten times that, with the same exact comparisons | where the cap binds, the live sum's noise makes any two runs differ |
 | `test_apart`: parts carry on after a kill | 40 rounds of at least 0.4 s, with the kill after round 6 | 10 rounds, with the kill after round 3 | the rounds were there to pass real time, and each now takes seconds |
 | `test_programs`: a first start compiles | named `load_jumps` and `worst_case` | names `proof`, `step` and `values` in their place | those modules are gone |
 | `test_parts`: a paused worker's clock runs on | both workers were sent the time | the paused one is sent only the time, and the other the question | the runner's calls changed |

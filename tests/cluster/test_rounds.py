@@ -1,7 +1,10 @@
 """What farms can do to a round, on the real cluster."""
 
+import dataclasses
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.lab.checker.run import verify_run
@@ -57,6 +60,10 @@ class Scripted(Faults, frozen=True):
 @pytest.mark.parametrize("rule", ["default", "default-mean"])
 def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(rule, tmp_path):
     fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 3.0, "rule": rule}
+    # With room to spare, the live sum's noise changes no grant, so the two runs can be the very same.
+    fleet = dataclasses.replace(
+        fleet, feeders=(replace(fleet.feeders[0], cap_kw=10 * fleet.feeders[0].cap_kw),)
+    )
     # A late farm sends nothing until the merge is over.
     without = simulate(fleet, tmp_path / "a", Scripted(some=SiteFaults(late=True)), **options)
     noisy = Scripted(some=SiteFaults(stale_base=True, duplicate=True), others=SiteFaults(duplicate=True))

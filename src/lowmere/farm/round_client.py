@@ -134,17 +134,23 @@ class RoundClient:
         return self.machine.battery.turn(self.moment(), sample, trouble)
 
     async def keep_repeating(self) -> NoReturn:
-        """Send the live sum's reports unasked, which saves a poll a tick. Without this task, each is polled.
-
-        It does so only while signals come, since otherwise polls are all that shows the owner to be alive.
-        """
-        live, clock = self.machine.live, self._clock
-        live.can_repeat = lambda uptime_s: self.machine.battery.fresh_signal(uptime_s) is not None
+        """Send the live sum's reports unasked, which saves a poll a tick. Without it, each is polled."""
+        self.allow_repeats()
         while True:
             # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
-            await asyncio.sleep(min(live.repeat_due_s - clock.uptime_s(), TICK_S))
-            if report := live.repeat(clock.uptime_s()):
-                await self.link.send(report)
+            await asyncio.sleep(min(self.machine.live.repeat_due_s - self._clock.uptime_s(), TICK_S))
+            await self.repeat_if_due()
+
+    def allow_repeats(self) -> None:
+        """Promise reports while signals come. Otherwise polls are all that shows the owner to be alive."""
+        self.machine.live.can_repeat = lambda uptime_s: (
+            self.machine.battery.fresh_signal(uptime_s) is not None
+        )
+
+    async def repeat_if_due(self) -> None:
+        """Send the report that it has promised, once that is due."""
+        if report := self.machine.live.repeat(self._clock.uptime_s()):
+            await self.link.send(report)
 
     def hello(self, lost: str | None) -> Hello:
         """The first message on a connection. `lost` is the owner that it has just lost."""

@@ -30,14 +30,6 @@ class ControlMessage(Struct, frozen=True, array_like=True, tag=True):
 # Between the runner and both farm hosts and workers, within an hour.
 
 
-class SetTime(ControlMessage, frozen=True):
-    """Move the clock. Unless it `runs_timers`, they wait for `Exchange`, so that messages can come first."""
-
-    now_s: float
-    runs_timers: bool = False
-    load_steps_kw: dict[str, float] = {}  # by feeder: what its live sum sees beyond the farms' own meters
-
-
 class Exchange(ControlMessage, frozen=True):
     """Handle the messages that the other ends have sent, and then run the timers that are due."""
 
@@ -103,8 +95,14 @@ class RunStep(ControlMessage, frozen=True):
     owners: dict[str, str]  # by feeder, the address of each that is worth waiting for
 
 
+class SendReports(ControlMessage, frozen=True):
+    """Move the clock, and send the reports that farms have promised the live sum by then."""
+
+    now_s: float
+
+
 class RanStep(ControlMessage, frozen=True):
-    """A farm host's answer to `RunStep` and to `Exchange`."""
+    """A farm host's answer to `RunStep`, `SendReports` and `Exchange`."""
 
     sent: dict[str, int]  # since its last answer, as in `Exchange`
     battery_kw: dict[str, float] = {}  # by feeder: the sum over this host's farms, after a `RunStep`
@@ -189,6 +187,19 @@ class Release(ControlMessage, frozen=True):
     """Lets an owner go on from a `Breakpoint`."""
 
 
+class SetTime(ControlMessage, frozen=True):
+    """Move the clock of a process that takes no part in the step, and run its timers. It has no answer."""
+
+    now_s: float
+
+
+class StepTime(ControlMessage, frozen=True):
+    """Move the clock. Timers wait for `Exchange`, so that the messages of that moment can come first."""
+
+    now_s: float
+    load_steps_kw: dict[str, float]  # by feeder: what its live sum sees beyond the farms' own meters
+
+
 class AskStatus(ControlMessage, frozen=True):
     """Asks a worker for the state of each of its feeders' live loops, at this time."""
 
@@ -205,9 +216,9 @@ class Ownership(Struct, frozen=True, array_like=True):
 
 
 class Owned(ControlMessage, frozen=True):
-    """A worker's answer to `AskStatus` and to `Exchange`."""
+    """A worker's answer to `StepTime`, `Exchange` and `AskStatus`."""
 
-    feeders: dict[str, Ownership]
+    feeders: dict[str, Ownership]  # after `Exchange`
     sent: dict[str, int] = {}  # since its last answer to an `Exchange`, as there
     next_timer_s: float = math.inf
     statuses: dict[str, LiveStatus] = {}  # by feeder, after `AskStatus`
@@ -277,9 +288,10 @@ class End(ControlMessage, frozen=True):
     """The run is over. A node says it back once it has sent all its history."""
 
 
-ForHost = Assign | Begin | SetTime | RunStep | Exchange | AwaitInputs | EndHour
+InStep = SetTime | StepTime | Exchange | AskStatus  # for a worker
+ForHost = Assign | Begin | RunStep | SendReports | Exchange | AwaitInputs | EndHour
 HostAnswer = Done | RanStep | RanHour
-_WithWorker = WorkerHello | Tick | BreakpointHit | Release | AskStatus | Owned
+_WithWorker = WorkerHello | Tick | BreakpointHit | Release | InStep | Owned
 _WithNode = NodeHello | StartNode | NodeRefusal | Chunk | End
 AnyControlMessage = HostHello | FarmStanding | ForHost | HostAnswer | _WithWorker | _WithNode
 

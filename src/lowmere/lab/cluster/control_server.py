@@ -111,9 +111,7 @@ class ControlServer:
         """Note the time, for a worker that starts in mid-hour."""
         self._tick = replace(self._tick, now_s=now_s)
 
-    def tell_worker(
-        self, worker: WorkerProcess, message: control.SetTime | control.Exchange | control.AskStatus
-    ) -> None:
+    def tell_worker(self, worker: WorkerProcess, message: control.InStep) -> None:
         """Send a message, and note if it asks for an answer. One that owes an answer only gets the time.
 
         So a paused worker is waited for only once, and its clock runs on as a real one would.
@@ -136,11 +134,6 @@ class ControlServer:
 
     def _has_answered(self, worker: WorkerProcess) -> bool:
         return not worker.owes_answer or worker not in self.workers
-
-    def tell_hosts(self, message: control.SetTime) -> None:
-        """Send every host a message that has no answer."""
-        for channel in self._hosts.values():
-            channel.send(message)
 
     async def ask_hosts(
         self, message_for: Callable[[int], control.ForHost], only: Collection[int] | None = None

@@ -61,17 +61,18 @@ class FarmHost:
             for farm in self._farms.values():
                 farm.start(tasks)
             while message := await self._runner.receive():
-                if answer := await self._obey(message):
-                    self._runner.send(answer)
+                self._runner.send(await self._obey(message))
             for farm in self._farms.values():
                 farm.stop()
 
-    async def _obey(self, message: control.AnyControlMessage) -> control.HostAnswer | None:
+    async def _obey(self, message: control.AnyControlMessage) -> control.HostAnswer:
         farms = self._farms.values()
         match message:
-            case control.SetTime():
+            case control.SendReports():
                 self._clock.set(message.now_s)
-                return None
+                for farm in farms:
+                    await farm.round_client.repeat_if_due()
+                return control.RanStep(await self._counts.newly_sent())
             case control.RunStep():
                 battery_kw = await self._step(message)
                 return control.RanStep(await self._counts.newly_sent(), battery_kw)

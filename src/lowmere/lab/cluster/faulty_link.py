@@ -8,7 +8,7 @@ from functools import partial
 from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.live_sum.messages import LiveToFarm, Report
 from lowmere.core.protocol.messages import FromFarm, Hello, Rejected, Signal, ToFarm, Welcome
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
@@ -103,6 +103,8 @@ class FaultyLink:
         """Send a farm's message, which a fault may hold back, change or repeat."""
         if isinstance(message, Hello):
             self._hello = message
+        if isinstance(message, Report) and self._is_away():
+            return
         if actual := self._faults.instead_of(message):
             await self._deliver(connection, actual)
         self._maybe_drop(message)
@@ -110,8 +112,7 @@ class FaultyLink:
     async def _receive(self, connection: _Counted) -> ToFarm:
         """The next message that the faults let through. While the farm is away, the live loop's wait."""
         while True:
-            is_away = self._site_faults.is_away(self._clock.now_s() - self._round_began_s)
-            if connection.delayed and not is_away:
+            if connection.delayed and not self._is_away():
                 return connection.delayed.popleft()
             if not isinstance(message := await connection.receive(), _LIVE):
                 break
@@ -148,6 +149,9 @@ class FaultyLink:
                 await connection.send(Hello(self._hello.card, rebooted=False, site=self._hello.site))
                 await connection.send(message)
                 await connection.receive()
+
+    def _is_away(self) -> bool:
+        return self._site_faults.is_away(self._clock.now_s() - self._round_began_s)
 
     def _maybe_drop(self, message: FromFarm | ToFarm) -> None:
         if self._faults.drops_at(message):

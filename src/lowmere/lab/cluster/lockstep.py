@@ -1,9 +1,10 @@
 """Stepping every feeder's farms, meters and owner together through an hour. In each step:
 
-    farms      set their batteries, and send whatever follows from their readings
+    farms      set their batteries
     meters     send their readings
+    farms      send the reports that are due
     exchange   owners and farms take turns to handle what the others have sent, until nothing is on its way
-    timers     the clock moves to an owner's next timer within the step, and they exchange again
+    timers     the clock moves to an owner's next timer within the step, and the last two are repeated
 
 Only the time and counts of messages go through the runner. The messages use their real connections.
 
@@ -144,7 +145,6 @@ class Lockstep:
         feeders, given_up = self._feeders.values(), set()
         for feeder in feeders:
             feeder.troubled_s = None if patience.is_worthwhile() else time.monotonic()
-        await self._ask_farms(start_s, {host: {} for host in range(len(self._server.hosts))})
         await self._exchange(start_s, list(self._server.workers))  # what the round has left on its way
         for into_s in range(0, INTERVALS_PER_HOUR * INTERVAL_S, STEP_S):
             if into_s % INTERVAL_S == 0:
@@ -172,15 +172,14 @@ class Lockstep:
         feeders, now_s = self._feeders.values(), float(start_s)
         workers = self._set_time(now_s)
         metered = [feeder for feeder in feeders if feeder.sessions]
-        for worker in {feeder.worker for feeder in metered if feeder.worker}:
-            self._server.tell_worker(worker, control.AskStatus(now_s))  # A reading must not precede its time.
         battery_kw = await self._step_farms(now_s)
         await self._server.await_workers(self._wait_s)
         sending = (self._send_readings(each, now_s, battery_kw[each.feeder_id], patience) for each in metered)
         is_taken = dict(zip(metered, await asyncio.gather(*sending), strict=True))
         await self._exchange(now_s, workers, mid_step)
         while now_s < (timer_s := _next_timer_s(workers)) < start_s + STEP_S:
-            self._server.tell_hosts(control.SetTime(now_s := timer_s))
+            self._tell_time(workers, now_s := timer_s)
+            await self._server.await_workers(self._wait_s)
             await self._exchange(now_s, workers, mid_step)
         await mid_step()
         for worker in workers:
@@ -199,14 +198,18 @@ class Lockstep:
         self.clock.set(now_s)
         server.set_time(now_s)
         owners = {feeder.worker for feeder in feeders}
-        load_steps_kw = {feeder.feeder_id: feeder.load.step_kw(now_s) for feeder in feeders}
         workers = [worker for worker in server.workers if worker in owners or not self._is_well]
-        for worker in server.workers:
-            if worker in workers:
-                server.tell_worker(worker, control.SetTime(now_s, load_steps_kw=load_steps_kw))
-            elif now_s >= worker.now_s + STANDBY_STEP_S:
-                server.tell_worker(worker, control.SetTime(now_s, runs_timers=True))
+        self._tell_time(workers, now_s)
+        for worker in server.workers.difference(workers):
+            if now_s >= worker.now_s + STANDBY_STEP_S:
+                server.tell_worker(worker, control.SetTime(now_s))
         return workers
+
+    def _tell_time(self, workers: Collection[WorkerProcess], now_s: float) -> None:
+        """Await their answers before any reading or report is sent, or it could come from their future."""
+        load_steps_kw = {each.feeder_id: each.load.step_kw(now_s) for each in self._feeders.values()}
+        for worker in workers:
+            self._server.tell_worker(worker, control.StepTime(now_s, load_steps_kw))
 
     @property
     def _is_well(self) -> bool:
@@ -230,6 +233,7 @@ class Lockstep:
         on_sent: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         """Let owners and farms take turns, until each has handled all that the other has sent."""
+        self._take(await self._server.ask_hosts(lambda _: control.SendReports(now_s)))
         for _ in range(MOST_EXCHANGES):
             if not (sent_by_host := await self._ask_owners(now_s, workers)):
                 return

@@ -63,17 +63,17 @@ class PacedProcess:
             elif isinstance(message, control.Release):
                 self._released.set()
             elif isinstance(message, control.SetTime):
+                self.clock.set(message.now_s)
+            elif isinstance(message, control.StepTime):
                 self.clock.set_without_waking(message.now_s)
-                if message.runs_timers:
-                    self.clock.wake_sleepers()
                 self._load_steps_kw = message.load_steps_kw
+                self._runner.send(control.Owned({}))
             elif isinstance(message, control.AskStatus):
                 statuses = {
                     each.feeder_id: each.feedback.status(self.clock.now_s()) for each in self._owners()
                 }
-                self._runner.send(control.Owned(self._owned(), statuses=statuses))
+                self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):
-                self.clock.set_without_waking(message.now_s)
                 await self._counts.catch_up(message.sent, message.wait_s)
                 self.clock.wake_sleepers()
                 sent = await self._counts.newly_sent()
