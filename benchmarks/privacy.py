@@ -18,6 +18,7 @@ from tests.secagg.rebuild import Attacker
 
 ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids")
 SAMPLE = 60  # farms whose median is the typical one
+TRIALS = 6  # of the links' faults, since one farm's figures vary widely with those
 
 
 def figures(attacker: Attacker, seen: Seen, farm: int) -> dict[str, float]:
@@ -55,8 +56,11 @@ def print_live(fleet: Fleet, seen: Seen, seed: int) -> None:
     farms = by_size[np.linspace(0, len(by_size) - 1, min(len(by_size), 20)).astype(int)]
     print(f"\n{len(by_size)} farms. Each pair is of all the variance, and of that from day to day")
     for name, carries in ("late farms dropped", False), ("the live sum", True):
-        view = LiveView(fleet, seen, seed, carries=carries)
-        found = view.compare(farms)
+        trials = []
+        for trial in range(TRIALS):
+            view = LiveView(fleet, seen, TRIALS * seed + trial, carries=carries)
+            trials.append(view.compare(farms))
+        found = np.mean(trials, 0)
         for label, (meter, summed) in ("mean farm", found.mean(0)), ("largest", found[-1]):
             print(
                 f"  {name}, {label}: {summed[0]:.0%}, {summed[1]:.0%}; a meter {meter[0]:.0%}, {meter[1]:.0%}"

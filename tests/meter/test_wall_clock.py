@@ -124,7 +124,7 @@ def seconds_over_the_cap(coop, load_kw):
     return over_s
 
 
-def is_on_firm(coop):
+def is_on_its_allowance(coop):
     """By each farm's word, and by what its battery really does."""
     return all(
         live.limit.kind == "firm"
@@ -134,10 +134,10 @@ def is_on_firm(coop):
     )
 
 
-def test_batteries_answer_a_sudden_load_and_go_to_firm_when_the_meter_is_pulled(tmp_path):
+def test_batteries_answer_a_sudden_load_and_lose_their_grants_when_the_meter_is_pulled(tmp_path):
     with contextlib.ExitStack() as stack:
         coop = MeteredCoop(tmp_path, stack)
-        eventually(lambda: all(live and live.limit.kind == "bold" for live in coop.live()), within_s=300)
+        eventually(lambda: all(live and live.limit.signal is not None for live in coop.live()), within_s=300)
 
         # The worst case: the batteries are full, and the signal has long since released all charging.
         eventually(lambda: min(coop.battery_kw) > -1 and coop.live()[0].limit.signal == 1)
@@ -156,12 +156,12 @@ def test_batteries_answer_a_sudden_load_and_go_to_firm_when_the_meter_is_pulled(
 
         coop.other_load_kw = 0
         eventually(lambda: coop.draw_kw > 0.93 * CAP_KW and all(e.limit.kind == "bold" for e in coop.live()))
-        bold_kw, pulled_s = coop.draw_kw, time.monotonic()
+        granted_kw, pulled_s = coop.draw_kw, time.monotonic()
         for meter in coop.meters:
             meter.unplug()
-        eventually(lambda: is_on_firm(coop))
-        to_firm_s = time.monotonic() - pulled_s
-        firm_kw = sum(max(live.ceiling_kw or 0, DEMAND_KW) for live in coop.live())
-        print(f"\nMEASURED from {bold_kw:.0f} kW to firm limits of {firm_kw:.0f} kW in {to_firm_s:.1f} s")
-        assert firm_kw < bold_kw - 20, "firm limits were no lower, so this shows nothing"
-        assert max(while_idle_s, while_charging_s, to_firm_s) <= PROMISED_S
+        eventually(lambda: is_on_its_allowance(coop))
+        lapsed_s = time.monotonic() - pulled_s
+        allowed_kw = sum(max(live.ceiling_kw or 0, DEMAND_KW) for live in coop.live())
+        print(f"\nMEASURED from {granted_kw:.0f} kW to allowances of {allowed_kw:.0f} kW in {lapsed_s:.1f} s")
+        assert allowed_kw < granted_kw - 20, "the allowances were no lower, so this shows nothing"
+        assert max(while_idle_s, while_charging_s, lapsed_s) <= PROMISED_S

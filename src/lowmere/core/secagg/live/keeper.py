@@ -11,7 +11,6 @@ from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import (
     SHAPE,
-    STOCKS_PER_FARM,
     Claim,
     Entry,
     PadShares,
@@ -51,7 +50,7 @@ class Keeper:
 
         A farm that gave one keeper no seed could otherwise stop that keeper from answering any tick.
         """
-        if first != len(self._claims) or first + len(claims) > STOCKS_PER_FARM * MAX_FARMS:
+        if first != len(self._claims) or first + len(claims) > MAX_FARMS:
             raise Refusal(f"the stocks are numbered from {first}, but must follow {len(self._claims)} others")
         if any(len(claim.seed) != SEED_BYTES or claim.range.span_kw < 0 for claim in claims):
             raise Refusal(f"each stock must have a range, and a seed of {SEED_BYTES} bytes")
