@@ -219,9 +219,8 @@ class Checker:
             bears_its_number = evidence.version == outcome.version == entry.round
             self._expect(Invariant.ONE_POLICY, bears_its_number, "it does not bear its round's number")
             self._rules.version_seen(evidence.version, policy_sha256(evidence.policy))
-            is_checked = is_candidate(
-                outcome.policy, round.checks[evidence.attempts], outcome.limit.fallback_allowance
-            )
+            check = round.checks.get(evidence.attempts)
+            is_checked = check and is_candidate(outcome.policy, check, outcome.limit.fallback_allowance)
             self._expect(Invariant.CANDIDATE, is_checked, "no farm checked the policy")
             self._policy = evidence.policy
         else:
