@@ -107,11 +107,13 @@ def test_the_deployment_guide(tmp_path, capfd):
         coop.engineer.follow("8. Watch it")
         assert not any(each["alarms"] for each in coop.ask("rounds north --last 720"))
         nothing_secret_or_large_is_where_it_should_not_be(coop)
-        a_version_moves_the_setpoint(coop)
+        the_setpoint_follows_the_cap(coop)
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
         a_dead_controller_leaves_no_battery_charging(coop)
-        a_feeder_meter_is_checked_and_started(coop, capfd)
+        for name in "main", "second":
+            a_feeder_meter_is_checked_and_started(coop, name)
+        eventually(lambda: "sending readings to" in capfd.readouterr().err)
 
 
 def nothing_secret_or_large_is_where_it_should_not_be(coop: Deployment) -> None:
@@ -129,21 +131,20 @@ def nothing_secret_or_large_is_where_it_should_not_be(coop: Deployment) -> None:
         assert not any(secret in path.read_bytes() for path in files for secret in private)
 
 
-def a_version_moves_the_setpoint(coop: Deployment) -> None:
-    """Lifting a cap during a pause loosens the limit, and nothing happens. Only the next version frees it."""
+def the_setpoint_follows_the_cap(coop: Deployment) -> None:
+    """Lifting a cap frees the batteries with the next outcome, even while the version is held."""
+    eventually(lambda: min(coop.register_kw, coop.mqtt.battery_kw) > 40)
     coop.ask("caps add north 500")
     coop.next_round(outcome="published", cap_kw=500)
+    eventually(lambda: max(coop.register_kw, coop.mqtt.battery_kw) < 36)  # a ninth of 500 kW, less the load
     coop.ask("pause")
     coop.ask(f"caps cancel north {coop.ask('caps list north')[0]['id']}")
     held = coop.next_round(outcome="refused", cap_kw=900)
-    eventually(lambda: not coop.live("ash")["fallback"])
-    coop.next_round(outcome="refused")
+    eventually(lambda: min(coop.register_kw, coop.mqtt.battery_kw) > 40)
     assert coop.live("ash")["version"] == held["version"]
-    assert max(coop.register_kw, coop.mqtt.battery_kw) < 36  # a ninth of 500 kW, less the load
 
     coop.ask("resume")
-    eventually(lambda: min(coop.register_kw, coop.mqtt.battery_kw) > 50)
-    assert coop.live("ash")["version"] > held["version"]
+    eventually(lambda: coop.live("ash")["version"] > held["version"])
 
 
 def a_revoked_farm_is_shut_out_and_a_backup_restored(coop: Deployment) -> None:
@@ -174,13 +175,13 @@ def a_dead_controller_leaves_no_battery_charging(coop: Deployment) -> None:
     eventually(lambda: coop.modbus.battery_kw == coop.mqtt.battery_kw == 0)
 
 
-def a_feeder_meter_is_checked_and_started(coop: Deployment, capfd) -> None:
-    substation = Machine(coop.folder / "substation", coop.farms["ash"].installation, coop.stack)
+def a_feeder_meter_is_checked_and_started(coop: Deployment, name: str) -> None:
+    substation = Machine(coop.folder / f"{name}-meter", coop.farms["ash"].installation, coop.stack)
     device = coop.stack.enter_context(SubstationMeter(lambda: exported_watts(random.uniform(399, 401))))
     (substation.home / "source.toml").write_bytes(msgspec.toml.encode({"source": device.source_table}))
+    coop.engineer.words["north main"] = f"north {name}"
     coop.engineer.follow("7. At the substation")
     substation.environment |= {"TOKEN": (coop.engineer.home / "meter-token").read_text(), "PANEL_KW": "400"}
     substation.follow("7. At the substation", 1, install=False)
     substation.follow("7. At the substation", 2)
     substation.start("lowmere-meter")
-    eventually(lambda: "sending readings to" in capfd.readouterr().err)

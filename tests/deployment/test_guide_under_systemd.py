@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from packaging.requirements import Requirement
 
 from examples import trial
 from tests.deployment.containers import (
@@ -47,9 +48,15 @@ def make_image(folder: Path) -> Path:
         built.result()
         python = on_host("chroot", image, "python3", "--version").split()[1]
         wheel = next((folder / "source/dist").glob("*.whl"))
+        # pip would judge the lock's markers by its own Python, and not by the image's.
+        pins = map(Requirement, (folder / "locked.txt").read_text().splitlines())
+        theirs = [
+            each for each in pins if not each.marker or each.marker.evaluate({"python_full_version": python})
+        ]
+        (folder / "for-image.txt").write_text("\n".join(f"{each.name}{each.specifier}" for each in theirs))
         on_host(
             *(folder / "source/build/bin/pip", "download", f"{wheel}[server,modbus,mqtt]"),
-            *("--constraint", folder / "locked.txt", "--dest", image / "srv/wheels"),
+            *("--constraint", folder / "for-image.txt", "--dest", image / "srv/wheels"),
             *("--python-version", python, "--only-binary", ":all:"),
         )
         (image / "etc/pip.conf").write_text("[global]\nno-index = true\nfind-links = /srv/wheels\n")

@@ -35,6 +35,8 @@ _MEANINGS = {
     "TickAnswer": "as a keeper: its share of the live sum, with noise",
 }
 
+_LIMITS = {"firm": "fallback allowance", "bold": "award"}  # by their names in the JSON
+
 
 def moment(unix_s: float, form: str = "%Y-%m-%d %H:%M %Z") -> str:
     """A Unix time as text, in this machine's time zone."""
@@ -72,7 +74,7 @@ def _now(live: RunningStatus) -> Iterator[str]:
         yield f"           the inverter confirms a reserve of {live.reserve_kwh:g} kWh"
     if live.margin_kwh:
         yield f"           {live.margin_kwh:.1f} kWh more are left unused: the inverter does not keep it"
-    yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
+    yield f"  import   {_LIMITS[live.limit.kind]}: {live.limit.why}{_signal(live.limit)}"
     if (grant_kw := live.grant_kw) is not None:
         granted = (
             f"may charge {grant_kw:.1f} kW" if grant_kw >= 0 else f"asked to discharge {-grant_kw:.1f} kW"

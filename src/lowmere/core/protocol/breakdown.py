@@ -14,7 +14,10 @@ from lowmere.core.limits.inequality import TERM_WORDS, Part, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence
 
-_FALLBACK = "The fallback allowance is what a farm may charge with no grant."
+_FALLBACK = (
+    "The fallback allowance is what a farm may charge with no grant. Where it is 0, the guard and an "
+    "unannounced cut leave no room for more, and the total is shown without them."
+)
 _REFUSED = "These figures are the best that this round found. No version was made of them."
 _NO_SUM = "With no sum, every farm counts as absent, at the most that it has declared."
 _AWARDS = (
