@@ -75,7 +75,9 @@ async def rig(tmp_path, monkeypatch):
     keys.replicas.issue("a", tmp_path / "a", [LOOPBACK])
     write_certificate(tmp_path / "farms.crt", keys.farms.certificate)
     tls = TlsFiles("a.crt", "a.key", "farms.crt").within(tmp_path).server()
-    rig.server = MeterServer(None, None, rig.worker_clock, {"north": rig}.get)
+    rig.server = MeterServer(
+        SimpleNamespace(replica_list_cache=lambda: None), None, rig.worker_clock, {"north": rig}.get
+    )
     rig.notice(1)
     async with contextlib.AsyncExitStack() as stack:
         port = stack.enter_context(claim_ports())

@@ -1,7 +1,7 @@
 """Sending a feeder meter's readings to whichever worker owns the feeder.
 
 The session stays connected to the owner, its standby and one worker of each replica, and sends readings to
-any that asks for them as the owner. So a takeover costs no handshake, which would queue behind the feeder's farms,
+any that asks for them. So a takeover costs no handshake, which would queue behind the feeder's farms,
 and no wait for a paused owner to time out. Farms are too many for that, and use session.py.
 
 An owner that sums the farms' draws asks for no readings, and is told only of an excess: see `Compare`.
