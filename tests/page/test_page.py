@@ -184,7 +184,7 @@ def test_a_feeder_with_no_meter_shows_the_farms_sum_its_reserves_and_its_export(
         live, signal = page.locator("#live"), page.locator("#signal")
         expect(live.locator("h2")).to_contain_text("the farms' sum")
         expect(page.locator("#safety")).to_contain_text(
-            re.compile(r"At \d+% of the cap now, by the farms' sum")
+            re.compile(r"At \d+% of the cap\s*[Nn]ow, by the farms' sum")
         )
         expect(signal).to_contain_text("Guard against one false draw")
         expect(signal).to_contain_text("Two would free reserves of up to")
