@@ -1,14 +1,14 @@
 """What a farm's battery does when the live signal grants all that it can: only its limits hold it back."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.control.grant import HeardSignal, long_lapsed
 from lowmere.core.control.tracking import new_states
+from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.lab.plant.feeder_load import STEP_S, STEPS
 from lowmere.lab.plant.site import SimulatedSite, step_sites
 from tests.protocol.world import SETTINGS, World
-from lowmere.core.protocol.owner.round_config import RoundConfig
-from msgspec.structs import replace
 
 
 def roomy_world() -> World:
