@@ -35,5 +35,9 @@ Both meters begin to read low on a full feeder, on 20 seeds, with 5% of reports 
 
 So 10% is at the edge of what a jump of a third of the cap can show, and is mostly left to the timer. No alarm was false in 600 random hours of other faults.
 
-**Not solved.** Two gateways that both hide a delay of 60 s make the draw swing from 20% to 135% of the cap, though the means hold. The sum could show large jumps that the meters have yet to show,
+At first only a reading over half of the cap could start a test. In whole studies, meters that were both halved or reversed were then never tested, and the cap was breached. It is now 30%, either way.
+
+**Not solved.** Meters that are both 4% low breach the cap in a study with a shock. The hourly comparison had corrected that, and the old margin was wider.
+
+Two gateways that both hide a delay of 60 s make the draw swing from 20% to 135% of the cap, though the means hold. The sum could show large jumps that the meters have yet to show,
 but increments under its noise would still add up. With `response_s` set to the delay there is no swing. One farm of a small feeder can fake jumps of twice its battery, and so start tests or withhold awards.

@@ -14,7 +14,7 @@ The old tests drove the owner with a plant of their own, in which charging was t
 | `test_step`, and the holds in `control/test_steering` | `test_grant` | A lapse now gives nothing back |
 | `test_regulator_mechanisms` | gone | They switched off parts of the old regulator |
 | `test_slow_batteries` | the same file | A battery that does nothing is reported once there is headroom. Batteries that have yet to answer don't count. A sudden load under 50 s batteries stays open; at 30 s and 50 s it is answered within the delay and 15 s, and the mean holds. A late device is a driver's test |
-| `test_studies` | the same file | A lone meter's failure must leave the live sum steering. Meters that all read low must be told in their first hour; the signal goes on |
+| `test_studies` | the same file | A lone meter's failure must leave the live sum steering. Meters that all read low must be told in their first hour; the signal goes on. Meters two minutes late need not leave any charging, since that feeder's fallback allowance is 0. **Both meters 4% low passed, and is now open** |
 | `farm/test_signal`: the holds and `withheld.json` | a signal lost before an outcome; a restart on any disk | After a restart the owner's signals go on. With none, the farm climbs to its allowance, which the old hold forbade until a later round |
 | `protocol/test_signal` | `test_signal` | The replays are the same, with a cut for a withdrawal. A cut acts only once it is dated, which takes one ping. There is no short form |
 | `farm/test_link` | the same file | Signals come every 10 s, so a silent owner is left after 13 s, not 8 |

@@ -54,6 +54,15 @@ def test_sound_meters_pass_that_test_with_one_cut():
     assert 10 <= np.count_nonzero(draws < 0.9) <= 30
 
 
+def test_meters_that_are_both_reversed_are_found_in_minutes_and_cause_no_breach():
+    feeder = FeederModel()
+    feeder.run(900)
+    reading_low(feeder, -1.0).run(300)
+    assert is_found(feeder) and not feeder.releases_awards
+    feeder.run(2 * 3600)
+    assert feeder.worst_mean < 1
+
+
 def test_mended_meters_are_cleared_by_the_next_hours_test():
     feeder = reading_low(FeederModel(), 0.75)
     feeder.run(300)

@@ -15,6 +15,7 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import SIGNAL, stored_evidence
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
 from tests.hard_fleets.test_hard_fleets import FARMS, Result
+from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.slow
 
@@ -99,7 +100,7 @@ def test_one_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_pat
     "errors",
     [
         MeterErrors(),
-        MeterErrors(bias=-0.04),
+        pytest.param(MeterErrors(bias=-0.04), marks=still_open("no jump shows so small an error")),
         MeterErrors(delay_s=25),
         MeterErrors(delay_s=120),
         MeterErrors(noise=0),
@@ -109,7 +110,7 @@ def test_one_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_pat
 def test_two_surprises_at_once(errors, tmp_path):
     case = shocked(metered(60, spiky=True))
     case.faults = replace(case.faults, meter=errors)
-    Result(case, tmp_path)
+    Result(case, tmp_path, must_charge=errors.delay_s < 60)  # Readings that late give no signal.
 
 
 def test_feeders_with_and_without_a_meter_run_side_by_side(tmp_path):

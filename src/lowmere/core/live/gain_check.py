@@ -25,7 +25,7 @@ DRIFT_TICKS, DRIFT_MEMORY = 3, 30  # that a jump spans, and over which that move
 # jump that counts in a test, and what they missed of all those.
 STEADY_SIGMAS, SUSPECT_SIGMAS, JUMP_SIGMAS, FOUND_SIGMAS = 2.0, 3.0, 5.0, 4.0
 TELLING_SIGMAS = 10.0  # A jump of this size can show an error of 15%.
-FULL = 0.5  # of the cap: under this reading, a gain of a half would still be no overload
+FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
 LONGEST_JUMP_S = 8 * TICK_S
 LEAST_JUMPS, MOST_PROBES = 4, 4  # to convict the meters; and the cuts in one test, each of which makes two
 REST_S = 900.0  # after a test, before a suspicion may start another
@@ -89,7 +89,7 @@ class GainCheck:
         """Take a sum of battery power, and the meters' latest reading. `battery_kw` is by farm."""
         cap_kw = max(cap_kw, 1.0)
         last, self._last, sigma_kw = self._last, _Pair(reading, meter_kw), self._sigma_kw(reading, cap_kw)
-        if meter_kw > FULL * cap_kw and reading.total_kw > TELLING_SIGMAS * sigma_kw:
+        if abs(meter_kw) > FULL * cap_kw and reading.total_kw > TELLING_SIGMAS * sigma_kw:
             self._untold_s += TICK_S
         is_retest = self.gain < 1 and not 0 <= now_s - self._tested_s < RETEST_S
         if is_retest or (self.gain == 1 and self._untold_s > UNTOLD_S):
@@ -112,7 +112,7 @@ class GainCheck:
             return
         # A farm that has come or gone moves the sum, and not the feeder.
         if battery_kw @ (reading.absent != before.absent) < abs(jump_kw) / 10:
-            is_full = reading.total_kw > JUMP_SIGMAS * sigma_kw and meter_kw > FULL * cap_kw
+            is_full = reading.total_kw > JUMP_SIGMAS * sigma_kw and abs(meter_kw) > FULL * cap_kw
             self._note_jump(now_s, (meter_kw - level.meter_kw) / jump_kw, jump_kw / sigma_kw, is_full)
 
     def _note_jump(self, now_s: float, gain: float, sigmas: float, is_full: bool) -> None:
