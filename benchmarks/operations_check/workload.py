@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
+from lowmere.cli.revoked_keys import known_replicas
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.joining import Token
@@ -181,11 +182,15 @@ class Workload:
             await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **fields)
 
     async def _plan(self, who: str, rng: random.Random) -> None:
-        """Caps and prices, and sometimes a restore of the running cluster, which must undo just those."""
+        """Caps and prices, and sometimes a restore of the running cluster, which must lose neither cap."""
         coop, kw = self._coop, round(self._coop.cap_kw * 0.9) - next(self._numbers) % 1000 / 4
         card = self._deal(who, rng, "now", "later", "restore")
-        backup = await coop.insist(who, "backup", "GET /backup") if card == "restore" else None
-        await self._add_cap(who, kw, None if card == "now" else time_at(self._marked).isoformat())
+        later, backup = time_at(self._marked).isoformat(), None
+        if card == "restore":
+            await self._add_cap(who, kw - 1 / 8, later)
+            backup = await coop.insist(who, "backup", "GET /backup")
+            await self._cancel_caps(who)
+        await self._add_cap(who, kw, None if card == "now" else later)
         await self._load_price(who)
         await self._rounds(rng.uniform(2, 3))
         if backup and backup.status == 200:
@@ -261,7 +266,8 @@ class Workload:
         await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **fields)
 
     async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
-        inviter = Inviter(self._coop.office / "keys", self._coop.operator())
+        office, operator = self._coop.office, self._coop.operator()
+        inviter = Inviter(office / "keys", operator, known_replicas(office / "operator.toml", operator))
         tokens, keys = inviter.invite(FEEDER, sites, 0.0, self._coop.round_s)
         body = to_builtins({"enrolment_key": inviter.public_key, "keys": keys, "life_s": 3600})
         audit = ["invitation", sites[0] if len(sites) == 1 else ""]

@@ -1,4 +1,4 @@
-"""Holds a record of `benchmarks/operations` to the invariants. It sees nothing else of the system."""
+"""Holds a record of `benchmarks/operations_check` to the invariants. It sees nothing else of the system."""
 
 from lowmere.lab.checker.invariants import CheckReport, Events
 from lowmere.lab.checker.rules import Rules

@@ -174,3 +174,16 @@ def test_a_refused_change_must_not_show():
     events = honest()
     events["lower"]["status"] = 409
     assert {Invariant.CURRENT_READS, Invariant.AUDIT_TRUE} <= failed(events)
+
+
+@pytest.mark.parametrize("listed_kw", [[80.0, 90.0], [80.0], [90.0]])
+def test_a_restore_must_put_back_the_backups_cap_and_keep_a_later_one(listed_kw):
+    events = honest() | {
+        "early cap": call(
+            "add-cap", 15, body={"cap_kw": 80, "start": "later"}, sets={"temporary/80.0": True}
+        ),
+        "cancel": call("cancel-cap", 20, sets={"temporary/80.0": None}),
+        "late cap": call("add-cap", 21, body={"cap_kw": 90, "start": "later"}, sets={"temporary/90.0": True}),
+        "caps": call("caps", 46, [{"cap_kw": kw} for kw in listed_kw]),
+    }
+    assert (Invariant.CURRENT_READS in failed(events)) == (len(listed_kw) < 2)

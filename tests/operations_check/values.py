@@ -7,7 +7,6 @@ from typing import Any, NamedTuple
 from tests.operations_check.record import Event, Record, is_in_doubt
 
 LATE_S = 15.0  # A change that is in doubt may still be stored for so long after its call has failed.
-TURNED_BACK = ("price", "temporary/")  # by a restore into a running cluster
 
 
 class Write(NamedTuple):
@@ -41,13 +40,23 @@ class Values:
             if event.kind == "loss":
                 self._put_back(event, "", event.t, event.t, True)
             elif may_have_worked(event):
-                self._put_back(event, TURNED_BACK, event.start, latest_effect(event), event.status == 200)
+                self._restore(event)
 
-    def _put_back(self, event: Event, kinds: Any, start: float, end: float, is_certain: bool) -> None:
+    def _restore(self, call: Event) -> None:
+        """Into a running cluster, it puts back the backup's prices and caps, and takes no later cap away."""
+        start, end, is_certain = call.start, latest_effect(call), call.status == 200
+        self._put_back(call, "price", start, end, is_certain)
+        for key in self.named("temporary/"):
+            if True in (held := self.during(key, *call.taken)):
+                self._writes[key].append(
+                    Write(start, end, frozenset([True]), is_certain and None not in held)
+                )
+
+    def _put_back(self, event: Event, kinds: str, start: float, end: float, is_certain: bool) -> None:
         for key in self.named(kinds):
             self._writes[key].append(Write(start, end, self.during(key, *event.taken), is_certain))
 
-    def named(self, kinds: str | tuple[str, ...]) -> list[str]:
+    def named(self, kinds: str) -> list[str]:
         return [key for key in self._writes if key.startswith(kinds)]
 
     def during(self, key: str, start: float, end: float) -> frozenset[Any]:
