@@ -14,4 +14,5 @@ For an independent check. None had its load or its faults made easier.
 | `page/test_page.py`: "Draw not measured" | Every feeder is measured | With no readings the verdict is "No live reading". With the farms' sum it is green |
 | `page/test_terms.py` | The margin is now a plain sum | The same audit of every line |
 | `deployment/test_guide.py`: a version moves the setpoint | Awards come with every outcome, so a pause no longer holds batteries down | The real setpoint must rise, fall under a cap, and rise again when it is lifted in a pause. It needs 40 kW and not 50, since the guard takes 250 of the 900 kW. The guide's substation step is followed for both meters |
+| `enrolment/test_stolen_replica.py`: no signal is remembered | A feeder with no meter now has true signals | None that is remembered may be dated in the future, as the thief's is |
 | `deployment/test_operating.py`: a time that comes twice | An exact repeat is now accepted | The repeat has another price |

@@ -35,7 +35,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign
 from lowmere.core.protocol.signal import sign_signal
-from lowmere.core.protocol.signal_messages import WHOLE, Signal
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm import app
 from lowmere.farm.app import FarmApp
@@ -264,7 +264,8 @@ async def is_as_if_untouched(coop, victims, honest, farms):
             max(machine.trust.saved.keeper_answer[0], machine.trust.saved.refitted_round)
             <= machine.heard_round + 1
         )
-        assert not machine.battery.signal._newest
+        # The true owner's signals are there by now. The thief's, from the future, would shut them out.
+        assert max(machine.battery.signal._newest.values(), default=0) <= STEPS_PER_S * WallClock().uptime_s()
         assert set(victim.link.addresses.all()) == set(honest[0].link.addresses.all())
         assert victim.link._patience_s == honest[0].link._patience_s
 
