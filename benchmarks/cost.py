@@ -10,7 +10,6 @@ from matplotlib.figure import Figure
 from benchmarks import round as lowmere_round
 from benchmarks.arguments import parser_for
 
-PLOT = Path(__file__).resolve().parent.parent / "docs" / "images" / "cost.png"
 FEWEST_FARMS = 12  # What the workers hold for so few is taken as what they hold for none.
 
 
@@ -37,7 +36,7 @@ def plot(sizes: list[int], table: list[list[float]], given: argparse.Namespace) 
     p50_s, p99_s, cpu_ms, etcd_ms, memory_kb = np.transpose(table)
     panels = [
         ("Turnaround, s", {"p99": p99_s, "p50": p50_s}, None),
-        ("Coordinator CPU per farm per round, ms", {"all replicas": cpu_ms, "of which etcd": etcd_ms}, 0.5),
+        ("Coordinator CPU per farm per hour, ms", {"all replicas": cpu_ms, "of which etcd": etcd_ms}, None),
         ("Workers' memory per connected farm, KB", {"resident": memory_kb}, 150),
     ]
     figure = Figure(figsize=(13, 4), layout="constrained")
@@ -65,10 +64,10 @@ def plot(sizes: list[int], table: list[list[float]], given: argparse.Namespace) 
 
 def parse() -> argparse.Namespace:
     parser = parser_for("cost", __doc__)
-    parser.add_argument("sizes", type=int, nargs="*", default=[100, 300, 900, 3000, 10000], help="in farms")
+    parser.add_argument("sizes", type=int, nargs="*", default=[100, 300, 900, 3000], help="in farms")
     parser.add_argument("--rounds", type=int, default=3, help="at each size")
     parser.add_argument("--seed", type=int, default=0, help="of the fleets, the faults and the farms")
-    parser.add_argument("--out", type=Path, default=PLOT, help="the plot")
+    parser.add_argument("--out", type=Path, default=Path("cost.png"), help="the plot")
     arguments = parser.parse_args()
     if min(arguments.sizes) <= FEWEST_FARMS:
         parser.error(f"each size must be above {FEWEST_FARMS}")

@@ -150,7 +150,7 @@ async def measure_traffic(coop: Coop) -> None:
     evidence = await read_evidence(coop.stores["a"], coop.feeder.feeder_id)
     print(f"{coop.farms} farms; checked: {[len(each.checked) for each in evidence]}")
     print(f"a deal and its stock are {counts.deal_bytes / 1e3:.1f} KB, due every {EPOCH_TICKS} ticks")
-    for who, summarise in ("usual farm", np.median), ("mean farm", np.mean), ("keeper", np.max):
+    for who, summarise in ("usual farm", np.median), ("mean farm", np.mean), ("keeper all month", np.max):
         tick, round = summarise(each_tick, axis=0), summarise(each_round, axis=0)
         for name, header_bytes in HEADER_BYTES.items():
             bulk = 1 + 2 * header_bytes / SEGMENT_BYTES  # Each segment has its acknowledgement.
@@ -224,7 +224,7 @@ def parse() -> argparse.Namespace:
     )
     # On, a fault also forces an election: a killed replica took 2.5 to 3.3 s to replace while it led the
     # store, and otherwise 1.6 to 2.7 s. Off by default, since an owner need not lead it. Use it for the worst
-    # case. No journal entry covers it: see docs/performance.md.
+    # case. See journal/performance-before-the-closed-loop.md.
     parser.add_argument(
         "--as-leader", action="store_true", help="first make the owner's replica lead the store"
     )

@@ -1,4 +1,4 @@
-"""Run a synthetic fleet on the real cluster, and print what its rounds cost."""
+"""Run a synthetic fleet on the real cluster, and print what an hour costs: a round, and the live loop."""
 
 import argparse
 import os
@@ -91,7 +91,7 @@ class Measured:
     summary: Summary
     length_s: float  # of the median round, from its opening to the decision
     upload_window_s: float
-    each_ms: dict[str, float]  # a round
+    each_ms: dict[str, float]  # a simulated hour
     memory_mib: dict[str, float]
     report: str
 
@@ -118,9 +118,9 @@ def measure(given: argparse.Namespace) -> Measured:
         f"{np.sum(rounds['sites_checked'].to_numpy()) / offered:.1%} checked; {summary.breaches} breaches\n"
         f"round length     {length_s:.3f} s to the decision, with an upload window of "
         f"{window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
-        f"coordinator CPU  {each_ms['replicas']:.0f} ms a round ({each_ms['etcd']:.0f} ms in etcd), "
+        f"coordinator CPU  {each_ms['replicas']:.0f} ms an hour ({each_ms['etcd']:.0f} ms in etcd), "
         f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
-        f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms a round each\n"
+        f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms an hour each\n"
         f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd, "
         f"{memory['apis']:.0f} in the APIs), farms {memory['farms']:.0f} MiB, "
         f"runner {memory['runner']:.0f} MiB"

@@ -33,7 +33,12 @@ A simulated farm samples once in 10 s, but a real one lets no sample older than 
 Raising that limit to 10 s would have the owner count an increment as shown in a sample that was taken before it. So late in a step the farm
 reports its present draw, as a real farm's fresh sample would. Early in the step it reports the step's sample, as in a study.
 
-A farm that is away for two minutes has its live messages delayed, and not dropped: TCP loses no `Deal`, and old polls and signals do arrive late.
+What is sent to a farm that is away for two minutes is delayed, and not dropped: TCP loses no `Deal`, and old polls and signals do arrive late.
+
+**Reports that are sent unasked.** Real farms later began to repeat their reports with no poll, on a timer of their own, and at first simulated ones did not.
+That left the deployment's usual path untried on a cluster. A timer task for each farm would cost 900 wake-ups a tick, so the host calls the same
+`repeat_if_due` for all its farms whenever the clock has moved. With one message fewer, 24 farms' host took 3.8 to 4.4 s of CPU an hour, against 4.6,
+and the owner 1.5 to 2.1 s, against 2.5. The figures below are from before that.
 
 ## Speed
 
@@ -57,4 +62,4 @@ would save a third, and would bypass the controller that the simulation is there
 the project's own modules compiled, and 1.4 s with the libraries too. A run starts 14 such processes, and four more after each kill. `make setup` now compiles both.
 
 **Compiling in mid-round.** One array in another layout had made every farm compile in its first check. Farm hosts and workers now log any function that
-numba compiles or loads after their warm-up, and every cluster test fails on such a line. It found three at once: that one, and two in the new owner's first tick.
+numba compiles or loads after their warm-up, and every cluster test fails on such a line. It found that one at once, then two in an owner's first tick, and one that only a cut-off farm meets.
