@@ -6,8 +6,11 @@ import pytest
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
+from lowmere.core.secagg.live.values import PlainSum, Ranges
+from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
+from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, World
 
 ONE = "farm-03"
@@ -20,8 +23,8 @@ def explained(true_kw, *seen_kw):
     return 1 - np.var(true_kw - fitted_kw) / np.var(true_kw)
 
 
-def attack(knows_of_its_absence):
-    """The largest of 30 farms is away for a day, on each of 14. No sum has noise, and no battery runs."""
+def attack(knows_of_its_absence, away=slice(0, DAY)):
+    """The largest of 30 farms is `away` on each of 14 days. No sum has noise, and no battery runs."""
     fleet = with_connections(generate(30, days=21, seed=0))
     demand_kw, solar_kw = np.nan_to_num(fleet.demand_kw), np.nan_to_num(fleet.solar_kw)
     load_kw, target = demand_kw - solar_kw, int(demand_kw.mean(1).argmax())
@@ -33,12 +36,14 @@ def attack(knows_of_its_absence):
             history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
             week, absences = history.week_before(now), [(now - DAY, now)] * (row == target)
             summed_kw += farms_values(site, week, now, None, 0.0, absences * knows_of_its_absence)
-            live_kw += (week.demand_kw - week.solar_kw) * np.array([1] * 6 + [row != target])[:, None]
+            counted_kw = week.demand_kw - week.solar_kw
+            counted_kw[-1, away] *= row != target
+            live_kw += counted_kw
         summed = LAYOUT.unpack(summed_kw)
         true_kw.append(load_kw[target, end - DAY : end])
         means_kw.append(7 * np.roll(summed["load_kw"], -now) - live_kw.sum(0))
         days_kw.append((summed["days_kw"][-1] - live_kw[-1].reshape(-1, BLOCK).max(1)).repeat(BLOCK))
-    return explained(true_kw, means_kw, days_kw)
+    return explained(*(np.array(kw)[:, away] for kw in (true_kw, means_kw, days_kw)))
 
 
 def test_a_farm_that_was_away_can_not_be_read_from_later_sums():
@@ -61,3 +66,34 @@ def test_a_farm_hides_the_hours_around_a_round_that_was_held_without_it_even_aft
     assert ONE in world.play(4).checked
     assert world.disks[ONE].absences == ((FIRST, FIRST + 8),) * is_round_held
     assert not world.disks["farm-04"].absences
+
+
+def test_a_farm_that_joins_a_running_feeder_hides_its_load_since_the_first_round():
+    world = World()
+    world.owner.participants.left(world.now, ONE)
+    assert all(ONE not in world.play(round).checked for round in (1, 2))
+    world.owner.joined(world.now, world.identities[ONE].card)
+    assert ONE in world.play(3).checked and ONE in world.play(4).checked
+    assert world.disks[ONE].absences == ((FIRST, FIRST + 8),)
+    assert not world.disks["farm-04"].absences
+
+
+@still_open("it misses no round")
+def test_a_farm_that_was_away_for_half_an_hour_between_two_rounds_can_not_be_read_from_later_sums():
+    world = World()
+    world.play(1)
+    world.owner.participants.left(world.now, ONE)
+    world.owner.joined(world.now, world.identities[ONE].card)
+    world.play(2)
+    assert attack(bool(world.disks[ONE].absences), away=slice(73, 75)) < 0.25
+
+
+@pytest.mark.parametrize("times", [1, pytest.param(10, marks=still_open("the sum is mostly that farm"))])
+def test_the_live_sum_does_not_show_a_farm_that_is_so_many_times_the_others(times):
+    fleet = generate(24, days=14, seed=0)
+    load_kw = np.nan_to_num(fleet.demand_kw - fleet.solar_kw)
+    load_kw[target := np.argsort(load_kw.mean(1))[12]] *= times
+    ranges = Ranges.of_draws(load_kw.min(1), load_kw.max(1))
+    live = PlainSum(ranges, noise_for(load_kw.sum(0).max()), np.random.default_rng(0))
+    seen_kw = [live.tick(tick, 0.0, kw.copy()).total_kw for tick, kw in enumerate(load_kw.T)]
+    assert explained(load_kw[target].reshape(-1, DAY), np.reshape(seen_kw, (-1, DAY))) < 0.5

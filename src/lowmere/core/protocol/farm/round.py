@@ -130,7 +130,7 @@ class FarmRound:
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
         saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
-        saved = replace(saved, absences=self._absences(outlook.now))
+        saved = replace(saved, absences=self._absences(check, outlook.now))
         saved = replace(
             saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
         )
@@ -148,17 +148,16 @@ class FarmRound:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
             self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
-    def _absences(self, now: int) -> tuple[tuple[int, int], ...]:
+    def _absences(self, check: Check, now: int) -> tuple[tuple[int, int], ...]:
         """The stretches between two of its draws in which a round was decided without it, in the last week.
 
         The live sum has probably lacked it for some of each. With no round, there was no live sum either.
+        If it joins a feeder that already has a version, it has been away since the first round.
         """
         trust, last = self._trust, self._trust.saved.check_answer[0]
         absences = [each for each in trust.saved.absences if each[1] > now - WEEK - DAY]
-        if (
-            0 < last < trust.heard_round
-            and (first := int(trust.timetable.start_of(last) // INTERVAL_S)) < now
-        ):
+        was_away = last < trust.heard_round if last else check.base_version > 0
+        if was_away and (first := int(trust.timetable.start_of(last or 1) // INTERVAL_S)) < now:
             absences.append((first, now))
         return tuple(absences[-MOST_ABSENCES:])
 
@@ -173,7 +172,7 @@ class FarmRound:
         # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, outlook.now, self._bids, self._absences(outlook.now))
+        values = self._check_vector(battery, outlook.now, self._bids, self._absences(check, outlook.now))
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
