@@ -31,8 +31,8 @@ def test_with_every_farm_reporting_only_the_guard_is_reserved(bounds):
 
 def test_absent_farms_are_at_their_declared_peaks_with_the_design_rise_and_one_at_its_connection(bounds):
     found = reserve(bounds, absent(0, 1, 2), 0)
-    assert found.absent_kw == pytest.approx(3 * 1.28 * DECLARED_KW)
-    assert found.one_absent_kw == pytest.approx(900 - 1.28 * DECLARED_KW)
+    assert found.absent_kw == pytest.approx(2 * 1.28 * DECLARED_KW + bounds.floor_kw[1])
+    assert found.absent_kw + found.one_absent_kw == pytest.approx(2 * 1.28 * DECLARED_KW + 900)
 
 
 def test_a_farm_that_was_never_heard_is_at_its_connection(bounds):

@@ -131,6 +131,13 @@ def test_a_large_farm_hides(kw, more):
     Night(demand_kw, spoil=(0, "lowest", EVERY_ROUND), **more).assert_safe_and_charging()
 
 
+def test_two_large_farms_are_cut_off_and_one_hid_its_peaks_while_the_other_jumps_to_its_connection():
+    is_large, demand_kw = np.arange(60) < 2, usual_kw(farms=60)
+    demand_kw[0], demand_kw[1] = usual_kw(590, spread=0.005)[0], demand_kw[1] + 575 * since(0)
+    sites = {"battery_kw": 65.0 * ~is_large, "import_kw": np.where(is_large, 600, 100), "export_kw": 0.0}
+    Night(demand_kw, absent=[0, 1], tamper=declaring_nothing, **sites).assert_safe_and_charging()
+
+
 @pytest.mark.parametrize("rounds", [{3}, {3, 4}], ids=["as-they-leave", "from-then-on"])
 def test_a_farm_overstates_its_demand_while_farms_with_spikes_leave(rounds):
     weekly_spike(90, away=((), (), PEAKING, PEAKING), spoil=(1, "highest", rounds)).assert_safe_and_charging()

@@ -1,11 +1,11 @@
 """What no meter and no sum can see, each at its bound. The cap check and the live loop both reserve by this.
 
-    an absent farm         its declared peak with the design rise, or its fallback allowance if that is more
+    an absent farm         the most of its declared peak with the design rise, its allowance and its floor
     any one of those       its connection
     a farm never heard     its connection
     uninstalled sites      the operator's figure, or else their connections
     the guard              the most that one farm can hide from the live sum
-    losses                 a part of the farms' summed draw
+    losses                 a part of the farms' summed draw, and of each of the above
 
 A reserve stops charging, and never asks for discharge. journal/the-guard.md has how the guard is sized.
 """
@@ -80,13 +80,14 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
     # The fallback allowance is on top of its usual demand at most. It may not know of a lower connection.
     charging_kw = np.minimum(battery_kwh[:, None] * state.held_allowance().clip(0), battery_kw[:, None])
     in_fallback_kw = np.minimum(rise * usual_kw, import_kw[:, None]) + charging_kw * ~is_unheard[:, None]
-    bound_kw = np.maximum(in_fallback_kw, peak_kw[:, None])
+    floor_kw = floors_kw(feeder)  # Its peaks may be false too, and must hide no more than the guard.
+    bound_kw = np.maximum(in_fallback_kw, np.maximum(peak_kw, floor_kw)[:, None])
     is_declared = feeder.guard == "declared"
     return FarmBounds(
         ids,
         import_kw,
         export_kw,
-        floors_kw(feeder),
+        floor_kw,
         battery_kwh,
         battery_kw,
         is_unheard,
