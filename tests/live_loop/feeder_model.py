@@ -63,11 +63,12 @@ class FeederModel:
         self.is_stalled, self.is_deaf, self.is_cut_off, self.is_off = np.zeros((4, farms), bool)
         self.is_mute = np.zeros(farms, bool)  # It hears, but sends no report.
         self.hides = np.zeros(farms, bool)  # It reports the least that it can.
+        self.added_kw = np.zeros(farms)  # to what it reports
         self.meters, self.enrolled = dict.fromkeys(meters, sound), meters if enrolled is None else enrolled
         self.noise, self.meter_late_s, self.late_reports = noise, 0, 0.0
         self.meter_period_s, self.meter_gain = 5, 1.0
         self.usual_rise = 1.0  # a farm's declared peak, over the load that it had at first
-        self.has_owner, self.response_s = True, response_s
+        self.has_owner, self.response_s, self.losses = True, response_s, 0.0
         self.draws_kw, self.charged_kw, self.caps_kw, self.told = [], [], [], set()
         self.power_kw, self.decision, self.decided_s = np.zeros(farms), None, -math.inf
         self._usual_kw, self._states = self.load_kw.copy(), new_states(farms)
@@ -97,7 +98,8 @@ class FeederModel:
             Site(f"farm-{n:03}", CAP_KW / len(self.want), Battery(4 * kw, kw, 1.0, 0.0), import_kw, 0.0)
             for n, (kw, import_kw) in enumerate(zip(self.battery_kw, self.import_kw, strict=True))
         )
-        self.feeder = feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=0.0)
+        feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=self.losses)
+        self.feeder = feeder
         self.live.follow(CapsInForce(feeder, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(self.cap_kw))))
 
     def decide(self, award_kw=None, sold_kw=None):
@@ -140,7 +142,7 @@ class FeederModel:
             now_s, self._states, self._heard, self._commands, self._sampled, self.power_kw, plant, limits
         )
         self.charged_kw.append(self.power_kw.sum())
-        self.draws_kw.append(self.other_kw + self.load_kw.sum() + self.charged_kw[-1])
+        self.draws_kw.append(self.other_kw + (1 + self.losses) * (self.load_kw.sum() + self.charged_kw[-1]))
         self.caps_kw.append(self.cap_kw[second // 900 % DAY])
         for name, spoil in self.meters.items() if second % self.meter_period_s == 0 else ():
             if (kw := spoil(self.draws_kw[-1] * self.rng.normal(self.meter_gain, self.noise))) is not None:
@@ -166,7 +168,7 @@ class FeederModel:
         ranges = self.live.ranges
         if not self._sum or not self._sum.ranges.equals(ranges):
             self._sum = PlainSum(ranges, 0.005 * CAP_KW, self.rng)
-        kw = np.where(self.hides, -1e6, self._sampled[:, ranges.quantity])
+        kw = np.where(self.hides, -1e6, self._sampled[:, ranges.quantity] + self.added_kw)
         kw[self.is_cut_off | self.is_off | self.is_mute | (self.rng.random(len(kw)) < self.late_reports)] = (
             np.nan
         )

@@ -64,6 +64,29 @@ def test_absent_farms_at_their_bounds_with_one_at_its_connection_cause_no_overlo
     assert feeder.status.reserves_kw["absent_kw"] > feeder.load_kw[1:7].sum()
 
 
+def test_the_losses_on_absent_farms_load_are_reserved_for_too():
+    feeder = FeederModel(500.0, 0.0, meters=(), farms=100)
+    feeder.losses, feeder.is_cut_off[:60], feeder.import_kw[:] = 0.08, True, 16.0
+    feeder.battery_kw[:60], feeder.award_kw[:] = 0.001, 11.0
+    feeder.load_kw[:60] *= 1.28
+    feeder.hides[60], feeder.load_kw[[0, 60]] = True, 16.0
+    feeder.change_owner().run(1800)
+    assert 0.97 < feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("how", ["the owner dies", "signals are lost"])
+def test_farms_that_all_lose_the_signal_keep_to_the_room_that_the_sum_showed(how):
+    """Load has nearly doubled at the farms that don't charge, so the allowances no longer fit."""
+    feeder = FeederModel(400.0, meters=())
+    feeder.want[10:], feeder.allowance_kw[:10], feeder.allowance_kw[10:] = 0, 20.0, 0.0
+    feeder.change_owner().run(600)
+    feeder.load_kw[10:] = 75.0
+    feeder.run(300)
+    feeder.has_owner, feeder.is_deaf[:] = how != "the owner dies", True
+    feeder.run(1800)
+    assert feeder.worst_mean < 1
+
+
 def test_an_absent_farm_is_sent_no_signal_though_it_is_connected():
     feeder = unmetered()
     feeder.is_mute[0] = True

@@ -5,6 +5,7 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from tests.live_loop.feeder_model import BOTH, CARRYING, FeederModel, sound
+from tests.open_bugs import still_open
 
 
 def reading_low(feeder, gain):
@@ -88,3 +89,13 @@ def test_meters_that_read_a_tenth_low_are_found_within_three_hours_while_farms_a
     feeder.run(900)
     reading_low(feeder, 0.9).run(3 * 3600)
     assert is_found(feeder)
+
+
+@pytest.mark.parametrize("farms", [100, pytest.param(30, marks=still_open("one farm fakes the jumps"))])
+def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
+    feeder = FeederModel(allowance_kw=0.0, farms=farms)
+    for _ in range(3600):
+        is_cut = feeder.decision and feeder.decision.cut == 1
+        feeder.added_kw[0] = -1e6 if is_cut else 1e6
+        feeder.run(1)
+    assert not is_found(feeder) and feeder.releases_awards

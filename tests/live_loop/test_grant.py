@@ -118,9 +118,11 @@ def test_discharge_for_the_feeder_spares_the_backup():
     assert Farm(bounds=BOUNDS._replace(backup_kwh=50.0)).hear(cut=1.0, discharge=1.0) == 0
 
 
-@pytest.mark.parametrize("fields", [{"issued_s": -math.inf}, {"cut": 1.0}, {"cut": 1.0, "discharge": 0.5}])
-def test_storing_its_own_surplus_needs_no_grant(fields):
-    assert Farm(load_kw=-30.0, bounds=Bounds(0.0, 50.0)).hear(**fields) == approx(30)
+@pytest.mark.parametrize(("fields", "kw"), [({"cut": 0.5}, 15), ({"cut": 1.0, "discharge": 0.5}, 0)])
+def test_its_own_surplus_is_stored_with_no_signal_but_gives_way_to_one(fields, kw):
+    farm = Farm(load_kw=-30.0, bounds=Bounds(0.0, 50.0))
+    assert farm.run(120)[-1] == approx(30)
+    assert farm.hear(**fields) == approx(kw)
 
 
 @pytest.mark.parametrize("allowance_kw", [ALLOWANCE_KW, -math.inf])

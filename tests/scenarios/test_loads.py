@@ -216,3 +216,13 @@ def test_the_cap_holds_where_connections_are_tight(name):
     night = FEW_BATTERIES[name]()
     night.assert_safe()
     assert night.charging_kw[-8:].max() > 0.05 * night.cap_kw
+
+
+@pytest.mark.parametrize("metered", [False, True])
+def test_batteries_leave_the_feeder_the_surplus_sun_that_carries_a_rise_in_load(metered):
+    """Half the farms have sun and batteries, and the rest draw more than the cap. Only meters see exports."""
+    is_sunny = np.arange(30) < 15
+    demand_kw = usual_kw(10, farms=30) + 100 * np.outer(~is_sunny, since(0))
+    sites = 50.0 * np.outer(is_sunny, since(0)), 65.0 * is_sunny, 150.0, 150.0
+    night = Night(demand_kw, *sites, stated={"metered": metered})
+    night.assert_safe_and_charging() if metered else night.assert_safe()

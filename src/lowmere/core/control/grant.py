@@ -15,7 +15,7 @@ compound while a slow battery has yet to answer.
 
 LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
 slowly, so that an owner which still steers the others sees the rise coming. It first waits for `pause_s`, if
-the meters showed load that leaves no room for the allowances.
+the owner's last reading left no room for the allowances.
 """
 
 import math

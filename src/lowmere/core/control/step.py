@@ -6,7 +6,7 @@ Every setpoint comes from `turn`: it validates a sample, and takes a `step` on i
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
 `limit` the award while a fresh live signal releases it, and the fallback allowance otherwise:
 
-    battery <= grant                                  see grant.py; storing its own surplus needs none
+    battery <= grant                                  see grant.py; even from its own surplus sun
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
     battery <= room(share)                            in fallback
     battery <= max(0, import_kw - load)               a fuse knows no means
@@ -146,7 +146,7 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
     )
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
-    power_kw = min(power_kw, max(state.grant_kw, -most_out_kw if load_kw >= 0 else -load_kw))
+    power_kw = min(power_kw, max(state.grant_kw, -most_out_kw))
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
     lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else 1 - into_s / INTERVAL_S
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts

@@ -31,6 +31,7 @@ from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges
 
 LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
 PAUSE_S = 2 * 3600.0  # after a lapse, if the allowances don't fit; a cut-off farm then keeps its share (P4)
+FULL = 0.95  # of the cap: above this the signal may be what holds batteries back, even from their own surplus
 FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
 ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 SUM_LIFE_S = 1.2 * TICK_S
@@ -201,8 +202,8 @@ class FeederController:
             excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
             seen, reserves_kw = self._sums.measure(summed, slot, ledger, response_s, excess_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
-            # A farm that loses the signal is reserved for with its allowance, so it need not pause.
-            decision = Decision(*parts, now_s - seen.taken_s + LATE_TICKS * TICK_S, response_s, 0.0, True)
+            age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
+            decision = Decision(*parts, age_s, response_s, pause_s, True)
         else:
             return None
         ledger.note(now_s, decision.increment, self.recipients)
@@ -231,11 +232,15 @@ class FeederController:
         cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
         if check.wants_a_cut(now_s, cap_kw, response_s):
             cut, increment = 1.0, 0.0
-        load_kw = draw_kw - (batteries.total_kw if batteries else 0.0)
-        pause_s = PAUSE_S if load_kw + self._allowance_kw[slot] > cap_kw else 0.0
+        pause_s = self._pause_s(seen, slot, cap_kw)
         releases_awards = reading.meters >= METERS_NEEDED and check.steering_gain == 1
         age_s = now_s - reading.oldest_s
         return seen, Decision(cut, increment, discharge, age_s, response_s, pause_s, releases_awards)
+
+    def _pause_s(self, seen: Measurement, slot: int, cap_kw: float) -> float:
+        """All farms may lose the signal at once, so they may climb only if the reading has room for all."""
+        most_kw = min(cap_kw - self._allowance_kw[slot], FULL * cap_kw)
+        return PAUSE_S if seen.draw_kw + seen.reserve_kw > most_kw else 0.0
 
     def _fresh_sum(self, now_s: float) -> SumReading | None:
         last = self._sum

@@ -26,8 +26,11 @@ class FarmsSum:
     def measure(
         self, reading: SumReading, slot: int, ledger: Ledger, response_s: float, excess_kw: float
     ) -> tuple[Measurement, dict[str, float]]:
-        """The measurement, and its reserve by name. A lone meter reads `excess_kw` more than the sum."""
-        absent = reading.absent
+        """The measurement, and its reserve by name. A lone meter reads `excess_kw` more than the sum.
+
+        All of it is as at the feeder's head, with losses.
+        """
+        absent, with_losses = reading.absent, 1 + self._bounds.losses
         if not self._reserved or self._reserved[0] != (slot, absent.tobytes()):
             self._reserved = (slot, absent.tobytes()), reserve(self._bounds, absent, slot)._asdict()
         unseen_kw, present_kw, granted_kw, least_kw, carried_kw = ledger.account(
@@ -37,11 +40,13 @@ class FarmsSum:
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = self._beyond_kw(reading, absent)
+        reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)
         reserve_kw += reserves_kw["meter_excess_kw"]
-        seen = draw_kw, lifted_kw + carried_kw, reserve_kw, reading.noise_kw, unseen_kw, present_kw
-        return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen), reserves_kw
+        seen = draw_kw, lifted_kw + carried_kw, reserve_kw, reading.noise_kw
+        batteries_kw = with_losses * unseen_kw, with_losses * present_kw
+        return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw
 
     def _beyond_kw(self, reading: SumReading, absent: Bools) -> float:
         """A report tells of one more connection at most. A farm that tells that counts as it declared."""

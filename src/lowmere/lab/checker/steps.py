@@ -2,7 +2,7 @@
 
     room(limit) = limit - load, between 0 and the battery's kW
 
-    always                  battery <= its grant, or its own surplus; and load + battery <= the connection
+    always                  battery <= its grant; and load + battery <= the connection
     with a fresh grant      battery <= room(award), or room(fallback allowance) if that is more
     with none               battery <= room(fallback allowance)
     in fallback             low enough to end the interval with its mean draw at its share
@@ -105,8 +105,7 @@ class Steps:
             Invariant.AWARD, charges & grants.has_award, battery_kw, max(awarded_kw, allowed_kw)
         )
         self._expect_under(Invariant.ALLOWANCE, charges & ~grants.has_award, battery_kw, allowed_kw)
-        granted_kw = np.maximum(grants.most_kw, max(-limits.load_kw, 0.0))
-        self._expect_under(Invariant.GRANT, charges, battery_kw, granted_kw)
+        self._expect_under(Invariant.GRANT, charges, battery_kw, np.maximum(grants.most_kw, 0.0))
         if beyond := int((battery_kw > allowed_kw + SLACK_KW).sum()):
             self._report.notes[BEYOND_ALLOWANCE] += beyond
 
