@@ -24,6 +24,7 @@ from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.field import P
 from lowmere.core.secagg.live.shares import Entry
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.masks import Refusal
 from lowmere.store import layout
 from lowmere.store.credentials import MeterEnrolment
@@ -152,6 +153,16 @@ class LiveFarm(Farm):
             Sampled(self.site_id, battery.fresh_signal(moment.uptime_s), load_kw, self.battery_kw)
         )
 
+    async def keep_repeating(self) -> None:
+        """Send each report that it has promised, unasked."""
+        while True:
+            wait_s = self._machine.live.repeat_due_s - self._clock.uptime_s()
+            await asyncio.sleep(min(wait_s + 1e-6, TICK_S))
+            if (report := self._machine.live.repeat(self._clock.uptime_s())) and self._connection:
+                self._faults.struck["reports sent unasked"] += 1
+                self._schedule.record(FarmSaid(self.site_id, report))
+                self._connection.send(report)
+
     def _answer(self, message: LiveToFarm) -> LiveFromFarm | None:
         self._schedule.record(FarmHeard(self.site_id, message))
         with suppress(Refusal):
@@ -188,6 +199,7 @@ class LiveFarm(Farm):
         super()._boot()
         self._schedule.record(Started(self.site_id, self._clock.uptime_s()))
         live, self._machine.battery._step_inputs = self._machine.live, self._hungry
+        live.can_repeat = lambda uptime_s: self.is_steered
         live.entropy = self._schedule.rng.randbytes
         live.level_hook = (lambda level: 0) if self._lie == "lowest level" else None
         live.pads_hook = (lambda pads: pads + 2**12) if self._lie == "false pads" else None
@@ -238,6 +250,7 @@ class LiveSchedule(Schedule):
             self.later(at_s, self._strike, kind)
         for farm in self._farms:
             self.spawn(self._keep_sampling(farm))
+            self.spawn(farm.keep_repeating())
         await asyncio.sleep(STORMY_S)
         self.faults.stopped = True
         self.record(FaultsStopped(2))

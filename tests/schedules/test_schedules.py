@@ -56,7 +56,9 @@ def test_the_first_schedules_of_the_live_loop_keep_every_promise():
 def test_more_schedules_of_the_live_loop_keep_every_promise():
     failures, tally = sweep(range(LIVE_SEEDS), min(len(os.sched_getaffinity(0)), 6), live=True)
     assert not failures, "\n".join(failures[:10])
-    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_CHANCES, *LIVE_BLOWS)]
+    expected = [
+        f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_CHANCES, *LIVE_BLOWS, "reports sent unasked")
+    ]
     expected += ["signals from a replaced owner", "cuts sent", "samples on a signal", "samples that charged"]
     expected += [f"judged: {each.name}" for each in judged_with(Events.COMMITS | Events.LIVE)]
     assert [name for name in expected if not tally[name]] == []

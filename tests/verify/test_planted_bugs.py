@@ -81,6 +81,7 @@ class Bug(NamedTuple):
     line: str
     caught_by: set[Invariant]
     stalls: bool = False  # the cluster, so the run is stopped once the history shows the bug
+    also: "Bug | None" = None  # a second line, for a guard that has two parts
 
 
 ADDING_SHARES = "for seed, steps in zip("
@@ -203,11 +204,12 @@ BUGS = {
     ),
     "no start gate": Bug(
         "old disk",
-        "store/etcd/supervisor.py",
-        "if step.action is Action.FOUND:",
-        "if seen.me.state == 'waiting' and seen.me.log: return own.start()",
+        "store/etcd/start_policy.py",
+        "step = _decide(seen)",
+        "if seen.me.state == 'waiting' and seen.me.log: return NextStep(Action.START, 'Starting.')",
         {Invariant.BASE},
         stalls=True,
+        also=Bug("", "store/etcd/supervisor.py", "await void_proofs(", "return own.start()", set()),
     ),
     "no save before acknowledging": Bug(
         "none",
@@ -341,6 +343,8 @@ def plant(bug: Bug, source: Path) -> None:
     assert place is not None, f"{bug.file} has changed, so this bug needs a new place"
     indent = lines[place].removesuffix(lines[place].lstrip())
     path.write_text("\n".join([*lines[:place], indent + bug.line, *lines[place:], ""]))
+    if bug.also:
+        plant(bug.also, source)
 
 
 def broken_so_far(run: Path) -> set[Invariant]:

@@ -87,12 +87,12 @@ class Sums:
         ):
             self._expect_under(Invariant.MARGIN, round, margin_kw, terms[name], slots)
         if found:
-            shift = shift_of(feeder)
-            due_kw = np.where(
-                is_open, worst_day_kw(found.summed_kw, shift) + checked_kw, found.summed_kw[LOAD]
+            due_kw, true_kw = (
+                np.where(is_open, worst_day_kw(kw, shift_of(feeder)) + checked_kw, kw[LOAD])
+                for kw in (found.summed_kw, found.true_kw)
             )
             self._expect_equal(Invariant.SUM, round, due_kw, terms["summed_kw"])
-            self._expect_under(Invariant.UPPER_BOUND, round, found.true_kw, found.summed_kw, True)
+            self._expect_under(Invariant.UPPER_BOUND, round, true_kw, terms["summed_kw"], True)
         if is_open.any() and self._is_in_fault_model(evidence, found, most_hostile=1 if charges.any() else 0):
             days_kw = found.risen_kw if found else np.zeros((1, DAY))
             days_kw = days_kw + sum(each.risen_kw(self._now(evidence)) for each in self._unchecked(evidence))
