@@ -21,7 +21,17 @@ Option 4 is built. Its drift is learned over five minutes, so a spiky feeder is 
 Charging is cut for half of it, which kept every such quarter-hour under the cap.
 
 **Tests on a timer** would bound the time to find a fault that a jump in load hides. One costs about 20 s of all charging, so one in ten minutes would take 3% of it. There is one after half an hour
-with no large jump, which changes of price mostly supply.
+with no large jump, which changes of price mostly supply. On 30 measured homes in January with two meters, one study each:
+
+| | share of the optimum |
+|---|---|
+| no tests | 0.853 |
+| as built | 0.848 |
+| suspicions need twice the charging, or rest for an hour | 0.848 |
+| that, and a timer of an hour | 0.850 |
+| the timer runs only at the cap | 0.848, and halved or reversed meters breached it |
+
+The half hour stays, since it bounds how long a hidden error lasts.
 
 Both meters begin to read low on a full feeder, on 20 seeds, with 5% of reports late:
 

@@ -36,7 +36,7 @@ the level again from zero. Now both build on the battery's measured power, so th
 The dip is the escalation, which can't wait for a delay that it doesn't know. With the true delay there is none.
 
 Doubling the cut took too long to reach discharge when batteries were idle: a step to 115% was still over the cap after 35 s, with meters 5 s late. The cut now grows fourfold, and
-with meters it is a part of at most twice the batteries' summed power. That step is then answered in 21 s. I did not time the two apart.
+with meters it is a part of at most twice the batteries' summed power. That step is then answered in 21 s. I did not time the two apart. On 30 homes in January, the fourfold growth alone is worth 0.002 of the optimum, and the batteries' sum 0.001.
 The lift of 1%, which lets a quarter-hour catch up, left an overload at 100.4% when the meter read 1% low. So it does not apply to discharge.
 
 ## After a lapse
@@ -75,4 +75,4 @@ Random hours of faults, 300 seeds for each row, with load at 40% of the cap. No 
 
 A tick at 900 farms takes 73 µs of CPU with the live sum, and 170 µs with two meters, on a busy machine. The aim was 50.
 
-With the real programs on a physical plant, a step to 147% of the cap was over it for 20 s with meters. A rise of all load by 45% was over it for 5 s with none, where batteries used 99.8% of the room.
+With the real programs on a physical plant, a step to 147% of the cap was over it for 20 s with meters. A rise of all load by 45% was over it for 5 s with none, where batteries used 99.8% of the room. In a steady quarter-hour they used 99.5% of it with no meter, and with meters the draw settled at 98.1% of the cap.
