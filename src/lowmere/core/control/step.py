@@ -1,7 +1,7 @@
 """The control step: one sample of a farm's meter goes in, and the battery's kW comes out.
 
 Every setpoint comes from `turn`: it validates a sample, and takes a `step` on it. A real farm calls it every
-3 s, and the simulators every 5 s. It does no I/O, and keeps what it remembers in a `STATE` record.
+3 s, and the simulators every 10 s. It does no I/O, and keeps what it remembers in a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
 `limit` the award while a fresh live signal releases it, and the fallback allowance otherwise:

@@ -1,0 +1,437 @@
+# The journal
+
+Each entry records a problem, the options that were tried with their numbers, and what failed. Entries stay as they were written, so
+older ones describe designs and files that have since been replaced. [The manual](../docs/README.md) describes what is built now.
+
+## Key decisions
+
+| decision | entries |
+|---|---|
+| Every feeder is steered by one signal, whose grants fit measured room | [one signal](one-signal.md), [gain check](gain-check.md), [two meters](two-meters.md) |
+| With no meters, farms add up their own draws under proved one-time pads | [the live sum](the-live-sum.md) |
+| A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](a-small-check.md), [the guard](the-guard.md), [a weeks fallback](a-weeks-fallback.md) |
+| A price shares out scarce power | [bids](bids.md) |
+| A round is a fenced log in etcd: store first, then speak | [round log](round-log.md), [failover](failover.md), [ownership and connections](ownership-and-connections.md) |
+| A replica votes only on a disk that is known to be current | [start gate](start-gate.md), [resuming on a proved disk](resuming-on-a-proved-disk.md), [damaged disks](damaged-disks.md), [an outside copy](an-outside-copy.md) |
+| A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
+| A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
+| Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
+| Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
+| The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
+| Real and simulated farms run one controller | [one battery controller](one-battery-controller.md), [lockstep by counting messages](lockstep-by-counting-messages.md) |
+| Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [checking the closed loop](checking-the-closed-loop.md) |
+| Stored data is converted as it is read, and input files have one reader | [stored format 2](stored-format-2.md), [one reader for tables](one-reader-for-tables.md) |
+
+## Measurements and checks
+
+- [An independent reader](an-independent-reader.md)
+- [The baseline](baseline.md)
+- [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
+- [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)
+- [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
+- [An independent check of the live loop](check-of-the-live-loop.md)
+- [Checks of the promises, up to 0.4.1](checks-of-the-promises.md)
+- [What the range proofs cost, and what one farm can still do](cost-of-the-proofs.md)
+- [What the demo shows, and against which rival](demo.md)
+- [The final check, on one machine](final-check.md)
+- [The final check on separate machines](final-check-on-separate-machines.md)
+- [Flower beside Lowmere, and what a farm and a fleet cost](flower.md)
+- [What grows in a year](long-life.md)
+- [An independent check of operating, enrolment and restores](operations-check.md)
+- [Performance before the closed loop](performance-before-the-closed-loop.md)
+- [Random faults on the real cluster](random-faults.md)
+- [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
+- [Tests replaced when the inverter took over the backup](replaced-tests-battery.md)
+- [Tests that the small cap check replaced](replaced-tests-cap-check.md)
+- [Tests of the checkers that the closed loop replaced](replaced-tests-checkers.md)
+- [Tests replaced with the fixes to keys, clocks and shares](replaced-tests-keys-and-clocks.md)
+- [Tests replaced with the level](replaced-tests-live-signal.md)
+- [Tests that were replaced with the operator's views and the stored format](replaced-tests-operator-views.md)
+- [Tests that became scenarios of the whole loop](replaced-tests-scenarios.md)
+- [Tests replaced when the live sum came](replaced-tests-secure-sums.md)
+- [Tests of `tests/cluster` that the closed loop changed](replaced-tests-simulation.md)
+- [From 900 farms to 100,000](scale.md)
+- [On separate machines](separate-machines.md)
+- [Making the code smaller](size.md)
+- [The demo with no meter](the-demo-with-no-meter.md)
+- [What the fixes since 2ad6c1b cost](what-the-fixes-cost.md)
+
+## Fixes and smaller decisions
+
+- [A backup that caught a version before its signatures](a-backup-just-before-the-signatures.md)
+- [`backup` onto a link left the real backup stale](a-backup-onto-a-link.md)
+- [A thief's bar on rises in shares never ended](a-bar-on-rises-that-never-ended.md)
+- [A battery that had stalled stayed idle](a-battery-that-stalled.md)
+- [A battery that charged by itself in shadow mode was reserved for nowhere](a-battery-with-its-own-programme.md)
+- [A breach that only one meter shows](a-breach-that-one-meter-shows.md)
+- [A sudden cap was ignored after a round had opened early](a-cap-after-an-early-round.md)
+- [`study` and `simulate` ignored a cap that was announced in mid-round](a-cap-announced-in-mid-round.md)
+- [The API kept a certificate that its wrong clock had dated](a-certificate-from-the-future.md)
+- [A change of replicas, while one is not signing](a-change-of-replicas-with-one-down.md)
+- [A cheaper form of the repaired check](a-cheaper-check.md)
+- [A command gave up after one stall](a-command-outlasts-a-stall.md)
+- [An MQTT command expired up to a second late](a-command-that-expired-late.md)
+- [A connection that was lowered in mid-round hid load from the check](a-connection-lowered-in-mid-round.md)
+- [A wrong tariff stayed in a farm's usual prices](a-corrected-tariff.md)
+- [After a crash while only its gauge was frozen, a battery spent its backup](a-crash-behind-a-frozen-gauge.md)
+- [After a crash behind frozen figures, the battery spent its backup](a-crash-behind-frozen-figures.md)
+- [After a crash, a battery near its backup was idle for five minutes](a-crash-near-the-backup.md)
+- [The discharge under a cut left out uninstalled sites](a-cut-during-a-roll-out.md)
+- [A damaged cache of compiled code crashed the controller at every start](a-damaged-cache-of-compiled-code.md)
+- [A damaged voter stopped during an election, and the store needed a recovery](a-damaged-voter-that-stopped-in-an-election.md)
+- [Among four replicas, one that dies in its rejoin holds up another's restart](a-dead-rejoin-among-four.md)
+- [A takeover mixed two design events](a-design-event-changed-in-mid-round.md)
+- [A digest that claimed a later format stopped every signer](a-digest-in-a-later-format.md)
+- [A farm that boots with the time of a power cut](a-farm-that-boots-with-an-old-time.md)
+- [One farm that hid its draw breached the cap](a-farm-that-hides-its-draw.md)
+- [A farm that had lost its readings was counted at its share](a-farm-that-lost-its-readings.md)
+- [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
+- [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
+- [All charging stopped when a few farms came back](a-few-farms-come-back.md)
+- [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
+- [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
+- [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
+- [A forged rise of a held share outlasted a confirmation](a-forged-rise.md)
+- [A founder could say that a backup was needed](a-founder-that-asked-for-a-backup.md)
+- [A frozen meter that one step in load did not show](a-frozen-meter.md)
+- [A frozen meter was believed once it was left alone](a-frozen-meter-left-alone.md)
+- [A gap just before a routine cancelled today's rise](a-gap-before-a-routine.md)
+- [Behind a frozen gateway, the battery ran blind](a-gateway-that-froze-every-figure.md)
+- [A restart between a gauge's reports let the backup be spent](a-gauge-across-a-restart.md)
+- [A gauge that seldom reports let the backup be spent](a-gauge-that-seldom-reports.md)
+- [A farm that joined after a loss of changes guessed its load by a share of 0](a-guess-by-a-withheld-share.md)
+- [A half-restored store denied what it did not hold yet](a-half-restored-store.md)
+- ["Fatal error on SSL protocol"](a-handshake-given-up.md)
+- [Farms charged through a cut that they had heard of](a-heard-cut.md)
+- [Raising the nominal cap under a temporary one freed shares that cut-off farms still used](a-higher-cap-under-a-temporary-one.md)
+- [One farm's overstated highest demand hides the spikes of farms that leave (open)](a-highest-demand-that-was-overstated.md)
+- [By a slightly slow clock, a signal that was lost early in a round set no hold](a-hold-by-a-slow-clock.md)
+- [A hold was lost with the farm's disk](a-hold-lost-with-the-disk.md)
+- [A restart on a full disk released a hold](a-hold-on-a-full-disk.md)
+- [`farm status` said nothing of a hold](a-hold-that-the-status-did-not-show.md)
+- [A level that came back to 1 as a quarter-hour began was not sent](a-hold-that-was-not-lifted.md)
+- [A signal that ended as not needed left a hold](a-hold-with-no-fault.md)
+- [`verify` called promises broken where the history had a hole](a-hole-in-the-history.md)
+- [A lasting jump was reported twice](a-jump-reported-twice.md)
+- [The keepers of a very large feeder were dropped](a-keepers-questions.md)
+- [etcd's memory grew by a key for each version](a-key-for-each-version.md)
+- [A key that no farm holds passed as proved](a-key-that-only-looked-proved.md)
+- [A lapse at level 1 released more than the room that it had found](a-lapse-at-level-1.md)
+- [A lapsed signal keeps what it withheld](a-lapsed-signal.md)
+- [`verify` blamed a farm for a copy that the faults file had sent](a-late-copy-of-a-draw.md)
+- [A late control system was sent on to a slow clock](a-late-meter-sent-on-to-a-slow-clock.md)
+- [A late peak at farms that missed the last round](a-late-peak-at-farms-that-were-away.md)
+- [A late peak in a feeder's first round](a-late-peak-in-a-first-round.md)
+- [A `resume` that had timed out undid a later `to-share`](a-late-request-undoes-nothing.md)
+- [Nobody reserved for a late routine during an upgrade](a-late-routine-in-an-upgrade.md)
+- [A late routine lowered the mean that it was reserved by](a-late-routine-lowers-its-own-mean.md)
+- [One slow disk, at etcd's leader, stopped all versions](a-leader-with-a-slow-disk.md)
+- [A level just under 1 was shown as 1.00](a-level-shown-as-1.md)
+- [A signal that lapsed at level 1 released a firm allowance that had no room](a-level-that-rests-at-1.md)
+- [A listing that changed, and changed back, while its farm was away](a-listing-that-changed-and-changed-back.md)
+- [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
+- [A lowered battery was freed while its farm still charged by it](a-lowered-battery.md)
+- [A feeder that a thief made up refused every later replacement](a-made-up-feeder-that-refused-replacements.md)
+- [A meter that sent every second was said to be silent](a-meter-said-to-be-silent.md)
+- [A meter that jumps about made a sound one seem frozen](a-meter-that-jumps-about.md)
+- [A meter's session could outlive its cancellation](a-meter-that-would-not-stop.md)
+- [A meter that was trusted alone](a-meter-trusted-alone.md)
+- [A meter's page said that its clock may be wrong](a-meter-with-the-wrong-date.md)
+- [A meter's failed join could not be run again](a-meters-join-run-again.md)
+- [A Modbus device that hung up on a new connection stopped the farm for good](a-modbus-device-that-hangs-up.md)
+- [A model worth learning](a-model-worth-learning.md)
+- [`farm status` ran a message's name into its meaning](a-name-that-ran-on.md)
+- [A newcomer's peak of exactly a week ago](a-newcomers-peak-of-a-week-ago.md)
+- [An earlier release's notice was read as an alarm](a-notice-read-as-an-alarm.md)
+- [A pause did not stop an earlier order to go back](a-pause-after-going-back.md)
+- [A pause, and a version that waits for signatures](a-pause-and-a-stored-version.md)
+- [A paused farm took its right clock for wrong](a-paused-farms-clock.md)
+- [A paused worker's simulated clock stopped](a-paused-workers-clock.md)
+- [A planted bug that guessed peaks could hide](a-planted-bug-behind-guessed-peaks.md)
+- [A power cut released what the signal had withheld](a-power-cut-under-a-signal.md)
+- [A power figure that thawed before the gauge let the backup be spent](a-power-figure-that-thawed-first.md)
+- [A battery in shadow mode began a programme that no history showed](a-programme-that-no-history-shows.md)
+- [A new owner with a slow clock diluted a quarter-hour that had ended](a-quarter-hour-that-was-diluted.md)
+- [A read-only disk at the start stopped the controller for good](a-read-only-disk-at-the-start.md)
+- [A farm that could not charge under an outcome did not discharge either](a-refitted-farm-that-did-not-discharge.md)
+- [A restart forgot that the farm had refused a check](a-refusal-that-a-restart-forgot.md)
+- [An empty cluster's refusal hid the backup's published round](a-refusal-that-hid-a-version.md)
+- [A refused reading aged the next ones](a-refused-reading-that-aged-the-next.md)
+- [A removal that was never committed](a-removal-that-was-never-committed.md)
+- [A removal that the store refused could take effect](a-removal-that-was-refused.md)
+- [A removed login finished a request that it had begun](a-removed-login-finishes-its-request.md)
+- [After a restore, replacing a replica took every farm's share for a week](a-replacement-after-a-restore.md)
+- [One unanswered request let a replacement go unchecked](a-replacement-that-went-unchecked.md)
+- [The runbook's recovery made farms throw away the last version](a-replacement-too-soon-after-a-recovery.md)
+- [The reserve built up while a feeder was rolled out](a-reserve-that-built-up.md)
+- [A farm that woke from a pause did not notice that its broker had hung up](a-reset-with-unread-messages.md)
+- [A restart forgot what a lapsed signal had withheld](a-restart-after-a-lapse.md)
+- [A clean restart made a count of unshown discharge endless](a-restart-that-made-a-count-endless.md)
+- [Any restart paused a battery that was near its backup](a-restart-that-paused-the-discharge.md)
+- [A restore undid a theft's confirmation](a-restore-after-a-confirmation.md)
+- [A restore blamed the clock before the workers had started](a-restore-before-the-workers.md)
+- [A restore was blamed on the clock](a-restore-blamed-on-the-clock.md)
+- [A restore that was run again hid the loss of revocations](a-restore-run-again.md)
+- [A restore went back to a version that had been given up](a-restore-that-went-back.md)
+- [Farms ignored a cap that a restore had put back](a-restored-cap.md)
+- [A restored round was called unsigned](a-restored-round-called-unsigned.md)
+- [`simulate` waited for a stranger](a-reused-process-id.md)
+- [A revoked farm went on for up to two rounds before it fell back](a-revoked-farm-went-on.md)
+- [A revoked replica's thief could fail every read](a-revoked-witness.md)
+- [A rise that every round had seen](a-rise-that-was-seen.md)
+- [A rise that farms took for spikes](a-rise-that-was-taken-for-spikes.md)
+- [A round that was left open in the future](a-round-left-open-in-the-future.md)
+- [A round that waits for signatures has not ended](a-round-that-has-not-ended.md)
+- [A run and its study drew different noise](a-run-against-its-study.md)
+- [`report` scored a run on other traces](a-run-and-its-fleet.md)
+- [A sale of bids did not fit the week's worst day](a-sale-on-the-worst-day.md)
+- [A scheduled cap that was never checked did not send farms to their shares](a-scheduled-cap-that-was-never-checked.md)
+- [A second meter that came and went took most of the charging](a-second-meter-that-comes-and-goes.md)
+- [A damaged member gave an older value before it was found](a-second-voter-for-each-read.md)
+- [A farm's old disk brought back a share that it had given away](a-share-from-an-old-disk.md)
+- [A state that names no join could still bring back an old share](a-share-from-an-unknown-join.md)
+- [A share that was given away came back, when the store and the farm both forgot](a-share-that-both-forgot.md)
+- [A short routine that was late lowered its own mean](a-short-routine-that-is-late.md)
+- [A short routine that moved was not reserved for](a-short-routine-that-moves.md)
+- [A short weekly peak was taken for a fault of every meter](a-short-weekly-peak.md)
+- [A signal that came while a farm's own meter was silent set no hold](a-signal-heard-while-the-meter-was-silent.md)
+- [A signal that comes back](a-signal-that-comes-back.md)
+- [A new owner with no readings left the last owner's signal in force](a-signal-that-no-owner-withdrew.md)
+- [Signing in a process of its own](a-signer-of-its-own.md)
+- [A silent solar inverter was recorded as no sun](a-silent-solar-inverter.md)
+- [A simulation waited for a farm that the operator had revoked](a-simulation-that-awaited-a-revoked-farm.md)
+- [One slow clock gave a stored version up](a-slow-owner-and-a-stored-version.md)
+- [Batteries that had stopped unheard of all started at once](a-slow-start.md)
+- [The slow start cancelled the regulator's cut](a-slow-start-that-outlasted-a-cut.md)
+- [The slow start waited although its room was there](a-slow-start-that-waited-for-nothing.md)
+- [A spike on an earlier day cancelled today's rise](a-spike-that-cancelled-a-rise.md)
+- [An empty replica ended a quorum that had come back](a-stale-mark-and-an-empty-disk.md)
+- [An inverter's standby draw was counted as charge](a-standby-draw-in-the-count.md)
+- [A large outcome did not fit a farm's state file](a-state-too-large-for-its-slot.md)
+- [A small step back of the clock lost unwritten readings](a-step-back-across-a-quarter-hour.md)
+- [A stop while the controller was starting let the backup be spent](a-stop-while-starting.md)
+- [A new owner took a stopped meter's last reading for live](a-stopped-meters-last-reading.md)
+- [A stored version stands](a-stored-version-stands.md)
+- [A farm missed its own rule for a stuck meter](a-stuck-meter-and-rounding.md)
+- [A stuck meter in an imported file passed for hourly rows](a-stuck-meter-that-passed-for-hourly-rows.md)
+- [A sum of variances that wraps round](a-sum-that-wraps.md)
+- [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
+- [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
+- [A replica with a wrong clock judged a tariff by it](a-tariff-judged-by-a-wrong-clock.md)
+- [A test that compared two rounds' limits](a-test-that-compared-two-rounds-limits.md)
+- [A test that counted heartbeats](a-test-that-counted-heartbeats.md)
+- [A thief's check state and version outlasted the confirmation](a-thiefs-check-state.md)
+- [A thief's lease deleted keys after the confirmation](a-thiefs-lease.md)
+- [A thief's prices stayed at a farm](a-thiefs-prices-at-a-farm.md)
+- [A thief's mark hid every later recovery](a-thiefs-recovery-mark.md)
+- [`farm import` still stored a thousandth of the demand](a-thousandth-of-the-demand.md)
+- [`tariff load` crashed on a time that has no date in UTC](a-time-with-no-date.md)
+- [A running total with one gap was imported as demand](a-total-with-a-gap.md)
+- [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
+- [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
+- [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
+- [A weekly peak passed the check](a-weekly-peak.md)
+- [A witness was asked only once while another hung](a-witness-that-was-asked-only-once.md)
+- [A worker that could not run a feeder kept it](a-worker-that-cannot-run-a-feeder.md)
+- [A worker compiled in the middle of its first check, and was deposed](a-worker-that-compiled-in-its-first-check.md)
+- [Absent farms have their own routine](absent-farms-have-their-own-routine.md)
+- [A meter took addresses that can never be dialled](addresses-that-can-not-be-dialled.md)
+- [Alarms and notices](alarms-and-notices.md)
+- [The allowance and the check](allowance-and-check.md)
+- [An allowance that rises](an-allowance-that-rises.md)
+- [Data of release 0.3.0, copied into a new join, brought back an old share](an-earlier-releases-data-in-a-new-join.md)
+- [A weekly peak that came early on a feeder's first day](an-early-peak-on-the-first-day.md)
+- [A restart with an emptied disk spent the backup](an-emptied-disk-in-mid-discharge.md)
+- [A simulated farm with an empty disk kept its readings](an-empty-disk-kept-its-readings.md)
+- [A farm with an empty disk went by a share that it had given away](an-empty-disk-that-kept-its-share.md)
+- [`status --feeder` exited with 1 and did not say why](an-exit-code-with-no-reason.md)
+- [A replica started under an expired authority](an-expired-authority.md)
+- [A farm whose certificate had expired did not say so](an-expired-certificate.md)
+- [An hourly history was taken for a stuck meter](an-hourly-history-that-seemed-stuck.md)
+- [An import raised a farm's limit under an outcome that had not seen it](an-import-under-a-checked-outcome.md)
+- [One impossible figure counted the battery empty](an-impossible-figure-for-the-battery.md)
+- [An impossible figure that lasted idled a sound battery](an-impossible-figure-that-lasted.md)
+- [A later change shut out a running replica without a word](an-old-machine-that-came-back.md)
+- [An order was starved by changes of logins](an-order-starved-by-logins.md)
+- [`to-share` was starved by other orders](an-order-starved-by-other-orders.md)
+- [Strangers were told about the replicas during an outage](an-outage-told-to-strangers.md)
+- [A farm charged under an outcome that was checked without it](an-outcome-that-did-not-know-the-farm.md)
+- [A change of owner ended the alarm `over_cap` for half a minute](an-overload-and-a-new-owner.md)
+- [An owner that farms can't reach kept its feeder](an-owner-out-of-reach.md)
+- [An owner whose clock nobody agrees with](an-owner-that-is-outvoted.md)
+- [An owner that could read nothing kept its feeder](an-owner-with-no-witness.md)
+- [`status` said "left UNSIGNED" of a round that farms may have](an-unknown-round-called-unsigned.md)
+- [An upgrade looked finished while no farm had been upgraded](an-upgrade-that-looked-finished.md)
+- [The level rose into the room of batteries that had reported a fault](batteries-that-report-a-fault.md)
+- [Batteries that answer late, or never](battery-response.md)
+- [The bold allowance between its candidates](bold-between-candidates.md)
+- [What a farm runs after a boot, and rounds from the future](boot-and-future-rounds.md)
+- [Caps, through a replica whose clock is a little ahead](caps-through-a-replica-that-is-ahead.md)
+- [What must act between rounds](changes-between-rounds.md)
+- [`changes` was not in the order of storing](changes-in-the-order-of-storing.md)
+- [Changing the replicas](changing-replicas.md)
+- [Charging that began after the last signal was kept when that lapsed](charging-that-began-after-the-last-signal.md)
+- [A farm that should not charge until it answers a check did charge](charging-with-a-check-unanswered.md)
+- [An independent check of the promises, after the fixes](check-after-the-fixes.md)
+- [`meter check` misjudged meters that report every few seconds](checking-a-meter-that-reports-seldom.md)
+- [Checking the live signal](checking-the-live-signal.md)
+- [Checking the proved sum](checking-the-proved-sum.md)
+- [Closed connections kept their buffers](closed-connections-kept-their-buffers.md)
+- [A farm's connection and backup](connection-and-backup.md)
+- [Damage on a running replica](damage-on-a-running-replica.md)
+- [A replica with a dead disk said that it voted](dead-disk.md)
+- [All replicas die during a change of replicas](death-during-a-change-of-replicas.md)
+- [Dirty meters](dirty-meters.md)
+- [Discharge was taken for headroom when power turned cheap](discharge-before-cheap-power.md)
+- [A deep cap's first round asked for too little discharge](discharge-in-a-caps-first-round.md)
+- [Discharge was taken for headroom](discharge-taken-for-headroom.md)
+- [Drivers: how a dead controller stops its battery](drivers.md)
+- [Enrolment](enrolment.md)
+- [An etcd with a known stale read was accepted](etcd-stale-reads.md)
+- [Events smaller than the design event](events-smaller-than-the-design-event.md)
+- [Every clock ahead](every-clock-ahead.md)
+- [Rounds stopped while every disk was slow](every-disk-slow.md)
+- [Old and new fallback allowances did not fit together](fallbacks-of-two-ages.md)
+- [Farms' health reports, and wrong tariffs](farm-health.md)
+- [A few farms that came and went stopped all charging](farms-that-come-and-go.md)
+- [Farms that were first summed hid what left with others](farms-that-leave-as-others-are-first-summed.md)
+- [Farms that came back hid what left with others](farms-that-leave-as-others-return.md)
+- [Farms that leave fallback unasked](farms-that-leave-fallback-unasked.md)
+- [Farms that restart under a signal](farms-that-restart-under-a-signal.md)
+- [Getting the feeder's draw to its owner](feeder-meter.md)
+- [Four merge rules and the congestion price, removed](fewer-rules.md)
+- [`farm import` stored wrong figures from five kinds of file](five-wrong-imports.md)
+- [Four cluster tests that could fail by chance](four-tests-that-could-fail-by-chance.md)
+- [Gaps in the readings cancelled today's rise](gaps-that-cancelled-a-rise.md)
+- [Growing from one replica during a pause or refusals](growing-during-refusals.md)
+- [Growing from one replica](growing-from-one.md)
+- [`farms invite --all` lost the tokens that it had stored](half-an-invitation.md)
+- [On a busy machine, handshakes never finished](handshakes-that-never-finished.md)
+- [Hard fleets](hard-fleets.md)
+- [Headroom was released twice](headroom-released-twice.md)
+- [Holding all charging after a theft](hold-after-a-theft.md)
+- [Hostile clients](hostile-clients.md)
+- [The hourly comparison of the meters with the farms' sum](hourly-comparison.md)
+- [A fleet could put HTML in its report](html-in-a-currency.md)
+- [A lapsed signal held nothing back at a battery that was idle](idle-when-the-signal-lapsed.md)
+- [Inputs in a wrong unit, and a rerun in the same folder](implausible-inputs.md)
+- [A replica with a wrong clock judged tokens, and dated certificates](joining-by-a-wrong-clock.md)
+- [Joining through a revoked replica](joining-through-a-revoked-replica.md)
+- [The review did not list a farm whose keys a thief had taken out or put back](keys-taken-out-or-put-back.md)
+- [An update is late only once the seal is stored](late-only-once-sealed.md)
+- [A slow heartbeat hid the other replicas' clocks from the check of a late reading](late-readings-and-a-slow-heartbeat.md)
+- [A farm beyond its listing, and the range that a farm can prove](listings-and-ranges.md)
+- [Closing the loop with a feeder meter](live-loop.md)
+- [Holding the allowance against a live meter](live-meter.md)
+- [Sending the live signal](live-signal.md)
+- [A load that jumps, and a cap that falls](load-jumps.md)
+- [A replica judged tokens by an old copy of the logins](logins-need-a-quorum.md)
+- [Farms that came back late with no readings were counted at their guess](lost-readings-and-no-update.md)
+- [A jump of every clock lost a measured breach](means-through-a-clock-jump.md)
+- [Messages left the farm with no note on its disk](messages-that-left-unnoted.md)
+- [Monitoring](monitoring.md)
+- [Who is named, and who only raises an alarm](naming.md)
+- [Two ways in which a farm could still go back a version](never-an-older-version.md)
+- [The sum's mean noise was taken off the design event](noise-in-the-design-event.md)
+- [Three requests that the API mishandled](odd-requests.md)
+- [A farm that joined again went by the state of its earlier join](old-data-after-a-new-join.md)
+- [An old machine never found replicas that had moved](old-machine-after-a-move.md)
+- [A round with no sum sized the fallback as if silent farms heard it](older-fallbacks-with-no-sum.md)
+- [One inequality for the cap check](one-inequality.md)
+- [One farm that lies within its ranges](one-liar-within-range.md)
+- [One list of invariants](one-list-of-invariants.md)
+- [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
+- [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)
+- [The operator's page](operators-page.md)
+- [The operator's orders](orders.md)
+- [`resume` failed for over 510 feeders at once](orders-to-many-feeders.md)
+- [Orders while a round is unsigned](orders-while-unsigned.md)
+- [The ordinary round](ordinary-round.md)
+- [The round's phases, and repeats in the coordinator](phases-and-repeats.md)
+- [The policy: a local planner with a few learned parameters](policy.md)
+- [The hourly comparison was slow to find a real error, and quick to find a false one](pooling-the-hourly-comparison.md)
+- [Ports in the range for outgoing connections](ports-in-the-outgoing-range.md)
+- [A restore deleted prices that the backup never had](prices-that-a-restore-deleted.md)
+- [Random nights that breached the cap](random-nights.md)
+- [Readings were confirmed on a feeder that is not metered](readings-on-a-feeder-that-is-not-metered.md)
+- [A replica whose clock was a little fast confirmed readings that were never used](readings-posted-to-a-clock-that-is-a-little-fast.md)
+- [A replica with a wrong clock lost a control system's readings](readings-posted-to-a-wrong-clock.md)
+- [Readings taken under a fast clock kept out the true ones](readings-under-a-fast-clock.md)
+- [Two reads that were wrong while a change was under way](reads-during-a-move-or-a-restore.md)
+- [A replica with a wrong clock hid a cap](reads-under-a-wrong-clock.md)
+- [The reserve for unchecked farms](reserve.md)
+- [A new replica list restarted etcd unchecked](restart-for-a-new-replica-list.md)
+- [A restore onto new machines, after a change of replicas](restore-after-a-change-of-replicas.md)
+- [Rivals used batteries that Lowmere can't steer](rivals-and-uninstalled-batteries.md)
+- [Bids made no room for load newly reported beyond a listing](room-for-a-new-excess.md)
+- [Rotating farms' keys, and what one replica can leave at a farm](rotating-farm-keys.md)
+- [A farm's own key rotations used up the operator's](rotations-that-nobody-asked-for.md)
+- [Rules that `verify` skipped](rules-that-verify-skipped.md)
+- [The scorer](scorer.md)
+- [Compiled code for a user with no home, and testing the guide as root](service-user.md)
+- [Going to the shares ended a required discharge](shares-that-ended-a-discharge.md)
+- [The sum skipped some shifts of a wide design event](shifts-that-the-sum-skipped.md)
+- [Showing the real draw](showing-the-real-draw.md)
+- [Showing the check's terms](showing-the-terms.md)
+- [Replacing replicas one at a time lost the published version](signatures-that-drained-away.md)
+- [A round with no sum left out what cut-off farms charge](silent-farms-in-a-round-with-no-sum.md)
+- [Reading the finished system](simplifying.md)
+- [Simulating the live loop](simulating-the-live-loop.md)
+- [The simulator](simulator.md)
+- [Cheating replicas read single days from the sum (open)](single-days-and-cheating-replicas.md)
+- [Slow batteries, and loads that switch](slow-batteries.md)
+- [Slow batteries were counted as back before they could have started](slow-batteries-after-a-fault.md)
+- [A smaller shift under a lower allowance](smaller-shifts-under-a-lower-allowance.md)
+- [In fallback, every short spike of load was answered with an export](spikes-answered-with-exports.md)
+- [Farms that were first summed hid spikes that left with others](spikes-that-newcomers-hid.md)
+- [A fleet with spiky, changeable loads](spiky-fleet.md)
+- [`status` went back, and lacked confirmed orders](status-is-current.md)
+- [`farm status` did not name a read-only disk](status-on-a-read-only-disk.md)
+- [A new owner gave away the room of farms that had stopped](stopped-through-a-change-of-owner.md)
+- [A store over its quota never took a write again](store-over-its-quota.md)
+- [The store's tests on a busy machine](store-tests-on-a-busy-machine.md)
+- [Synthetic fleets, and reading fleet folders](synthetic-fleet.md)
+- [The tests' farms compiled their planner in mid-round](test-farms-that-compiled-in-mid-round.md)
+- [A quick tier of tests, and the full suite](test-tiers.md)
+- [A restarted farm left its battery out of the last hour's draw](the-battery-after-a-restart.md)
+- [The design event was not laid on a weekly peak](the-design-event-on-a-weekly-peak.md)
+- [The design event breached on homes](the-design-event-on-homes.md)
+- [The design event on a weekly peak at farms with batteries](the-design-event-on-the-worst-day.md)
+- [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
+- [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)
+- [A lapse released the firm allowance to idle batteries, with no fall in price to warn of it](the-part-of-firm-that-fits.md)
+- [After a round with no sum, the live loop kept the last round's room](the-room-after-a-round-with-no-sum.md)
+- [A second confirmation made the same token](the-same-token-twice.md)
+- [In fallback a farm ended intervals over its share, and `verify` no longer saw it](the-share-by-the-mean.md)
+- [`farm status` gave the whole share under a temporary cap](the-share-in-the-status.md)
+- [The supervisor's port had no limit on connections](the-supervisors-port.md)
+- [A confirmation could lock the operator out of a rebuilt cluster](the-token-that-backups-know.md)
+- [The work that was set aside](the-work-that-was-set-aside.md)
+- [The API took TLS 1.2](tls-at-the-api.md)
+- [Commands gave their token to a revoked replica](tokens-and-revoked-keys.md)
+- [Running totals that were imported as demand](totals-that-were-imported.md)
+- [Cancelling one of two caps that were alike cancelled both](two-caps-with-one-id.md)
+- [Two survivors whose clocks differ](two-clocks-that-differ.md)
+- [A farm that restarted in a check gave a second, different draw](two-draws-for-one-attempt.md)
+- [Two meters that read low together](two-meters-that-read-low.md)
+- [Two rejoins ended each other for ever](two-rejoins.md)
+- [Honest farms were named during an upgrade](two-releases-in-one-sum.md)
+- [A cut-off farm stayed above its share for three and a half rounds](two-rounds-of-silence.md)
+- [Two voters that differ, and pass their checks](two-voters-that-differ.md)
+- [Two writers of the member list](two-writers-of-the-member-list.md)
+- [Sites that are not installed yet](uninstalled-sites.md)
+- [One farm could fill a worker's memory](unproven-connections.md)
+- [Reporting a round that is unsigned](unsigned-rounds-reported.md)
+- [The updates showed a named farm's hourly draw](updates-in-the-clear.md)
+- [`verify` passed a record that was not whole](verifying-a-damaged-record.md)
+- [Viewers see the draw as quarter-hours' means](viewers-see-means.md)
+- [A recovery called a version unsigned that farms held](votes-that-a-recovery-lost.md)
+- [Watts with a thousands point were imported from a file with tabs](watts-between-tabs.md)
+- [What a thief stored outlasted the confirmation](what-a-confirmation-clears.md)
+- [What is known adds in full](what-is-known-adds-in-full.md)
+- [What the sum had shown was forgotten when its farms left](what-left-with-absent-farms.md)
+- [Bugs that stay open because nothing can see them](what-nothing-can-see.md)
+- [Replicas pick the keepers](who-picks-the-keepers.md)
+- [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
+- [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
+- [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
