@@ -20,10 +20,11 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
 from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError
+from lowmere.lab.checker.farm_history import FarmHistory
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import Broadcasts
-from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.folder import HISTORY, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import EVIDENCE, stored_evidence
 from lowmere.lab.run.history import (
@@ -37,6 +38,7 @@ from lowmere.lab.run.history import (
     read_events,
 )
 from tests.cluster.runs import congested, simulate
+from tests.verify.test_planted_bugs import flat_fleet
 
 pytestmark = pytest.mark.cluster
 
@@ -158,6 +160,19 @@ def test_a_farm_with_an_empty_disk_draws_without_its_earlier_readings(tmp_path):
     for event in events:
         history.add(replace(event, readings_from=0) if isinstance(event, Booted) else event)
     assert Invariant.DRAW in verify_run(run, fleet, processes=1).broken
+
+
+def test_a_farm_whose_meter_seems_dead_may_report_more_than_it_reads(tmp_path):
+    fleet = flat_fleet()
+    demand_kw = fleet.demand_kw.copy()
+    demand_kw[0, HISTORY - 8 :] = 0.0
+    fleet = dataclasses.replace(fleet, demand_kw=demand_kw)
+    run = simulate(fleet, tmp_path, {}, rounds=1, replicas=1, farms_per_process=14).path
+    assert verify_run(run, fleet, processes=1).examples == {}
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(FarmHistory, "_seems_dead", lambda _: False)
+        assert Invariant.REPORT in verify_run(run, fleet, processes=1).broken
 
 
 def test_a_battery_that_spends_its_backup_is_caught(original):

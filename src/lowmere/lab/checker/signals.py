@@ -166,7 +166,7 @@ class GrantBound:
         signal, least_kw = heard.signal, math.inf
         early_s = heard.issued_s + BINDING_S - heard.binds_until_s  # The farm may date it so much earlier.
         for age_s in range(signal.reading_age_s, -1, -int(TICK_S)):
-            read_s, shown_kw = heard.issued_s - age_s, []
+            read_s, shown_kw = heard.issued_s - age_s, list[float]()
             for sampled_s, measured_kw in self._samples:
                 if sampled_s <= read_s - early_s:
                     break

@@ -78,7 +78,9 @@ def _meter_answer(found: Findings) -> Headline:
     missing_hours = hours - sum(each.measured_hours for each in meters)
     detail = f"{_count(over, 'interval')} over the cap."
     if unused := [each.held_back_unused for each in meters if each.held_back_unused is not None]:
-        detail += f" While the signal held charging back, {fmean(unused):.1%} of the cap was left unused."
+        detail += (
+            f" While the signal held charging back, {fmean(unused):.1%} of the cap was unused or reserved."
+        )
     if missing_hours:
         detail += f" {missing_hours:,g} of {_count(hours, 'hour')} had no readings."
     if summed := sum(not found.run.fleet.feeders[each].metered for each in found.meters):
