@@ -34,3 +34,7 @@ whole. Until then there had been one format byte for everything, and it had neve
 
 A replica of 0.4.1 can't sign a new round, so `replicas list --wait` fails between the first upgrade and the last. Holding new replicas to the old
 format until all were upgraded would have needed the whole old check. The changelog has the step.
+
+A co-op of three replicas and nine farms was made with 0.4.1 and upgraded one replica at a time, twice. Rounds went on afterwards, old rounds read
+the same, `go-back` took an old version, and the old backup was restored onto empty disks. The first run found that old commands could not read the
+new status, since it lacked `firm_room_kw`. That figure still means something, so it was put back.
