@@ -86,3 +86,31 @@ async def test_a_proof_that_was_never_claimed_is_void_once_its_member_has_run_on
         cluster.swap_disk(0, copy)
         cluster.start(0)
         await assert_waits(cluster, 0)
+
+
+@pytest.mark.parametrize("end", ["clean stop", "etcd killed"])
+async def test_a_copy_that_is_put_back_under_a_running_member_does_not_resume(
+    tmp_path: Path, end: str
+) -> None:
+    """The supervisor is frozen meanwhile, so the copy has all that it saw in the log."""
+    async with started_cluster(tmp_path, 3) as cluster:
+        cluster.kill(2)
+        await cluster.check(0, 1)
+        [before] = await cluster.voting(0)
+        await cluster.pause(0)
+        cluster.replicas[0].copy_disk(0)
+        cluster.resume_etcd(0)
+        await cluster.write(1, 3)
+        cluster.swap_disk(0, 0)
+        if end == "etcd killed":
+            os.kill(before.etcd_pid, signal.SIGKILL)
+        else:
+            cluster.replicas[0].process.send_signal(signal.SIGINT)
+        cluster.signal(signal.SIGCONT, 0)
+        if end == "clean stop":
+            await asyncio.to_thread(cluster.replicas[0].process.wait, PATIENCE_S)
+            cluster.kill(0)
+            cluster.start(0)
+        await assert_waits(cluster, 0)
+        cluster.start(2)
+        await cluster.check()

@@ -7,6 +7,7 @@ previous/      the data before the last rejoin
 kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
 damaged-N/     data that failed its checks. It is never deleted either
 proof-holder   after a clean stop, the replica that can vouch that this disk is current
+outside-copy   where this replica has written its `outside_copy`
 signed.json    the last outcome that this replica signed for each feeder
 etcd.log
 db.copy        a database, while it is being checked
@@ -14,6 +15,7 @@ db.copy        a database, while it is being checked
 
 import contextlib
 import errno
+import os
 import shutil
 import time
 import zlib
@@ -64,10 +66,12 @@ class MemberDisk:
         self._mark = self.root / "create"
         self._owner = self.root / "owner.json"
         self.proof_holder = self.root / "proof-holder"
+        self.outside_copy_mark = self.root / "outside-copy"
         self.scratch = self.root / "db.copy"
         self._verdict = self.etcd_dir / "damage"
         self.known_damage = ""  # as given to `mark_damaged`
         self._synced_ns = 0
+        self._pinned_log: int | None = None  # the folder, held open so that no other can get its inode
         self._logged: dict[tuple[int, tuple[str, ...]], list[bytes | None]] = {}
         self._cached: tuple[object, Contents] = (None, Contents())
 
@@ -166,6 +170,22 @@ class MemberDisk:
             sync_folder(self._snap_dir)
             # File times are coarse, so a change in the same instant as the last would not show.
             self._synced_ns = changed_ns if abs(time.time_ns() - changed_ns) > 10**9 else 0
+
+    def pin_log(self, afresh: bool = False) -> None:
+        """Notes which folder etcd's log is in, unless it has none yet, or that is noted already."""
+        if afresh and self._pinned_log is not None:
+            os.close(self._pinned_log)
+            self._pinned_log = None
+        if self._pinned_log is None:
+            with contextlib.suppress(FileNotFoundError):
+                self._pinned_log = os.open(self.wal_dir, os.O_RDONLY)
+
+    def was_log_replaced(self) -> bool:
+        """Whether the pinned folder is no longer in its place, as when a copy is put back under etcd."""
+        with contextlib.suppress(FileNotFoundError):
+            pinned = self._pinned_log
+            return pinned is not None and not os.path.samestat(os.fstat(pinned), self.wal_dir.stat())
+        return True
 
     def forget_log(self) -> None:
         """Drops the cached contents. File times are too coarse to show a member's last writes."""

@@ -43,10 +43,6 @@ class Learner:
     has_answered: bool = False
 
 
-def _holds(found: Contents, index: int) -> bool:
-    return not found.damage and (found.log.last_index if found.log else 0) >= index
-
-
 class OwnMember:
     """Starts, stops and looks at this replica's member, and knows the way to the others."""
 
@@ -100,14 +96,14 @@ class OwnMember:
         if not etcd or not self.keys.is_listed():
             return
         found = await asyncio.to_thread(self.disk.contents, is_running=False)
-        if self.disk.known_damage or _holds(found, reached):
+        if self.disk.known_damage or self._is_as_left(found, reached):
             self.start(etcd.peer_urls, etcd.is_new and self.disk.is_new(found))
             self.learner, self.reached = learner, reached
 
     async def resume(self, reached: int = 1) -> None:
         """Starts etcd on a disk that is proved current, if it is sound and its log goes up to `reached`."""
         found = await asyncio.to_thread(self.disk.contents, is_running=False)
-        if found.log and _holds(found, reached) and self.keys.is_listed():
+        if found.log and self._is_as_left(found, reached) and self.keys.is_listed():
             self.say("Going on with this disk, which is just as etcd left it.")
             self.start()
             self.reached = found.log.last_index
@@ -115,11 +111,18 @@ class OwnMember:
     async def stop_and_leave_proof(self) -> None:
         """Stops etcd for good, and lets another replica vouch for its disk at the next start."""
         self._reap()
-        has_voted = self.etcd and self._has_voted and not self.disk.known_damage
+        has_voted, reached = self.etcd and self._has_voted, self.reached
         await self.stop(grace_s=1.0)
         with contextlib.suppress(OSError):
-            if has_voted and (digest := await asyncio.to_thread(log_digest, self.disk)):
+            # Only the log's tail is checked here. The next start checks the rest.
+            if has_voted and self._is_as_left(await asyncio.to_thread(self.disk.contents, True), reached):
+                digest = await asyncio.to_thread(log_digest, self.disk)
                 await leave_proof(self._config, self.disk, self.others, digest)
+
+    def _is_as_left(self, found: Contents, reached: int) -> bool:
+        """Whether the disk is sound, is the one that etcd ran on, and has all that was seen in its log."""
+        last_index = found.log.last_index if found.log else 0
+        return not found.damage and last_index >= reached and not self.disk.was_log_replaced()
 
     @property
     def others(self) -> list[Peer]:
@@ -213,6 +216,7 @@ class OwnMember:
     async def _confirm_voting(self, etcd: Etcd) -> bool:
         own = self.admin(self._config.name)
         with contextlib.suppress(OSError):
+            self.disk.pin_log()
             self.disk.sync_database_folder()
             etcd.trim_log()
         try:
@@ -267,6 +271,7 @@ class OwnMember:
                 self.private_port = unused.getsockname()[1]
         port = self.private_port or self._config.client_port
         config = replace(self._config, tls=self.keys.for_etcd, listen_client_port=port)
+        self.disk.pin_log(afresh=True)
         self.etcd = Etcd(self._program, config, self.disk, peer_urls, is_new)
         self.status = replace(self.status, state="no_quorum", etcd_pid=self.etcd.pid)
 

@@ -1,11 +1,12 @@
 """Proof that a stopped member's disk is the very one that it stopped on, so that it need not rejoin.
 
 A member that starts again on exactly its last log is, to Raft and to the other supervisors, one that was
-paused. The proof is a digest of that log, kept where no copy of the disk can hold it:
+paused. The proof is kept where no copy of the disk can hold it:
 
-- If only etcd ended, its supervisor has it in memory.
-- If the replica was stopped cleanly, one other replica has it in memory, and gives it up when first asked.
-  With two holders, one could vouch for a copy of the disk after the other had let the member run on.
+- If only etcd ended, its supervisor still has the log's folder open, and knows how far the log had got.
+- If the replica was stopped cleanly, and its log passed that test, one other replica has the log's digest in
+  memory, and gives it up when first asked. With two holders, one could vouch for a copy of the disk after the
+  other had let the member run on.
 
 A power cut leaves no proof, and then `start_policy` decides.
 """
