@@ -78,3 +78,27 @@ def test_a_change_is_not_confirmed_without_its_copy_and_no_other_file_is_overwri
             len([key for key in unpack((tmp_path / "elsewhere/0").read_bytes()).values if "/changes/" in key])
             == 2
         )
+
+
+def test_a_lone_replica_waits_while_its_copys_share_is_not_mounted(tmp_path, capfd):
+    with coop_with_copies(tmp_path, 1) as coop:
+        (replica,), token = coop.replicas, coop.ask("operators", "add", "leaver")["token"]
+        replica.stop()
+        replica.copy_disk(1)
+        replica.start()
+        coop.await_quorum()
+        coop.ask("operators", "remove", "leaver")
+        replica.kill()
+        replica.roll_back(1)
+        (tmp_path / "elsewhere").rename(tmp_path / "share")
+        (tmp_path / "elsewhere").mkdir()  # the bare mount point
+        replica.start()
+
+        def answer():
+            with contextlib.suppress(OSError):
+                status, _ = coop.request("GET", "/api/v1/changes", token)
+                return status != 503 and status
+
+        assert eventually(lambda: answer() or "can't vouch" in capfd.readouterr().err) is True
+        (tmp_path / "share/0").rename(tmp_path / "elsewhere/0")
+        assert eventually(answer) == 401

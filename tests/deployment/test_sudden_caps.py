@@ -134,6 +134,17 @@ async def test_a_restore_keeps_the_caps_that_were_set_since_the_backup(backed_up
         assert [cap.cap_kw for cap in await caps_of(call)] == [*backed_up_kw, 400]
 
 
+async def test_a_restore_into_a_rolled_back_store_keeps_a_cancelled_cap_cancelled():
+    call = await founded()
+    await add_cap(in_round_1(call), "feeder", NewTemporaryCap(500))
+    old_disk, (cap,) = dict(call.client.items), await list_caps(in_round_1(call), "feeder")
+    await cancel_cap(in_round_1(call), "feeder", cap.id)
+    backup = await backup_of(call)
+    call.client.items = old_disk
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    assert not await caps_of(call)
+
+
 @pytest.mark.parametrize("is_capped", [True, False])
 async def test_a_higher_nominal_cap_frees_no_share_of_a_temporary_cap_until_farms_have_heard(is_capped):
     """A farm that is cut off goes on scaling its share by the old nominal cap."""

@@ -13,9 +13,12 @@ from pathlib import Path
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
 from lowmere.store.backup import DEADLINE_S, Backup, read_store, save, unpack
 from lowmere.store.client import Client, Get, StoreUnavailable, under
+from lowmere.store.etcd.config import MemberConfig
+from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.restore import check_cluster, has_lost, restore
 
@@ -29,8 +32,8 @@ RETRY_S = 1.0
 class OutsideCopy:
     """Writes the store to the file `path`."""
 
-    def __init__(self, path: Path, cluster_id: str, client: Client, clock: Clock) -> None:
-        self._path, self._cluster_id, self._client, self._clock = path, cluster_id, client, clock
+    def __init__(self, path: Path, member: MemberConfig, client: Client, clock: Clock) -> None:
+        self._path, self._member, self._client, self._clock = path, member, client, clock
         self._writing = asyncio.Lock()
         self._revision = 0  # of the last change or round entry that the file holds
 
@@ -69,20 +72,25 @@ class OutsideCopy:
             values = await read_store(self._client)
             if [gap] != await self._client.read(Get(layout.GAP)):
                 raise StoreUnavailable("a restore has begun")
-            await asyncio.to_thread(self._replace, Backup(self._cluster_id, self._clock.now_s(), values))
+            backup = Backup(self._member.cluster_id, self._clock.now_s(), values)
+            await asyncio.to_thread(self._replace, backup)
             self._revision = revision
 
     def _replace(self, backup: Backup) -> None:
         """A file with anything that the store lacks is kept under another name."""
         try:
-            old = _read(self._path, self._cluster_id)
+            old = _read(self._path, self._member)
             reason = "the store lacks some of it" if old and has_lost(backup.values, old.values) else ""
         except UserError as error:
             reason = str(error)
+        mark = MemberDisk(self._member).outside_copy_mark
         if reason:
+            mark.unlink(missing_ok=True)  # The file is about to be missing for a good reason.
             kept = self._path.rename(f"{self._path}.kept-{time.time_ns()}")
             log.error("%s is kept as %s, since %s; see `lowmere restore`", self._path, kept, reason)
         save(self._path, backup)
+        if not _is_marked(mark, self._path):
+            write_atomically(mark, bytes(self._path.absolute()))
 
 
 async def restore_if_rolled_back(config: ReplicaConfig, client: Client, clock: Clock) -> None:
@@ -91,7 +99,7 @@ async def restore_if_rolled_back(config: ReplicaConfig, client: Client, clock: C
     path, told = Path(config.outside_copy), ""
     while True:
         try:
-            if not (copy := await asyncio.to_thread(_read, path, config.member.cluster_id)):
+            if not (copy := await asyncio.to_thread(_read, path, config.member)):
                 return
             (gap,) = (await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items
             values = await read_store(client)
@@ -113,10 +121,16 @@ async def restore_if_rolled_back(config: ReplicaConfig, client: Client, clock: C
         await asyncio.sleep(RETRY_S)
 
 
-def _read(path: Path, cluster_id: str) -> Backup | None:
-    """The copy; None if its folder has none yet. Raises OSError, or UserError if it is no good."""
+def _read(path: Path, member: MemberConfig) -> Backup | None:
+    """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good."""
     with contextlib.suppress(FileNotFoundError):
-        check_cluster(backup := unpack(path.read_bytes()), cluster_id)
+        check_cluster(backup := unpack(path.read_bytes()), member.cluster_id)
         return backup
-    path.parent.stat()  # The storage may not be mounted.
+    path.parent.stat()
+    if _is_marked(mark := MemberDisk(member).outside_copy_mark, path):  # A bare mount point is a folder too.
+        raise OSError(f"it is gone. Mount its storage; or if it is lost for good, delete {mark}")
     return None
+
+
+def _is_marked(mark: Path, path: Path) -> bool:
+    return mark.exists() and mark.read_bytes() == bytes(path.absolute())

@@ -140,6 +140,8 @@ def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
 
 def _with_later_caps(live: Values, saved: Values) -> dict[str, bytes]:
     """Each feeder's caps from both the backup and the store. A restore lifts none: the grid may need it."""
+    if _is_behind(live, saved) and not _changes_only_in(live, saved):
+        return {}  # The store's caps are the earlier ones, so any that the backup lacks was cancelled.
     merged = {}
     for key in (key for key in live if key.startswith(layout.CAPS)):
         caps = _caps_in(saved.get(key, b""))

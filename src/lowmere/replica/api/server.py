@@ -80,7 +80,7 @@ class Api:
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
         self._copy = None
         if config.outside_copy:
-            self._copy = OutsideCopy(Path(config.outside_copy), member.cluster_id, self._client, clock)
+            self._copy = OutsideCopy(Path(config.outside_copy), member, self._client, clock)
 
     async def run(self) -> None:
         """Serve until cancelled."""
