@@ -123,6 +123,16 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
     assert rig.battery_kw < -40 and not rig.program.loop.troubles
 
 
+@still_open("what it has given since the gauge stuck is not saved")
+async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm):
+    rig = await farm(55.0, has_reserve=False)
+    show(rig, stored_kwh=55.0)
+    for _ in range(4):
+        await rig.run(900)
+        await restart(rig, "stop")
+    assert rig.stored_kwh >= BACKUP_KWH
+
+
 @still_open("a frozen inverter that obeys gives the same samples as one that has stalled")
 async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
