@@ -393,3 +393,56 @@ def test_hourly_imports_in_a_logbook_of_format_1_are_still_not_taken_for_stuck(l
     with contextlib.closing(sqlite3.connect(load.logbook.path)) as old:
         old.executescript("UPDATE imported SET demand_kw = round(demand_kw); PRAGMA user_version = 1")
     assert load.logbook.readings(0, 2**40) == expected
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "complaint"),
+    [
+        ("time,Total kW,Heat pump load kW", ["9,2", "8,1"], "`Heat pump load kW` may not be"),
+        ("time,Electricity kWh,Gas consumption kWh", ["2,9", "1,8"], "`Gas consumption kWh` may not be"),
+        ("time,kWh,Max demand kW", ["1,9", "1,8"], "`Max demand kW` may not be"),
+        ("time,Load kW,Solar irradiance (W m-2)", ["9,600", "8,700"], "may not be the farm's solar"),
+        ("time,Import kW,Export kW,Solar kW", ["0,-4,6", "1,-1,6"], "row 2: export is below zero"),
+        ("time,Import kW,Export kW,Battery charge kW", ["9,0,5", "8,0,5"], "include the battery's"),
+        ("Time (UTC),Load kW", [9, 8], "--timezone is Europe/Dublin, but the name"),
+    ],
+)
+def test_a_column_that_may_hold_something_else_is_not_guessed(load, header, values, complaint):
+    with pytest.raises(UserError, match=complaint):
+        load(rows(values), "--timezone", "Europe/Dublin", header=header)
+
+
+@pytest.mark.parametrize(
+    ("header", "text"),
+    [
+        ("Time,Grid consumption (kW),Grid feed-in (kW),PV generation (kW)", rows(["5,0,3", "2,1,3"])),
+        ("Time,Demand (kW),PV (kW)", rows(["8,3", "4,3"])),
+        ("Time (period ending),Load kW,PV kW", rows(["8,3", "4,3"], start=START + timedelta(minutes=15))),
+        ("Time (UTC),Load kW,PV kW", "2024-06-01 00:00,8,3\n2024-06-01 00:15,4,3"),
+        ("time,local time,demand_kw,solar_kw", rows(["01:00,8,3", "01:15,4,3"])),
+    ],
+)
+def test_a_portals_names_are_understood(load, header, text):
+    load(text, header=header)
+    assert quarters(load) == [(8, 3), (4, 3)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("midnights_date", ["2024-05-31", "2024-06-01"])
+def test_a_days_last_row_may_end_at_midnight_under_either_date(load, midnights_date, order):
+    lines = ["2024-05-31,23:45,8", f"{midnights_date},00:00,4", "2024-06-01,00:15,6"]
+    load("\n".join(lines[::order]), "--timezone", "UTC", header="Date,End time,Load kW")
+    assert quarters(load, FIRST - 2) == [(8, 0), (4, 0), (6, 0)]
+
+
+def test_a_rows_span_is_not_taken_for_an_offset(load):
+    def span(time):
+        return f"{time:%Y-%m-%d %H:%M}-{time + timedelta(minutes=15):%H:%M}"
+
+    with pytest.raises(UserError, match="yet another offset"):
+        load(rows([1, 2] * 4, stamp=span))
+
+
+def test_a_file_with_no_header_in_its_first_lines_is_refused(load):
+    with pytest.raises(UserError, match="names no columns"):
+        load(GOOD, header="\n" * 31 + "time,demand_kw")

@@ -90,3 +90,11 @@ def test_a_file_over_the_limit_is_refused(tmp_path, monkeypatch):
     (path := tmp_path / "sites.csv").write_text("\n" * (10**6 + 1))
     with pytest.raises(BadInput, match="is over 1 MB"):
         read(path)
+
+
+def test_a_month_long_event_is_not_taken_for_two_days_in_a_row(tmp_path):
+    (path := tmp_path / "caps.csv").write_text("start,end\n# until the works end,\n01/03/2026,01/04/2026\n")
+    found = cells.read_table(path, ("start", "end"))
+    (row,) = cells.rows_of(found)
+    with pytest.raises(BadInput, match="may have the day or the month first"):
+        row.text("start", cells.time_reader(found, "start", "end"))

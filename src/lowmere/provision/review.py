@@ -27,6 +27,7 @@ from lowmere.provision.rosters import (
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
+    known_feeder,
     read_rosters,
 )
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
@@ -127,9 +128,8 @@ class InputReview:
         self.columns(path, CAP_COLUMNS, CAP_COLUMNS)
         usual_kw = {feeder.feeder_id: feeder.cap_kw for feeder in feeders}
         for row in read_rows(path, CAP_COLUMNS):
-            if (feeder_id := row.cells["feeder_id"]) in usual_kw:
-                doubts = temporary_cap_doubts(row.get("cap_kw", cells.finite), usual_kw[feeder_id])
-                self.add(f"{path}, row {row.number}", doubts)
+            cap_kw, feeder_id = row.get("cap_kw", cells.finite), known_feeder(row, usual_kw)
+            self.add(f"{path}, row {row.number}", temporary_cap_doubts(cap_kw, usual_kw[feeder_id]))
 
 
 def _total_doubts(column: str, name: str) -> list[Doubt]:

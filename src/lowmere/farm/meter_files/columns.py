@@ -7,7 +7,8 @@ refused, and the message names the option that settles it.
 import math
 import re
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from datetime import UTC, tzinfo
+from itertools import islice, pairwise
 
 from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions, MeterRows, net_of_grid, reading
 from lowmere.runtime.tables.table import Table, column_key, is_row_of_units
@@ -19,11 +20,31 @@ _QUANTITY_WORDS = {
     "import": {"import", "imports", "imported"},
     "export": {"export", "exports", "exported"},
 }
+# A column is guessed only if its name has no other words: `Heat pump load` is not the farm's demand.
+_PLAIN_WORDS = {
+    *UNITS,
+    *("total", "active", "real", "energy", "power", "electricity", "electric", "site", "farm", "home"),
+    *("interval", "average", "avg", "mean", "meter", "metered", "value", "in", "min", "hourly", "half"),
+}
+_GRID_WORDS = {"grid", "from", "to", "the"}
+_MORE_PLAIN_WORDS = {
+    "demand": set[str](),
+    "solar": {"ac", "inverter", "output", *_QUANTITY_WORDS["export"]},
+    "import": _GRID_WORDS | _QUANTITY_WORDS["demand"],
+    "export": _GRID_WORDS | _QUANTITY_WORDS["solar"],
+}
+_SYNONYMS = {
+    "import": "(grid|import|imported)_(consumption|usage|use)|(consumption|usage|use)_from_(the_)?grid",
+    "export": "feed_?in",
+    "end": "ending|end(time|date)",
+    "start": "starting|beginning|start(time|date)",
+}
 _OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "self"}
 _TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
 _CLOCK = re.compile("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?( ?[AaPp][Mm])?")
+_MIDNIGHT = re.compile("[ T]0?0:00(:00)?$")
 SAMPLE_ROWS = 2000  # that are searched for signs of a misread
 
 
@@ -44,6 +65,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
     sample = sample[has_units_row:]
     times = _time_columns(table.header, sample[0] if sample else [], options.time_column)
     found = _quantity_columns(table.header, times, options)
+    _refuse_wild_guess(table.header, found, options)
     units = _units(names, [column for columns in found.values() for column in columns], options.unit)
     main = found.get("demand") or found["import"]
     solar = found.get("solar", []) + found.get("export", [])
@@ -53,15 +75,19 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         (units[main[0]], units[(solar or main)[0]]),
         bool(solar),
         _is_stamped_at_end(table.header[times[-1]], options.stamped_at_end),
-        zone_named(options.timezone),
+        _zone(table.header[times[-1]], options.timezone),
     )
     rows.doubt = _misread(table, names, sample, main, {*times, *units}, units[main[0]])
+    if "import" in found and any(_words(name) & {"battery", "batteries"} for name in names):
+        rows.doubt = "its import and export seem to include the battery's flows, and demand must not"
+    ends_its_date = rows.stamped_at_end and _has_midnight_under_the_day_before(sample, times)
 
     def body() -> Iterator[tuple[int, list[str]]]:
         return islice(table.rows(), has_units_row, None)
 
     def stamp(cells: list[str]) -> str:
-        return " ".join([cells[column] for column in times])
+        text = " ".join([cells[column] for column in times])
+        return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
     def total(quantity: str, cells: list[str]) -> float:
         parts = [reading(table, cells[column], units[column]) for column in found[quantity]]
@@ -85,7 +111,43 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
 
 
 def _words(name: str) -> set[str]:
-    return set(column_key(name).split("_"))
+    key = column_key(name)
+    for word, others in _SYNONYMS.items():
+        key = re.sub(f"(?<![^_])({others})(?![^_])", word, key)
+    return set(key.split("_"))
+
+
+def _is_plain(name: str, quantity: str) -> bool:
+    """Whether a name says nothing but that the column holds this quantity."""
+    others = _words(name) - _PLAIN_WORDS - _QUANTITY_WORDS[quantity] - _MORE_PLAIN_WORDS[quantity]
+    return all(word.isdigit() for word in others)
+
+
+def _refuse_wild_guess(header: list[str], found: dict[str, list[int]], options: ImportOptions) -> None:
+    given = {"demand": options.demand_columns, "solar": options.solar_column}
+    for quantity, (column, *_) in found.items():
+        if not (given.get(quantity) or _is_plain(header[column], quantity)):
+            raise BadMeterFile(
+                f"`{header[column]}` may not be the farm's {quantity}; say what to read with "
+                f"--demand-column, and --solar-column if there is any. The header has {_listed(header)}"
+            )
+
+
+def _zone(column: str, given: str | None) -> tzinfo | None:
+    if "utc" not in _words(column) or re.search("[-+] ?[0-9]", column):
+        return zone_named(given)
+    if given and not given.upper().endswith(("UTC", "GMT")):
+        raise BadMeterFile(f"--timezone is {given}, but the name `{column}` gives UTC; drop it")
+    return UTC
+
+
+def _has_midnight_under_the_day_before(sample: list[list[str]], times: list[int]) -> bool:
+    """Whether 00:00 is next to 23:xx of its own date, as where a row has a date and an end time."""
+    stamps = (" ".join(cells[column] for column in times) for cells in sample)
+    return any(
+        (found := _MIDNIGHT.search(early)) and late.startswith(f"{early[: found.start() + 1]}23:")
+        for early, late in map(sorted, pairwise(stamps))
+    )
 
 
 def _listed(names: Sequence[str]) -> str:
@@ -114,12 +176,12 @@ def _time_columns(header: list[str], first: list[str], given: str | None) -> lis
         found = [index for index in found if "end" not in _words(header[index])]
     clocks = [index for index in found if first and _CLOCK.fullmatch(first[index])]
     dates = [index for index in found if index not in clocks]
-    if given or (not clocks and "time" in map(column_key, header)):
+    if given or "time" in map(column_key, header):
         column = _column_named(header, given or "time")
         if first and _CLOCK.fullmatch(first[column]):
             clocks = [column]
         else:
-            dates, clocks = [column], [] if first and ":" in first[column] else clocks
+            dates, clocks = [column], [] if first and re.search(":|^[0-9]{10,}$", first[column]) else clocks
     if len(dates) != 1 or len(clocks) > 1:
         raise BadMeterFile(f"give the column of times with --time-column; the header has {_listed(header)}")
     return dates + clocks
@@ -151,8 +213,13 @@ def _quantity_columns(header: list[str], times: list[int], options: ImportOption
     given = options.demand_columns or (["demand_kw"] if "demand_kw" in keys else [])
     if solar_column := options.solar_column or ("solar_kw" if "solar_kw" in keys else None):
         solar = {"solar": [_column_named(header, solar_column)]}
+    elif given:  # Beside a column that the user chose, which may be net of the sun, none is guessed.
+        plain = [name for name in header if _named_unit(name) and _is_plain(name, "solar")]
+        plain = [name for name in plain if _words(name) & _QUANTITY_WORDS["solar"]]
+        is_clear = len(plain) == 1 and not options.demand_columns
+        solar = {"solar": [header.index(plain[0])]} if is_clear else {}
     else:
-        solar = {} if given else find("solar")
+        solar = find("solar")
     if given:
         return {"demand": [_column_named(header, name) for name in given]} | solar
     demand, imports, exports = find("demand"), find("import"), find("export")

@@ -63,6 +63,8 @@ def reading(table: Table, text: str, unit: str) -> float:
 
 def net_of_grid(imported: float, exported: float, solar: float | None) -> tuple[float, float]:
     """Demand and solar from the grid's two directions. With no solar figure, export stands in for it."""
+    if exported < 0:
+        raise ValueError("export is below zero; it must count what left the farm as positive")
     exported = 0.0 if math.isnan(exported) else exported
     if solar is None or math.isnan(solar):
         return imported, exported

@@ -69,8 +69,11 @@ def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
 
 
 def time_reader(table: Table, *columns: str) -> TimeReader:
-    """A reader of the times in these columns."""
-    return TimeReader(lambda: (row.cells[column] for row in rows_of(table) for column in columns))
+    """A reader of a series' column of times, or of the several columns of a table of events."""
+    return TimeReader(
+        lambda: (row.cells[column] for row in rows_of(table) for column in columns),
+        is_series=len(columns) == 1,
+    )
 
 
 def require_columns(where: str, header: list[str], columns: Sequence[str]) -> None:

@@ -100,7 +100,8 @@ class Table:
                 if end > number and "".join(raw).count(self.delimiter) >= width - 1:
                     raise csv.Error("it runs on into the next row")
                 cells = [cell.strip() for cell in raw]
-                is_comment = len(cells) != width and "".join(cells[:1]).startswith(("#", "```"))
+                is_unlike_a_row = len(cells) != width or not any(cells[1:])
+                is_comment = is_unlike_a_row and "".join(cells[:1]).startswith(("#", "```"))
                 if not any(cells) or cells == self.header or is_comment:
                     continue
                 yield number, cells if len(cells) == width else self._widened(number, cells)
@@ -135,7 +136,8 @@ class Table:
 
     def _widened(self, number: int, cells: list[str]) -> list[str]:
         """Between commas a cell may be the rest of a number, which only the count of cells can show."""
-        width = len(self.header)
+        if not (width := len(self.header)):
+            raise BadInput(f"{self.path}: names no columns in its first {LONGEST_PREAMBLE} lines")
         if self.delimiter == "," or any(cells[width:]):
             problem = f"the row has {len(cells)} cells, but the header has {width}"
             raise bad_cell(self.path, number, self.header[min(len(cells), width - 1)], problem)

@@ -15,6 +15,7 @@ from lowmere.errors import UserError
 from lowmere.runtime.tables.table import shortened
 
 YEARS = range(1970, 9999)
+MAX_OFFSETS = 4  # in a series: none, UTC, winter and summer. The end of `13:00-13:15` looks like one.
 # Evenly spaced rows are a step of their own, and not a run of missing rows, if there are this many of them,
 STEP_ROWS = 24
 STEP_ROWS_AT_AN_END = 4  # or this many at the start or the end of the file.
@@ -36,9 +37,14 @@ class TimeReader:
         stamps: Callable[[], Iterable[str]] = tuple,
         form: str | None = None,
         is_day_first: bool | None = None,
+        is_series: bool = True,
     ) -> None:
-        """`stamps` gives the whole column, if it is needed to tell day from month. `form` is strptime's."""
-        self._stamps, self._form, self._given_order = stamps, form, is_day_first
+        """`stamps` gives the whole column, if it is needed to tell day from month. `form` is strptime's.
+
+        Only the dates of a series can be expected to be consecutive days.
+        """
+        self._stamps, self._form, self._given_order, self._is_series = stamps, form, is_day_first, is_series
+        self._offsets = set[timedelta | None]()
 
     def __call__(self, text: str) -> datetime:
         """The time, which has no zone unless the text gives an offset."""
@@ -52,6 +58,11 @@ class TimeReader:
             raise ValueError(f"{text!r} may have the day or the month first; write it like 2026-10-25 17:30")
         if found.year not in YEARS:
             raise ValueError(f"{text!r} is in the year {found.year}")
+        self._offsets.add(found.utcoffset())
+        if self._is_series and len(self._offsets) > MAX_OFFSETS:
+            raise ValueError(
+                f"{text!r} has yet another offset from UTC; if it is a span, give only its start"
+            )
         return found + timedelta(days) if days else found
 
     def _parse(self, stamp: str) -> datetime | None:
@@ -81,7 +92,7 @@ class TimeReader:
             for order in orders
             if all((late - early).days == 1 for early, late in pairwise(sorted(filter(None, days[order]))))
         ]
-        return in_a_row or orders
+        return in_a_row if in_a_row and self._is_series else orders
 
 
 @lru_cache(4096)
