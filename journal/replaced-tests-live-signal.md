@@ -5,7 +5,7 @@ The old tests drove the owner with a plant of their own, in which charging was t
 | was | now | differences |
 |---|---|---|
 | `test_bad_meters`, `test_hidden_failures` | `test_bad_meters` | The same faults, moments and loads. A "lone" meter is one of two enrolled; one enrolled meter is in `test_farms_sum`. Two tests of single seconds have meters with 0.1% of noise, not 1%, since the loop no longer filters it; the tests of means keep 1%. No signal withdraws: it lapses |
-| `test_changes`, `test_unchecked_load`, `test_level_meets_more_room`, `test_what_an_owner_inherits` | `test_changes` | Loads are scaled from a cap of 900 kW to 1,000. Single seconds may reach 100.5% of the cap, not 100%: the aim is now 98.8%, and a quarter-hour that is behind may run 1% above it. A slow clock may fill the last 5 s of an ended interval |
+| `test_changes`, `test_unchecked_load`, `test_level_meets_more_room`, `test_what_an_owner_inherits` | `test_changes` | Loads are scaled from a cap of 900 kW to 1,000. A slow clock may fill the last 5 s of an ended interval |
 | `test_lost_at_rest` | `test_changes`: batteries that start as the signal is lost | The same loads. They may no longer take "the part that fits" after a lapse: they take nothing for two hours |
 | `test_farms_that_return` | the same file | It asserts the draw, and no longer that room is kept. Batteries that stopped unseen (open before) pass. The alarm for a meter that comes and goes is gone with its mechanism |
 | `test_random_changes` | `test_random_faults` | More kinds of fault, on meters and the live sum; 20 seeds for each of eight cases |

@@ -97,3 +97,22 @@ def test_the_live_sum_does_not_show_a_farm_that_is_so_many_times_the_others(time
     live = PlainSum(ranges, noise_for(load_kw.sum(0).max()), np.random.default_rng(0))
     seen_kw = [live.tick(tick, 0.0, kw.copy()).total_kw for tick, kw in enumerate(load_kw.T)]
     assert explained(load_kw[target].reshape(-1, DAY), np.reshape(seen_kw, (-1, DAY))) < 0.5
+
+
+@still_open("the meters less the hourly sums")
+def test_a_farm_that_is_missing_alone_from_a_metered_feeder_can_not_be_read():
+    """Meters less the live sum of batteries are the feeder's load. Each day has 24 noisy sums of the rest."""
+    fleet, rng = with_connections(generate(12, days=15, meter=True)), np.random.default_rng(0)
+    demand_kw, solar_kw = np.nan_to_num(fleet.demand_kw), np.nan_to_num(fleet.solar_kw)
+    load_kw, target, pairs = demand_kw - solar_kw, int(demand_kw.mean(1).argmax()), []
+    for end in range(WEEK + DAY, load_kw.shape[1] + 1, DAY):
+        now, summed_kw = fleet.first_interval + end, 0
+        for row in set(range(12)) - {target}:
+            history = MeterHistory.of(site := fleet.site(fleet.site_ids[row]))
+            history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
+            summed_kw += farms_values(site, history.week_before(now), now, None, 0.0, ())
+        noise_kw = rng.normal(0, noise_for(fleet.feeders[0].cap_kw), (24, DAY)).mean(0)
+        others_kw = np.roll(LAYOUT.unpack(summed_kw)["load_kw"], -now) + noise_kw
+        metered_kw = load_kw[:, end - WEEK : end].sum(0).reshape(-1, DAY).mean(0)
+        pairs += zip(load_kw[target, end - DAY : end], metered_kw - others_kw, strict=True)
+    assert np.corrcoef(np.transpose(pairs))[0, 1] ** 2 < 0.25

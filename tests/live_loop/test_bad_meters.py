@@ -285,7 +285,7 @@ def test_a_second_meter_that_comes_and_goes_costs_little_more_than_a_dead_one():
     def charging_kw(every_s):
         feeder = FeederModel(load_kw=330.0, allowance_kw=500.0, award_kw=650.0)
         feeder.meters["second"] = lambda kw: None if feeder.now_s % every_s else kw
-        assert feeder.run(900).max() <= 1.005
+        assert feeder.run(900).max() <= 1
         return np.mean(feeder.charged_kw[100:])
 
     assert charging_kw(every_s=20) > 0.8 * charging_kw(every_s=1e12)

@@ -20,7 +20,7 @@ def night(meters=BOTH, award_kw=720.0, allowance_kw=555.0, other_kw=445.0, **opt
 
 def fills_the_feeder_without_passing_the_cap(feeder, seconds=90):
     draws = feeder.run(seconds)
-    assert draws.max() < 1.005 and draws[-1] > 0.95  # The loop may use up what the interval has left.
+    assert draws.max() < 1 and draws[-1] > 0.95
 
 
 def silence(feeder, seconds):
@@ -36,7 +36,7 @@ def test_a_new_owner_goes_on_from_what_batteries_do_whether_they_charge_or_disch
     feeder.set_cap(cap_kw)
     feeder.run(400)
     draws = feeder.change_owner(inherits=False).run(120)
-    assert 0.95 < draws.min() <= draws.max() < 1.005
+    assert 0.95 < draws.min() <= draws.max() < 1
 
 
 @with_one_meter_or_two
@@ -44,7 +44,7 @@ def test_a_new_owner_goes_on_from_what_batteries_do_whether_they_charge_or_disch
 def test_a_signal_that_comes_back_does_not_release_what_the_last_one_withheld(meters, is_new_owner):
     feeder = night(meters)
     feeder.run(200)
-    assert silence(feeder, 50).max() < 1.005
+    assert silence(feeder, 50).max() < 1
     fills_the_feeder_without_passing_the_cap(feeder.change_owner() if is_new_owner else feeder)
 
 
@@ -54,7 +54,7 @@ def test_an_award_that_rises_adds_only_the_unused_headroom(is_new_owner, climbed
     feeder = night(award_kw=200.0)
     feeder.run(climbed_s)
     (feeder.change_owner() if is_new_owner else feeder).decide(award_kw=720.0)
-    assert not silent_s or silence(feeder, silent_s).max() < 1.005
+    assert not silent_s or silence(feeder, silent_s).max() < 1
     fills_the_feeder_without_passing_the_cap(feeder)
 
 
@@ -82,7 +82,7 @@ def test_a_cap_that_is_cut_late_in_an_interval_is_held_at_once_and_is_no_breach_
     feeder.run(700)
     feeder.set_cap(600.0)
     draws = feeder.run(195)
-    assert 0.9 < draws[20:].min() <= draws[20:].max() < 1.005 and feeder.status.cap_kw == 600
+    assert 0.9 < draws[20:].min() <= draws[20:].max() < 1 and feeder.status.cap_kw == 600
     feeder.set_cap(CAP_KW)
     fills_the_feeder_without_passing_the_cap(feeder, 60)
     assert not feeder.live.measured(FIRST + 1).alarms
@@ -93,7 +93,7 @@ def test_a_cut_that_was_announced_is_met_from_its_first_second(delay_s):
     feeder = FeederModel(noise=0.001, delay_s=delay_s, response_s=delay_s + 4)
     feeder.set_cap(np.where(np.arange(DAY) == 1, 0.8 * CAP_KW, CAP_KW))
     draws = feeder.run(2000)
-    assert draws.max() < 1.005 and draws[-1] > 0.95
+    assert draws.max() < 1 and draws[-1] > 0.95
 
 
 @with_one_meter_or_two
@@ -110,7 +110,7 @@ def test_batteries_that_start_as_the_signal_is_lost_keep_to_the_room_that_the_me
             feeder.run(seconds)
     feeder.has_owner, feeder.want[:] = False, 1
     feeder.decide()  # No outcome lifts what the signal withheld.
-    assert feeder.run(1800).max() < 1.005
+    assert feeder.run(1800).max() < 1
 
 
 @with_one_meter_or_two

@@ -2,11 +2,16 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.reserve import guard_for
+from lowmere.core.live.interface import CapsInForce
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
+from tests.open_bugs import still_open
 
 GUARD = guard_for(FeederModel(meters=()).feeder) / CAP_KW
 
@@ -39,6 +44,20 @@ def test_load_alone_over_the_cap_is_answered_with_discharge_down_to_the_cap_and_
     feeder.set_load(1.2 * CAP_KW)
     draws = feeder.run(900)
     assert longest_over_s(draws, 1.02) <= 40 and 0.95 < draws.mean() < 1
+
+
+@still_open("exports are under the floors")
+def test_farms_that_export_to_their_neighbours_raise_no_breach():
+    """Half draw 110% of the cap, and the rest export 40%."""
+    feeder = FeederModel(meters=())
+    live, sites = feeder.live, tuple(replace(site, export_kw=50.0) for site in feeder.feeder.sites)
+    outlook = RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(feeder.cap_kw))
+    live.follow(CapsInForce(replace(feeder.feeder, sites=sites), outlook))
+    summing = PlainSum(live.ranges, 0.0, feeder.rng)
+    for tick in range(90):
+        now_s = feeder.now_s + 10 * tick
+        live.read_sum(now_s, summing.tick(tick, now_s, np.repeat([110.0, -40.0], 10)))
+    assert AlarmKind.CAP_BREACHED not in {alarm.kind for alarm in live.measured(FIRST + 4).alarms}
 
 
 def test_a_reserve_stops_charging_but_asks_for_no_discharge():

@@ -49,7 +49,7 @@ def test_batteries_that_stall_unseen_start_again_under_the_cap(stalled_s, into_s
     feeder.is_stalled[:13] = True
     feeder.run(stalled_s)
     feeder.is_stalled[:] = False
-    assert feeder.run(60).max() < 1.005
+    assert feeder.run(60).max() < 1
 
 
 @pytest.mark.parametrize("delay_s", [15, 30])
@@ -76,7 +76,7 @@ def test_farms_that_keep_reconnecting_cost_the_feeder_next_to_nothing(away_s):
     for turn in range(30):
         feeder.is_cut_off[:] = np.arange(20) % 5 == turn % 5
         draws += [*feeder.run(away_s)]
-    assert np.mean(draws) > 0.97 and max(draws) < 1.005
+    assert np.mean(draws) > 0.97 and max(draws) < 1
 
 
 def test_charging_goes_on_while_farms_find_a_new_owner():

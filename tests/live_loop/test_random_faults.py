@@ -78,4 +78,4 @@ def test_with_steady_load_no_stop_restart_owner_or_outcome_takes_the_draw_over_t
         feeder.noise = 0.001
         draws, _ = play(feeder, ["is_off", "outcome", "owner"], 1800)
         found.append(draws.max())
-    assert max(found) < 1.005
+    assert max(found) < 1
