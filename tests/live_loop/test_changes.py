@@ -113,6 +113,15 @@ def test_batteries_that_start_as_the_signal_is_lost_keep_to_the_room_that_the_me
     assert feeder.run(1800).max() < 1
 
 
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
+@pytest.mark.parametrize("want", [0, 1])
+def test_a_full_feeder_pauses_even_with_no_allowance_since_farms_may_climb_to_their_surplus(meters, want):
+    feeder = FeederModel(allowance_kw=0.0, meters=meters)
+    feeder.want[:] = want
+    feeder.run(300)
+    assert bool(feeder.decision.pause_s) == want
+
+
 @with_one_meter_or_two
 def test_batteries_climb_to_their_allowances_if_the_last_signal_found_room_for_them(meters):
     feeder = night(meters, other_kw=200.0)
