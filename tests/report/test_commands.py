@@ -143,7 +143,8 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
     write_fleet(flat_fleet(), tmp_path / "fleet")
     Study(read_fleet(tmp_path / "fleet"), run := tmp_path / "run", StudyOptions(rounds=24, processes=1)).run()
     assert "On 1 feeder with no meter, this is the farms' live sum" in lowmere("report", run)
-    assert "Guard against one false draw" in (run / "report.html").read_text()
+    html = (run / "report.html").read_text()
+    assert "Guard against one false draw" in html and "a year</b>" in html
     found = examine(read_run(run))
     lifted_kw = found.lowmere.draw_kw + found.reserves_kw["floors_kw"] + found.reserves_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])

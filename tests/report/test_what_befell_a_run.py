@@ -29,7 +29,7 @@ from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.store.audit import AuditEntry, AuditKind
 from tests.report.test_commands import lowmere
 
-FLEET = generate(12, days=8)
+FLEET = generate(12, days=8, meter=True)
 FEEDER, ROUNDS = FLEET.feeders[0], 6
 
 
@@ -125,8 +125,8 @@ def test_the_report_gives_each_reserve_in_kw_and_as_a_part_of_the_cap(run):
     found = examine(read_run(run))
     html = page(found, "run")
     assert f"one false draw</td><td>60</td><td>60</td><td>{60 / FEEDER.cap_kw:.1%}</td>" in html
-    assert f"<td>All reserves</td><td>{66 + found.reserves_kw['floors_kw'].mean():.0f}</td>" in html
-    assert "a year</b>" in html
+    assert "<td>All reserves</td><td>66</td>" in html
+    assert "a day or more to say when they would pay" in html
 
 
 def made_older(run, **manifest) -> None:

@@ -45,7 +45,7 @@ def faults_of(run: Run) -> list[RunEvent]:
         farms = f"{len(each['sites']):,} farms" if len(each["sites"]) != 1 else f"Farm {each['sites'][0]}"
         what = f"{farms} {_FARM_FAULTS.get(each['do'], each['do'])}"
         events.append(RunEvent(each["round"], each["rounds"], what))
-    for each in faults.get("meter_events", ()):
+    for each in faults.get("meter_events", ()) if any(feeder.metered for feeder in run.fleet.feeders) else ():
         what = (
             f"{'Every' if each['all'] else 'The first'} feeder meter failed ({each['how'].replace('_', ' ')})"
         )

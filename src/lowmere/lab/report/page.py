@@ -283,11 +283,12 @@ def _reserves_section(found: Findings) -> Iterable[str]:
     yield _table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
     if found.meters_worth is not None:
         money, hours = found.run.fleet.money, len(found.lowmere.optimum) / INTERVALS_PER_HOUR
-        yearly = money(found.meters_worth * 365 * 24 / hours)
+        yearly = escape(money(found.meters_worth * 365 * 24 / hours))
+        pay = f"If those hours are typical, meters pay when they cost less than about <b>{yearly} a year</b>."
         yield (
             "<p>Two meters at a feeder's head free this room. With it, the optimum is higher by "
-            f"{escape(money(found.meters_worth))} in {hours:,g} hours. If those hours are typical, meters "
-            f"pay when they cost less than about <b>{escape(yearly)} a year</b>.</p>"
+            f"{escape(money(found.meters_worth))} in {hours:,g} hours. "
+            f"{pay if hours >= 24 else 'It takes a run of a day or more to say when they would pay.'}</p>"
         )
 
 
