@@ -56,3 +56,9 @@ gauge from cycling. The slack is now no more than the usable kWh.
 
 An earlier entry held that stopping it would also stop a sound, coarse meter. It does not in the test: the trickle itself moves such a
 meter's figure. It stops after 60 s of charging on one figure. The status shows a remark and no fault, since nothing is proved.
+
+## Restarts behind a stuck gauge
+
+An independent check found that with no reserve, each restart forgot the discharge that a stuck gauge had not shown: four restarts left 29 kWh of a backup of 40.
+The logbook already has each quarter-hour's battery power and last charge figure, so a start now works the count out from it, and no file is added. The test's "stop" had
+closed only the control loop; it now stops the whole program, which saves the logbook as a real stop does. A crash can still forget up to three minutes, and a lost disk all of it.

@@ -49,7 +49,7 @@ def report_every(rig, seconds, step_kwh=1e-9):
 
 async def restart(rig, how):
     if how == "stop":
-        await rig.program.loop.stop()
+        await rig.program.stop()
     if how == "lost disk":
         shutil.rmtree(rig.config.data_dir)
         Path(rig.config.data_dir).mkdir()
@@ -123,13 +123,15 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
     assert rig.battery_kw < -40 and not rig.program.loop.troubles
 
 
-@still_open("what it has given since the gauge stuck is not saved")
-async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm):
+@pytest.mark.parametrize(
+    "how", ["stop", pytest.param("lost disk", marks=still_open("only the logbook knew of it"))]
+)
+async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     show(rig, stored_kwh=55.0)
     for _ in range(4):
         await rig.run(900)
-        await restart(rig, "stop")
+        await restart(rig, how)
     assert rig.stored_kwh >= BACKUP_KWH
 
 

@@ -156,7 +156,7 @@ async def test_a_wrong_clock_means_no_charging_and_no_readings(rig):
     rig.open(2, skew_s=600)
     await rig.run(903)
     assert set(rig.draws_kw) == {USUAL_KW} and set(await troubles(rig)) == {"clock"}
-    assert rig.logbook.last_entry(NOW + 1) is None
+    assert not rig.logbook.last_entries(NOW + 1, 1)
 
 
 async def test_a_restart_in_mid_interval_keeps_its_readings_and_what_it_has_charged(rig):

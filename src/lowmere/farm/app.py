@@ -68,8 +68,12 @@ class FarmApp:
                 tasks.create_task(self._writer.keep_writing())
                 tasks.create_task(self.keep_reporting_health())
         finally:
-            await self.loop.stop()
-            await self._writer.write(2 * LOCK_WAIT_S)
+            await self.stop()
+
+    async def stop(self) -> None:
+        """Stop the battery, and save what has been measured."""
+        await self.loop.stop()
+        await self._writer.write(2 * LOCK_WAIT_S)
 
     async def _renewal(self, address: str) -> bytes:
         return await self.round_client.link.new_certificate(self._config.identity().card, address)

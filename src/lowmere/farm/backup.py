@@ -1,11 +1,13 @@
 """Keeping a farm's backup: by the inverter's own reserve where it has one, and by a margin where not.
 
 The control step stops discharging at the backup, but only as far as the charge gauge can tell. The inverter
-knows the true charge, so its reserve holds whatever reaches the controller. Nothing here is saved.
+knows the true charge, so its reserve holds whatever reaches the controller.
 """
 
 import logging
 import math
+from collections.abc import Sequence
+from itertools import takewhile
 
 import numpy as np
 
@@ -13,6 +15,7 @@ from lowmere.core.control.meter_validator import LAG_S
 from lowmere.core.control.tracking import LONGEST_GAP_S
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.farm.database import IntervalRecord
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +51,18 @@ class BackupGuard:
             if self.reserve_kwh:
                 log.warning("can't confirm the inverter's reserve, so a margin is kept: %s", error)
             self.reserve_kwh, self._has_failed = 0.0, True
+
+    def resume(self, records: Sequence[IntervalRecord], site: Site) -> None:
+        """Take up from the logbook, newest first, the discharge that the gauge had yet to show."""
+        records = list(takewhile(lambda record: not record.shadow, records))
+        still = list(takewhile(lambda record: record.stored_kwh == records[0].stored_kwh, records))
+        if not still:
+            return
+        self._gauge_kwh, before = still[0].stored_kwh, records[len(still) :]
+        # The first of them began with another figure. If that is not known, none of it counts.
+        counted, shown_kwh = (still, before[0].stored_kwh - self._gauge_kwh) if before else (still[:-1], 0.0)
+        given_kws = sum(max(-each.means.mean.battery_kw, 0.0) * each.means.covered_s for each in counted)
+        self._measured_kwh = max(given_kws / 3600 / site.battery.efficiency - max(shown_kwh, 0.0), 0.0)
 
     def margin_kwh(self, site: Site) -> float:
         """What is left unused above the backup: all that a late gauge and a slow battery can hide."""

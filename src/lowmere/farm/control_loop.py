@@ -51,7 +51,9 @@ class ControlLoop:
         """Take up the readings and the interval in progress, from before a restart."""
         state = self.battery.control_state
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
-        if last := await self._writer.last_entry(int(interval)):
+        if records := await self._writer.last_entries(int(interval)):
+            self.backup.resume(records, self.battery.site)
+            last = records[0]
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
                 tracking.resume(state, last.means if last.shadow == self._shadow else idle)

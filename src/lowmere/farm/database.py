@@ -172,14 +172,16 @@ class FarmDatabase:
         with self._open() as database:
             return repr(database.execute(f"SELECT {sums} FROM imported").fetchone()).encode()
 
-    def last_entry(self, interval: int) -> IntervalRecord | None:
-        """The latest record of this interval or an earlier one."""
+    def last_entries(self, interval: int, count: int) -> list[IntervalRecord]:
+        """The latest `count` records of this interval and earlier ones, newest first."""
         with self._open() as database:
-            query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT 1"
-            for row in _numbers(database.execute(query, [interval])):
-                means = IntervalMean(row[0], row[1], row[2], Flows(*row[3:6]), row[6])
-                return IntervalRecord(means, row[7], bool(row[8]))
-        return None
+            query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT ?"
+            return [
+                IntervalRecord(
+                    IntervalMean(row[0], row[1], row[2], Flows(*row[3:6]), row[6]), row[7], bool(row[8])
+                )
+                for row in _numbers(database.execute(query, [interval, count]))
+            ]
 
     def saving(self, first: int, shadow: bool) -> float:
         """The money saved from interval `first` on, in shadow mode or out of it."""
