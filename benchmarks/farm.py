@@ -40,7 +40,7 @@ from tests.deployment.coop import store_of
 
 HISTORY_DAYS = 14
 WRITE_S = 0.05  # for each farm's folder, which names the epoch
-START_S = 20  # for the first start to compile, and everyone to connect
+START_S = 60  # for the first start to compile, and everyone to connect
 IDLE_S = 12  # a whole number of samples
 CROWD_PROCESSES = 8
 
