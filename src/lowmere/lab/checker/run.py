@@ -31,7 +31,15 @@ from lowmere.lab.checker.versions import Versions
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import feeder_loads
 from lowmere.lab.run.folder import is_older, read_manifest
-from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_with_holes
+from lowmere.lab.run.history import (
+    AnyEvent,
+    Booted,
+    Heard,
+    SignalSeen,
+    Stepped,
+    Synchronised,
+    read_with_holes,
+)
 from lowmere.lab.run.pool import process_pool
 
 RECORDED = ~(Events.COMMITS | Events.CALM | Events.CALLS)  # the events that a run folder has
@@ -147,6 +155,8 @@ def _farms_events(
                 SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals, event.live_sum_ticks()),
             )
         else:
+            if isinstance(event, Synchronised | Heard):
+                broadcasts.note_time(event.now_s, event.wall_s)
             if isinstance(event, Booted):
                 replica_list = event.replica_list
                 booted.add(event.site_id)

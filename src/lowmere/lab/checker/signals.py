@@ -50,14 +50,18 @@ class Broadcasts:
         self._now_s: list[float] = []  # rising
         self._wall_s: list[float] = []  # when the host's simulated clock was first seen to show each
 
+    def note_time(self, now_s: float, wall_s: float) -> None:
+        """Notes what the host's simulated clock showed at a real time. That dates signals in real seconds."""
+        if not self._now_s or now_s > self._now_s[-1]:
+            self._now_s.append(now_s)
+            self._wall_s.append(wall_s)
+
     def see(self, event: SignalSeen, feeder_id: str, replica_list: str) -> bool:
         """Judges a signal's sender, and returns whether a farm may use the signal."""
         signal, where = event.signal, f"feeder {feeder_id}, at {event.now_s:.0f} s"
         is_valid = is_signed(feeder_id, replica_list, signal)
         self._report.expect(Invariant.SIGNAL, is_valid, "{}: its signature is bad", where)
-        if not self._now_s or event.now_s > self._now_s[-1]:
-            self._now_s.append(event.now_s)
-            self._wall_s.append(event.wall_s)
+        self.note_time(event.now_s, event.wall_s)
         if (deposed_wall_s := self._deposed_wall_s.get((feeder_id, signal.fence))) is None:
             # One ownership may be too short to be seen. But with none at all, the record of them is lost.
             counts = self._report.notes if self._deposed_wall_s else self._report.gaps
