@@ -22,6 +22,11 @@ What they cost, as the share of the optimum on seed 0, in one run each:
 Exempting surplus after a lapse would let a dead owner cause the first breach again, so that was not built. The pause no longer subtracts the batteries' sum on a metered feeder,
 which one farm could overstate. A farm that was idle when a full feeder's signal ended therefore waits two hours, where it might have charged safely.
 
+**A cost that I had not foreseen.** Where reserves take all the room, farms no longer store their own sun. Two fleets of `tests/hard_fleets` have a guard and floors of over
+120% of the cap, and had met their test's demand for some charging only by that: 1,344 and 341 kWh of surplus, and none from the grid. They now run as they were, with no breach and no demand to charge,
+and again with two meters, where they must charge from the grid. That replacement has not had an independent check. A farm under its floor could store its surplus safely, since the sum counts it at the floor.
+It does not know its floor in the control step, so that is not built.
+
 ## What stays open
 
 | case | measured | why it stays |

@@ -43,9 +43,19 @@ def test_it_keeps_publishing_under_the_cap_where_load_leaves_room(name, tmp_path
     assert result.savings.min() > -1
 
 
+# With no meters, their guard and floors are more than the cap.
+NEED_METERS = "few-batteries-half-cut-off", "meters-wake-from-a-dead-week"
+
+
 @pytest.mark.parametrize("name", HOSTILE)
 def test_no_breach(name, tmp_path):
-    Result(HOSTILE[name](ordinary()), tmp_path)
+    Result(HOSTILE[name](ordinary()), tmp_path, must_charge=name not in NEED_METERS)
+
+
+@pytest.mark.parametrize("name", NEED_METERS)
+def test_no_breach_where_only_meters_leave_room_to_charge_from_the_grid(name, tmp_path):
+    result = Result(HOSTILE[name](ordinary(meter=True)), tmp_path)
+    assert (result.draw_kw - result.ledger.idle_kw.clip(0)).max() > 0.05 * 50 * FARMS
 
 
 @pytest.mark.parametrize("name", CUT_OFF)
