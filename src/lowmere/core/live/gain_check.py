@@ -27,7 +27,7 @@ STEADY_SIGMAS, SUSPECT_SIGMAS, JUMP_SIGMAS, FOUND_SIGMAS = 2.0, 3.0, 5.0, 4.0
 TELLING_SIGMAS = 10.0  # A jump of this size can show an error of 15%.
 FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
 LONGEST_JUMP_S = 8 * TICK_S
-LEAST_JUMPS, MOST_PROBES = 4, 4  # to convict the meters; and the cuts in one test, each of which makes two
+LEAST_JUMPS, MOST_PROBES = 4, 8  # to convict the meters; and the cuts in one test, each of which makes two
 REST_S = 900.0  # after a test, before a suspicion may start another
 UNTOLD_S = 1800.0  # for which a feeder may be full with no telling jump
 RETEST_S = 3600.0  # after a conviction
@@ -129,7 +129,8 @@ class GainCheck:
             size, is_enough = math.hypot(*(each for _, each in test.jumps)), len(test.jumps) >= LEAST_JUMPS
             if gain >= SOUND_GAIN and (self.gain == 1 or is_enough):
                 self._end_test(now_s, 1.0)
-            elif is_enough and (1 - gain) * size > FOUND_SIGMAS:
+            # Each jump begins where the last one ended, so they share their errors, and count for half.
+            elif is_enough and (1 - gain) * size / math.sqrt(2) > FOUND_SIGMAS:
                 self._end_test(now_s, max(gain - 2 / size, LEAST_GAIN))  # the least that it is likely to be
 
     def _end_test(self, now_s: float, gain: float) -> None:

@@ -1,0 +1,35 @@
+"""The gain check tests a full feeder's meters every half hour, so noise gets many chances to convict them."""
+
+import numpy as np
+import pytest
+
+from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
+
+CAP_KW, LOAD_KW, CHARGING_KW, NOISE_KW = 13_450.0, 6_800.0, 5_500.0, 200.0  # as on 269 homes in autumn
+
+
+def convicted_after_h(gain: float, hours: int, seed: int = 0) -> float | None:
+    """When two meters with this gain and 1% of noise are first found to read low, if they ever are."""
+    check, rng, ticks = GainCheck(), np.random.default_rng(seed), int(hours * 3600 / TICK_S)
+    errors_kw, gains = NOISE_KW * rng.normal(size=ticks), gain + 0.01 * rng.normal(size=(2, ticks)).max(0)
+    ages, zeros, battery_kw, charging_kw = np.zeros(1, np.uint8), np.zeros(1), np.ones(1), [CHARGING_KW] * 2
+    for tick, (error_kw, read) in enumerate(zip(errors_kw.tolist(), gains.tolist(), strict=True)):
+        now_s, kw = tick * TICK_S, charging_kw.pop(0)
+        summed = SumReading(Quantity.BATTERY, tick, now_s, kw + error_kw, NOISE_KW, ages, zeros, zeros)
+        check.note(now_s, summed, read * (LOAD_KW + kw), battery_kw, CAP_KW)
+        if check.gain < 1:
+            return now_s / 3600
+        charging_kw.append(0.0 if check.wants_a_cut(now_s, CAP_KW, TICK_S) else CHARGING_KW)
+    return None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_a_thousand_hours_of_charging_convict_no_sound_meters(seed):
+    assert convicted_after_h(0.99, hours=1000, seed=seed) is None
+
+
+def test_meters_that_read_15_percent_low_are_convicted_within_three_tests():
+    found_h = [convicted_after_h(0.85, hours=2, seed=seed) for seed in range(20)]
+    assert None not in found_h and max(found_h) < 1.75 and np.median(found_h) < 0.75
