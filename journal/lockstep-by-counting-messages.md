@@ -63,3 +63,20 @@ the project's own modules compiled, and 1.4 s with the libraries too. A run star
 
 **Compiling in mid-round.** One array in another layout had made every farm compile in its first check. Farm hosts and workers now log any function that
 numba compiles or loads after their warm-up, and every cluster test fails on such a line. It found that one at once, then two in an owner's first tick, and one that only a cut-off farm meets.
+
+## 900 farms under faults
+
+One run at 530356af, on four cores that others used too: a feeder with no meter, from 16:00, with 8% of farms late and 8% reconnecting. It had only the first 12
+of a faults file's 52 rounds, in which the owner was paused, wiped, and lost its worker twice and its store twice, a tenth of the farms were cut off,
+farms crashed with old disks, keepers were lost, and farms spoilt their sums. It took 20 minutes, 60 s an hour at best, and its folder is 475 MB.
+
+All 12 rounds published. There was no breach (peak 92.7%), no wait ran out, and the owner was signalling for 99.98% of the time.
+
+**`verify` has not passed on it as a whole**, for two reasons that lie in the code's changing meanwhile:
+
+- That commit's checker kept everything but one claim of P3. It found summed bids 1 to 4 kW under its own estimate of the true ones, of 20,000 and more.
+  The claim was later changed to the terms that the check stores, and the run keeps that.
+- The later checker keeps everything but 687 steps of P8. The ones that it lists are the run's first step, in which farms stored their own surplus with no grant.
+  That was allowed when the run began, and is no longer.
+
+So the run is to be repeated, whole, on one commit. With 24 farms all 52 rounds ran, at an earlier commit: no breach, and no wait ran out.
