@@ -31,6 +31,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
 - [An independent check of the live loop](check-of-the-live-loop.md)
 - [Checks of the promises, up to 0.4.1](checks-of-the-promises.md)
+- [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
 - [What the range proofs cost, and what one farm can still do](cost-of-the-proofs.md)
 - [What the demo shows, and against which rival](demo.md)
 - [The final check, on one machine](final-check.md)
