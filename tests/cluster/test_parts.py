@@ -188,7 +188,7 @@ def recorder_of(history, folder, site_id):
 
 
 def test_steps_are_packed_in_the_farms_own_order_and_a_signal_is_stored_once(tmp_path):
-    history, sent = History(str(tmp_path), 0), Signal(1, 1, 7, 0.0, 0.5)
+    history, sent = History(str(tmp_path), 0), Signal(1, 7, 0, 0, 0, 1, 10, 0, False)
     for site_id in "a", "b":
         recorder = recorder_of(history, tmp_path, site_id)
         recorder.stepped(0.0, 10.0, 1.0)
