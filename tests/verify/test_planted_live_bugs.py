@@ -55,6 +55,13 @@ REPLAYING = provocation(
 STAYING = provocation(
     "replica/coordinator/worker.py", "if self._view and time.monotonic() - self._view_got", "return"
 )
+# The lockstep moves only the newest owner, but real time would not stop for the one that it replaced.
+TICKING_ON = provocation(
+    "lab/cluster/lockstep.py",
+    "if newest.fence != feeder.fence:",
+    "feeder.ownership, feeder.worker = min(claims, key=lambda claim: claim[0].fence); "
+    "feeder.owner = self._cluster.replicas[feeder.worker.replica]",
+)
 # Now and then the owner asks for a tick of seven farms first, or asks for it again without one farm.
 PRYING = provocation(
     EPOCH,
@@ -76,7 +83,7 @@ SCENARIOS = {
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
     "replays": Scenario(True, (), (REPLAYING,)),
     "one meter": Scenario(True, ({"round": 2, "do": "meter", "how": "silent"},), rounds=2),
-    "cut-off owner": Scenario(True, (in_round_1("isolate", 100, 250),), (STAYING,), replicas=3),
+    "cut-off owner": Scenario(True, (in_round_1("isolate", 100, 250),), (STAYING, TICKING_ON), replicas=3),
     "prying owner": Scenario(False, (), (PRYING,)),
     "false pads": Scenario(
         False, ({"round": 1, "do": "spoil", "how": "lowest", "sites": [HOSTILE]},), (FALSE_PADS,)

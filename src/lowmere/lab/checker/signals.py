@@ -151,7 +151,11 @@ class GrantBound:
             self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), last.binds_until_s
             self._award_until_s = last.issued_s + LAPSED_S if last.signal.releases_awards else -math.inf
             self._waiting, self._pause_s = [], last.signal.pause_s
-        self._waiting = [each for each in self._waiting if now_s < each.issued_s + LAPSED_S]
+        self._waiting = [  # One that another has followed must not bind once that other is gone.
+            each._replace(binds_until_s=min(each.binds_until_s, now_s))
+            for each in self._waiting
+            if now_s < each.issued_s + LAPSED_S
+        ]
         for each in self._waiting:
             self._grant_kw = max(self._grant_kw, self._granted_kw(each, now_s))
             self._binds_until_s, self._pause_s = min(self._binds_until_s, now_s), 0

@@ -1,0 +1,25 @@
+"""The checker's bound on one farm's grant, where two owners' signals overlap."""
+
+import pytest
+
+from lowmere.core.protocol.messages import Signal
+from lowmere.core.protocol.signal_messages import WHOLE
+from lowmere.lab.checker.signals import GrantBound
+
+
+def signal(fence, issued_s, *, cut=0.0, increment=0.0):
+    return Signal(fence, issued_s, round(cut * WHOLE), round(increment * WHOLE), 0, 0, 10, 0, True)
+
+
+def test_a_cut_counts_once_when_a_lapsed_signal_of_the_next_owner_follows_it():
+    bound = GrantBound(100.0)
+    bound.synchronised(1, 80.0, 80.0)
+    bound.step(80.0, 0.0)
+    bound.heard(signal(1, 90, increment=0.4), 90.0)
+    assert bound.step(90.0, 40.0)[0] == pytest.approx(40, abs=0.01)
+    bound.heard(signal(1, 100, cut=0.5), 100.0)
+    bound.heard(signal(2, 60), 60.0)
+    bound.synchronised(2, 101.0, 101.0)
+
+    assert bound.step(101.0, 20.0)[0] >= 20
+    assert bound.step(110.0, 20.0)[0] >= 20
