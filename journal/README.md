@@ -24,6 +24,8 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Measurements and checks
 
+- [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
+- [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)
 - [The baseline](baseline.md)
 - [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
@@ -31,7 +33,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
 - [An independent check of the live loop](check-of-the-live-loop.md)
 - [Checks of the promises, up to 0.4.1](checks-of-the-promises.md)
-- [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
 - [What the range proofs cost, and what one farm can still do](cost-of-the-proofs.md)
 - [What the demo shows, and against which rival](demo.md)
 - [The final check, on one machine](final-check.md)
@@ -55,6 +56,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [On separate machines](separate-machines.md)
 - [Making the code smaller](size.md)
 - [The demo with no meter](the-demo-with-no-meter.md)
+- [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
 - [What the fixes since 2ad6c1b cost](what-the-fixes-cost.md)
 
 ## Fixes and smaller decisions
@@ -411,6 +413,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The API took TLS 1.2](tls-at-the-api.md)
 - [Commands gave their token to a revoked replica](tokens-and-revoked-keys.md)
 - [Running totals that were imported as demand](totals-that-were-imported.md)
+- [Tuning the closed loop](tuning-the-closed-loop.md)
 - [Cancelling one of two caps that were alike cancelled both](two-caps-with-one-id.md)
 - [Two survivors whose clocks differ](two-clocks-that-differ.md)
 - [A farm that restarted in a check gave a second, different draw](two-draws-for-one-attempt.md)
