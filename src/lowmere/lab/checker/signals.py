@@ -147,7 +147,9 @@ class GrantBound:
         return _Heard(signal, at_s, at_s + BINDING_S - self._doubt_s)
 
     def _take_waiting(self, now_s: float) -> None:
-        if now_s < (last := self._waiting[-1]).binds_until_s:
+        # One that lapsed before it could be dated takes no other's place.
+        usable = [e for e in self._waiting if e.binds_until_s > -math.inf or now_s < e.issued_s + LAPSED_S]
+        if usable and now_s < (last := usable[-1]).binds_until_s:
             self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), last.binds_until_s
             self._award_until_s = last.issued_s + LAPSED_S if last.signal.releases_awards else -math.inf
             self._waiting, self._pause_s = [], last.signal.pause_s
