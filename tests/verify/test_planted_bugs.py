@@ -105,7 +105,7 @@ BUGS = {
         "killed owner",
         "replica/coordinator/owner.py",
         "if self._fault_hook:",
-        "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
+        "[c.write(frame(entry.head.outcome)) for c in self.connections.values() if type(entry) is Decided]",
         {Invariant.ONE_OUTCOME},
         stalls=True,
     ),
