@@ -28,6 +28,8 @@ from lowmere.store.etcd.status import Status, SupervisorClient
 
 PATIENCE_S = 60
 SPARES = 5  # addresses for replicas that come later
+# A background job ignores SIGINT, and so would its children.
+HEED_SIGINT = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)\n"
 SUPERVISE = """
 import asyncio, logging, pathlib, sys, msgspec
 from lowmere.store.etcd.config import MemberConfig
@@ -98,7 +100,7 @@ class Cluster:
         return i
 
     def _process(self, i: int) -> ReplicaProcess:
-        command = Path(sys.executable), "-c", SUPERVISE, self.root / f"r{i}.json"
+        command = Path(sys.executable), "-c", HEED_SIGINT + SUPERVISE, self.root / f"r{i}.json"
         return ReplicaProcess(Path(self.configs[i].data_dir), *command, log=self.root / f"r{i}.log")
 
     def start(self, *replicas: int) -> None:
