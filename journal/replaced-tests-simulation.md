@@ -18,3 +18,6 @@ For an independent check. Each line says what a test asserted, what it asserts n
 
 An independent check read these and found three gaps. Against the study, farms' timing errors that cancel now pass. The test of cut-off farms
 doesn't assert that the unheard cap binds. And two unmetered fleets in `hard_fleets` pass without ever charging, so a loss of solar storage there goes unseen.
+
+The live sum's noise decides when two meters are tested by cuts in charging. In one run that cost 12% of the cap for a quarter-hour, which its
+study did not pay. The comparisons now give the study the run's full cuts, and the same run then differed by 0.5% at most on that feeder.

@@ -8,12 +8,17 @@ import msgspec
 import numpy as np
 import pytest
 
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.run import verify_run
+from lowmere.lab.checker.signals import issued_s
 from lowmere.lab.checker.unmasking import noise_of_group
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import STEPS
+from lowmere.lab.run.history import SignalSeen, read_events
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import Run, congested, simulate, with_meters
@@ -60,6 +65,24 @@ def give_studies_the_noise_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None
     monkeypatch.setattr("lowmere.core.secagg.keeper.group_noise", replayed)
 
 
+def give_studies_the_meter_tests_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The live sum's noise decides when the first feeder's two meters are tested, by cutting all charging."""
+    feeder, *others = run.fleet.feeders
+    assert feeder.cap_kw not in {each.cap_kw for each in others}
+    cuts_s = {
+        issued_s(event.signal)
+        for path in run.path.glob("history/host-*")
+        for event in read_events(path)
+        if isinstance(event, SignalSeen)
+        and event.signal.cut == WHOLE
+        and run.fleet.feeder_of(event.site_id) == feeder
+    }
+    assert len(cuts_s) < STEPS * INTERVALS_PER_HOUR / 2
+    monkeypatch.setattr(
+        GainCheck, "wants_a_cut", lambda _, now_s, cap_kw, __: cap_kw == feeder.cap_kw and now_s in cuts_s
+    )
+
+
 def feeder_battery_kw(run: Run) -> np.ndarray:
     return column(run, "dispatch", "battery_kw").reshape(len(run.fleet.site_ids), -1).sum(0)
 
@@ -71,6 +94,8 @@ def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, m
     run = simulate(fleet, tmp_path, {"events": [live(1, "pause", 1000), live(2, "kill", 1005)]}, rounds=3)
     assert_sound(run)
     give_studies_the_noise_of(run, monkeypatch)
+    if meters:
+        give_studies_the_meter_tests_of(run, monkeypatch)
     studied = study(fleet, tmp_path, read_faults(tmp_path / "faults.json", fleet, None), 3)
 
     assert run.published_rounds() == [1, 2, 3]
@@ -104,12 +129,15 @@ def test_an_owner_that_wakes_within_the_hour_sends_no_more_signals(tmp_path, met
     assert (column(run, "signal", "signalled")[1:] > 0.9).all()
 
 
-def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_their_study_does(tmp_path):
+def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_their_study_does(
+    tmp_path, monkeypatch
+):
     """They differ only by the live sum's noise, which is 1.5% of the cap and is drawn afresh."""
     fleet = congested(72, 3)
     fleet = replace(fleet, feeders=tuple(map(with_meters, fleet.feeders, (2, 1, 0))))
     faults = msgspec.structs.replace(NO_FAULTS, meter_events=(MeterEvent(2, "silent", all=True),))
     run = simulate(fleet, tmp_path, faults, rounds=3, replicas=1, upload_window_s=30)
+    give_studies_the_meter_tests_of(run, monkeypatch)
     runs = run, study(fleet, tmp_path, faults, 3)
 
     assert_sound(run)
