@@ -59,6 +59,10 @@ class AlarmKind(StrEnum):
     PAUSED = "paused", NOTICE
     HELD_TO_SHARES = "held_to_shares", NOTICE
 
+    # The network operator
+    OPENADR_UNREACHABLE = "openadr_unreachable", ALARM
+    OPENADR_EVENT_REFUSED = "openadr_event_refused", ALARM
+
     # Farms
     FARMS_IN_FALLBACK = "farms_in_fallback", NOTICE
     NO_FARM_IN_TOUCH = "no_farm_in_touch", ALARM

@@ -53,6 +53,11 @@ def expire_the_authority(path: Path) -> None:
         write_certificate(path.with_name("replicas.crt"), Authority.create("Lowmere replicas", 1).certificate)
 
 
+def openadr(lines: str, url: str = "https://vtn.example") -> Spoil:
+    table = f'\n[openadr]\nurl = "{url}"\nven_name = "co-op"\n{lines}\n'
+    return lambda path: path.write_text(path.read_text() + table)
+
+
 def overlap(path: Path) -> None:
     edit(r"^port = \d+", f"port = {read_replica_config(path).farm_port + 1}")(path)
 
@@ -74,6 +79,12 @@ def overlap(path: Path) -> None:
         (edit('"replicas.crt"', '"farms.crt"'), "`member.tls.trusted`.*not the authority"),
         (edit("^host = .*", 'host = "elsewhere"'), "`host`.*not elsewhere"),
         (edit("^listen_host = .*", 'listen_host = "192.0.2.1"'), "`api.listen_host`: can't listen"),
+        (openadr("", "http://vtn.example"), "`url`: found 'http://vtn.example'.*`openadr`"),
+        (openadr("simple_levels = [90, 75, 50]"), "openadr.simple_levels"),
+        (openadr("poll_s = 1"), "`poll_s`.*`openadr`"),
+        (openadr('trusted = "none.crt"'), "`openadr.trusted`: can't read"),
+        (openadr('trusted = "signing.key"'), "`openadr.trusted`.*no certificate"),
+        (openadr('certificate = "replica.crt"\nkey = "signing.key"'), "`openadr.key`.*not the key"),
         (overlap, "`farm_port` and `api.port` both use"),
         (edit("^farm_port = .*", "farm_port = 65535"), "`farm_port`: can't listen"),
         (edit("^data_dir = .*", 'data_dir = "founding/data"'), "`member.data_dir`.*not a folder"),

@@ -31,6 +31,8 @@ from lowmere.replica.coordinator.heartbeat import Heartbeat
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
+from lowmere.replica.monitoring.openadr import OpenAdrLink
+from lowmere.replica.openadr.follower import Turn
 from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Bootstrap
@@ -55,6 +57,7 @@ KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, 
 KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
 KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
 KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
+KINDS |= by_name(OpenAdrLink, Turn)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
     Timings: Timings(4.0, 5.0, 1.0, 2.0, 0.5),

@@ -155,6 +155,7 @@ def list_caps(api: ApiClient, feeder: str) -> None:
     found = api.ask("GET", f"{feeder_path(feeder)}/caps")
     lines = [
         f"{cap['id']}  {cap['cap_kw']:g} kW from {cap['start']} until {cap['end'] or 'further notice'}"
+        + (f"  OpenADR event {cap['event_id']}" if cap["event_id"] else "")
         for cap in found
     ]
     api.show(found, "\n".join(lines) or "There are no temporary caps.")

@@ -87,6 +87,9 @@ def _lines(health: "Health") -> Iterator[str]:
         yield f"replica {replica.name}: {replica.sentence}{workers}{software}{signing}"
     if health.tariff_until_s:
         yield f"prices until {datetime.fromtimestamp(health.tariff_until_s, UTC):%Y-%m-%d %H:%M} UTC"
+    if (link := health.openadr) and link.synced_s:
+        age = duration_in_words(max(health.now_s - link.synced_s, 0))
+        yield f"OpenADR: replica {link.replica} heard from {link.url} {age} ago"
     for feeder in health.feeders:
         yield from _feeder_lines(feeder, health.is_charging_held)
 

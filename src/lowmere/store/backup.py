@@ -29,6 +29,7 @@ MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with i
 WORKING = (
     *(layout.ROOT + name for name in ("digest/", "gap", "log/", "members/", "notice", "owners/", "workers/")),
     *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),
+    layout.ROOT + "openadr/",
 )
 # These are many, and written only once. So they can be read a page at a time, long after the rest, and
 # still as they were then; etcd itself forgets a revision within 30 s.

@@ -24,6 +24,8 @@ roll/F                which farms those are; likewise
 reports/F             each farm's last health report; likewise
 report-counts/F       those as counts; likewise
 live/F                a metered feeder's real draw and signal, each second; likewise
+openadr/turn          which replica polls the network operator's server; likewise
+openadr/links/R       each replica's link to that server; likewise
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -55,6 +57,8 @@ ORDERS = ROOT + "orders/"
 PROGRESS = ROOT + "progress/"
 REPORT_COUNTS = ROOT + "report-counts/"
 LIVE = ROOT + "live/"
+OPENADR_TURN = ROOT + "openadr/turn"
+OPENADR_LINKS = ROOT + "openadr/links/"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
 DIGESTS = ROOT + "digest/"

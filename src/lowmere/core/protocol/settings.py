@@ -1,7 +1,7 @@
 """What the operator sets for a whole cluster, and the prices and caps that make a round's outlook."""
 
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -87,13 +87,16 @@ class Prices(Struct, frozen=True):
         return Prices(self.first - self.first % DAY, pack(rows[0]), pack(rows[1]), self.announced)
 
 
-class TemporaryCap(Struct, frozen=True):
+class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+
+    FORMAT: ClassVar[int] = 2
 
     start: int
     end: int
     cap_kw: float
     announced: int
+    event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:

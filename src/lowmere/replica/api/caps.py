@@ -2,10 +2,11 @@
 
 import hashlib
 import math
+from collections.abc import Sequence
 from datetime import datetime
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import temporary_cap_doubts
@@ -15,7 +16,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.errors import UserError
 from lowmere.replica.api.feeders import named_feeders, read_settings
-from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
+from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, Transaction, refuse_doubts
 from lowmere.replica.coordinator.clock_guard import is_in_the_future
 from lowmere.replica.coordinator.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
@@ -28,6 +29,7 @@ from lowmere.store.recovery_marker import marker_in
 routes = Routes(use_the_clock=True)
 Time = Annotated[datetime, Meta(tz=True)]
 NO_END = 2**31
+MOST_IN_WORDS = 3
 LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
 
 
@@ -46,6 +48,7 @@ class ListedCap(Struct, frozen=True):
     cap_kw: float
     start: datetime
     end: datetime | None
+    event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
@@ -55,7 +58,7 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     await named_feeders(call.client, feeder_id)
     (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
     now = int(call.clock.now_s() // INTERVAL_S)
-    return [_shown(cap) for cap in _caps_in(stored, now) if cap.announced <= now]
+    return [_shown(cap) for cap in caps_in(stored, now) if cap.announced <= now]
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
@@ -73,7 +76,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
-    caps = _caps_in(stored, cap.announced)
+    caps = caps_in(stored, cap.announced)
     while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
         cap = replace(cap, announced=cap.announced - 1)
     writes.append(Put(keys.caps, encode([*caps, cap])))
@@ -95,19 +98,20 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
     (stored,) = await call.read(key)
-    caps = _caps_in(stored, int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S))  # An owner's may lag.
+    caps = caps_in(stored, int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S))  # An owner's may lag.
     if not (cap := next((each for each in caps if _shown(each).id == id), None)):
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
     what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
     caps.remove(cap)
     await call.commit(what, Put(key, encode(caps)))
-    return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
+    back = " It comes back if the OpenADR server still lists its event." if cap.event_id else ""
+    return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.{back}")
 
 
 def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
     """Every stored cap that has not ended by interval `now`."""
-    return [_shown(cap) for cap in _caps_in(items, now)]
+    return [_shown(cap) for cap in caps_in(items, now)]
 
 
 def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float) -> TemporaryCap:
@@ -127,9 +131,7 @@ def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float
     return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
 
 
-async def fall_back_until_checked(
-    call: RequestContext, feeder_id: str, start_s: float
-) -> tuple[list[Put], str]:
+async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: float) -> tuple[list[Put], str]:
     """The order that keeps farms to their shares if a lower cap starts before a round can check it.
 
     Returns it as writes, and as a sentence for the operator. Both are empty if none is needed.
@@ -152,20 +154,28 @@ async def fall_back_until_checked(
 async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
     """When the last of a feeder's temporary caps ends; 0 if it has none."""
     (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
-    return max((cap.end for cap in _caps_in(stored, 0)), default=0) * INTERVAL_S
+    return max((cap.end for cap in caps_in(stored, 0)), default=0) * INTERVAL_S
 
 
-def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
+def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
     """The stored caps that have not ended by interval `now`."""
     return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
 
 
 def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
-    return ListedCap(hashlib.sha256(encode(cap)).hexdigest()[:6], cap.cap_kw, time_at(cap.start), end)
+    id = hashlib.sha256(encode(to_builtins(cap))).hexdigest()[:6]  # of its figures, whatever their format
+    return ListedCap(id, cap.cap_kw, time_at(cap.start), end, cap.event_id)
+
+
+def caps_in_words(caps: Sequence[TemporaryCap]) -> str:
+    """The first few of these caps, for the audit log."""
+    more = f" and {len(caps) - MOST_IN_WORDS} more" if len(caps) > MOST_IN_WORDS else ""
+    return ", ".join(map(_in_words, caps[:MOST_IN_WORDS])) + more
 
 
 def _in_words(cap: TemporaryCap) -> str:
     shown = _shown(cap)
     until = f"{shown.end:%Y-%m-%d %H:%M} UTC" if shown.end else "further notice"
-    return f"{cap.cap_kw:g} kW from {shown.start:%Y-%m-%d %H:%M} UTC until {until}"
+    event = f" (event {cap.event_id})" if cap.event_id else ""
+    return f"{cap.cap_kw:g} kW from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"

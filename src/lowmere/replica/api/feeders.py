@@ -3,13 +3,13 @@
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.api.routes import NotFound, RequestContext
+from lowmere.replica.api.routes import NotFound, RequestContext, Transaction
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put
 from lowmere.store.credentials import Register, read_register
 
 
-async def read_settings(call: RequestContext) -> Settings:
+async def read_settings(call: Transaction) -> Settings:
     """The cluster's settings."""
     ((item,),) = await call.read(layout.SETTINGS)
     return decode(item.value, Settings)

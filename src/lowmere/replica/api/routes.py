@@ -73,22 +73,71 @@ class Stale(Exception):
 
 
 @dataclass(frozen=True)
-class RequestContext:
-    """What a handler is given: who is asking, and the replica's store, config and clock."""
+class Transaction:
+    """A change in the making: who makes it, the replica's store, config and clock, and what it has read."""
 
     who: str  # empty on a route that needs no login
     client: Client
     config: ReplicaConfig
     clock: Clock
-    request: web.Request
-    caller: Caller | None = None  # if the route needs an operator
-    conditions: list[Condition] = field(default_factory=list)  # that all it has read is unchanged
+    conditions: list[Condition] = field(default_factory=list, kw_only=True)  # that all it read is unchanged
 
     async def read(self, *keys: str) -> list[list[Item]]:
         """Each key's item, or none. `commit` then succeeds only if none of them has changed."""
         found = await self.client.read(*map(Get, keys))
         self.conditions.extend(map(unchanged, keys, found))
         return found
+
+    async def with_login(self) -> list[Condition]:
+        """The conditions under which it may be stored. A replica's own change needs no login."""
+        return self.conditions
+
+    async def _give_way(self) -> Sequence[Operation]:
+        return []
+
+    async def commit(self, what: AuditEvent, *writes: Operation, who: str | None = None) -> None:
+        """Store the writes and their audit entry together, by default in the caller's name.
+
+        If a condition fails, it doesn't return: `update` runs the handler again from its start.
+        """
+        unread = {each.key for each in writes} - {each.key for each in self.conditions}
+        gaps, *_ = await self.read(layout.GAP, *sorted(unread))
+        if marker_in(gaps).is_restoring:
+            await self._await_restore()
+            raise Stale
+        ending = await self._give_way()
+        while not await self._store(who or self.who, what, [*writes, *ending]):
+            # If only the logins have changed, what was decided stands, and the caller need not ask again.
+            if not (await self.client.txn(self.conditions, ())).succeeded:
+                raise Stale
+
+    async def _store(self, who: str, what: AuditEvent, writes: Sequence[Operation]) -> bool:
+        conditions = await self.with_login()
+        is_stored = True  # for all that is known, if the store doesn't answer
+        try:
+            is_stored = await change(self.client, who, what, conditions, writes)
+        finally:
+            self._on_tried(is_stored)
+        return is_stored
+
+    def _on_tried(self, may_be_stored: bool) -> None:
+        pass
+
+    async def _await_restore(self) -> None:
+        """Wait for a restore to end, since it could undo a change that was made meanwhile."""
+        for _ in range(RESTORE_LOOKS):
+            await asyncio.sleep(0.25)
+            if not marker_in(*await self.client.read(Get(layout.GAP))).is_restoring:
+                return
+        raise Conflict("a restore has not finished; wait for it, or run it again")
+
+
+@dataclass(frozen=True)
+class RequestContext(Transaction):
+    """What a handler is given: a transaction, and the request that it is for."""
+
+    request: web.Request
+    caller: Caller | None = None  # if the route needs an operator
 
     async def with_login(self) -> list[Condition]:
         """The conditions, and that the caller is still an operator. Call it after every other read.
@@ -102,45 +151,18 @@ class RequestContext:
         self.caller.check(self.conditions)
         return [*self.conditions, unchanged(layout.OPERATORS, logins)]
 
-    async def commit(self, what: AuditEvent, *writes: Operation, who: str | None = None) -> None:
-        """Store the writes and their audit entry together, by default in the caller's name.
+    async def _give_way(self) -> Sequence[Operation]:
+        return await turns.give_way(self.client, self.who, self.request) if self.caller else []
 
-        If a condition fails, it doesn't return: `update` runs the handler again from its start.
-        """
-        unread = {each.key for each in writes} - {each.key for each in self.conditions}
-        gaps, *_ = await self.read(layout.GAP, *sorted(unread))
-        if marker_in(gaps).is_restoring:
-            await self._await_restore()
-            raise Stale
-        ending = await turns.give_way(self.client, self.who, self.request) if self.caller else []
-        while not await self._store(who or self.who, what, [*writes, *ending]):
-            # If only the logins have changed, what was decided stands, and the caller need not ask again.
-            if not (await self.client.txn(self.conditions, ())).succeeded:
-                raise Stale
-
-    async def _store(self, who: str, what: AuditEvent, writes: Sequence[Operation]) -> bool:
-        conditions = await self.with_login()
-        is_stored = True  # for all that is known, if the store doesn't answer
-        try:
-            is_stored = await change(self.client, who, what, conditions, writes)
-        finally:
-            if self.caller:
-                self.caller.may_have_changed |= is_stored
-        return is_stored
-
-    async def _await_restore(self) -> None:
-        """Wait for a restore to end, since it could undo a change that was made meanwhile."""
-        for _ in range(RESTORE_LOOKS):
-            await asyncio.sleep(0.25)
-            if not marker_in(*await self.client.read(Get(layout.GAP))).is_restoring:
-                return
-        raise Conflict("a restore has not finished; wait for it, or run it again")
+    def _on_tried(self, may_be_stored: bool) -> None:
+        if self.caller:
+            self.caller.may_have_changed |= may_be_stored
 
 
 def update(function: Handler) -> Handler:
     """The function as a read-modify-write: it is run again until its `commit` finds nothing changed.
 
-    Its first argument is the `RequestContext`. Up to its one `commit`, it must be safe to repeat.
+    Its first argument is a `Transaction`. Up to its one `commit`, it must be safe to repeat.
     """
 
     @wraps(function)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
 
@@ -48,6 +49,7 @@ from lowmere.store.versions import keep_packed
 
 log = logging.getLogger(__name__)
 
+Chore = Callable[[ReplicaConfig, Client, Clock], Coroutine[None, None, None]]
 _CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
 _OTHERS = backup, check_settings, dashboard, meter_readings, rounds, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
@@ -82,8 +84,8 @@ class Api:
         if config.outside_copy:
             self._copy = OutsideCopy(Path(config.outside_copy), member, self._client, clock)
 
-    async def run(self) -> None:
-        """Serve until cancelled."""
+    async def run(self, *chores: Chore) -> None:
+        """Serve until cancelled, and do the chores meanwhile."""
         api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
         for route in ROUTES:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
@@ -110,6 +112,8 @@ class Api:
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
+                for chore in chores:
+                    tasks.create_task(chore(self._config, self._client, self._clock))
                 if self._copy:
                     tasks.create_task(self._copy.follow())
         finally:

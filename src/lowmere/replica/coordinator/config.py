@@ -3,6 +3,7 @@
 import ssl
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from cryptography import x509
 from msgspec import Meta, Struct
@@ -44,6 +45,49 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
         return context
 
 
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+XmlText = Annotated[str, Meta(pattern="^[^<>&]+$")]
+
+
+class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The network operator's OpenADR 2.0b server, whose events become temporary caps."""
+
+    url: str  # up to and including /OpenADR2/Simple/2.0b
+    ven_name: XmlText  # the co-op's name at that server
+    ven_id: XmlText | None = None  # only if the network operator gave one
+    certificate: str | None = None  # path of this client's
+    key: str | None = None  # path of that certificate's key
+    trusted: str | None = None  # path of the server's authority; the system's authorities if left out
+    # Signs each message too. Off, since TLS already names the client; turn it on if the server demands it.
+    # See journal/openadr.md.
+    xml_signatures: bool = False
+    resources: dict[str, str] = {}  # the feeder behind each resourceID that is not a feeder's own name
+    simple_levels: tuple[Fraction, Fraction, Fraction] | None = None  # of the cap, at levels 1, 2 and 3
+    alarm_after_s: Annotated[float, Meta(gt=0, le=86400)] = 120.0  # how long the server may go unheard
+
+    def __post_init__(self) -> None:
+        url = urlsplit(self.url)
+        is_local = url.scheme == "http" and url.hostname in ("127.0.0.1", "::1", "localhost")
+        if not (is_local or (url.scheme == "https" and url.hostname)):
+            raise ValueError(f"`url`: found {self.url!r}; expected https://, or http:// on this machine")
+        if bool(self.certificate) != bool(self.key):
+            raise ValueError("`certificate` and `key` go together")
+        if self.xml_signatures and not self.key:
+            raise ValueError("`xml_signatures` needs `certificate` and `key`")
+
+    def within(self, folder: Path) -> "OpenAdrConfig":
+        """The same, with paths that start from `folder`."""
+        paths = {name: getattr(self, name) for name in ("certificate", "key", "trusted")}
+        return replace(self, **{name: str(folder / path) for name, path in paths.items() if path})
+
+    def tls(self) -> ssl.SSLContext:
+        """The client's TLS context."""
+        context = ssl.create_default_context(cafile=self.trusted)
+        if self.certificate:
+            context.load_cert_chain(self.certificate, self.key, password="")
+        return context
+
+
 class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The contents of a replica's config file."""
 
@@ -63,6 +107,7 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # survives the loss of every replica's disk, and a lone replica notices a rollback. Off by default, since
     # only the operator knows such a place; set it on every real replica. See journal/an-outside-copy.md.
     outside_copy: str | None = None
+    openadr: OpenAdrConfig | None = None  # only if the network operator sends caps that way
 
     def replica_list_cache(self) -> ReplicaListCache:
         """The highest replica list that this replica has seen, kept in its folder."""
@@ -86,6 +131,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
         replica_list=str(folder / config.replica_list),
         founding=config.founding and str(folder / config.founding),
         outside_copy=config.outside_copy and str(folder / config.outside_copy),
+        openadr=config.openadr and config.openadr.within(folder),
         farm_tls=config.farm_tls.within(folder),
         farm_authority_key=str(folder / config.farm_authority_key),
         api=api,

@@ -1,13 +1,15 @@
 """What must be true of a replica's config and its machine before any process is started."""
 
 import contextlib
+import importlib
 import socket
+import ssl
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import verify_list
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.coordinator.config import OpenAdrConfig, ReplicaConfig
 from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.pki.checks import (
@@ -34,6 +36,8 @@ def check_replica(config: ReplicaConfig) -> None:
     _check_keys(config)
     _check_store(config.member)
     _check_ports(config)
+    if config.openadr:
+        _check_openadr(config.openadr)
     if config.member.is_founder and not config.founding:
         raise BadConfig("`founding` is missing, though `member.is_founder` is true")
     if config.founding:
@@ -41,6 +45,25 @@ def check_replica(config: ReplicaConfig) -> None:
             decode(check_file("founding", config.founding), Bootstrap)
         except Malformed as error:
             raise BadConfig(f"`founding`: {config.founding} can't be read: {error}") from None
+
+
+def _check_openadr(openadr: OpenAdrConfig) -> None:
+    try:
+        importlib.import_module("lowmere.replica.openadr.ven")
+    except ImportError as error:
+        raise BadConfig(f"`openadr` needs more installed ({error}): add the extra `openadr`") from None
+    for key in "certificate", "key", "trusted":
+        if path := getattr(openadr, key):
+            check_file(f"openadr.{key}", path)
+    try:
+        ssl.create_default_context(cafile=openadr.trusted)
+    except ssl.SSLError:
+        raise BadConfig(f"`openadr.trusted`: {openadr.trusted} holds no certificate in PEM") from None
+    try:
+        openadr.tls()
+    except ssl.SSLError:
+        expected = f"the key of {openadr.certificate}, in PEM and with no passphrase"
+        raise BadConfig(f"`openadr.key`: {openadr.key} is not {expected}") from None
 
 
 def _check_keys(config: ReplicaConfig) -> None:

@@ -16,6 +16,7 @@ from lowmere.replica.coordinator.clock_guard import is_in_the_future, would_skip
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, RoundProgress
 from lowmere.replica.monitoring.draw import LiveDraw, MeasuredMean, export_alarm, means_only
+from lowmere.replica.monitoring.openadr import OpenAdrLink, openadr_alarms
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
@@ -159,6 +160,7 @@ class Health(Struct, frozen=True):
     alarms: tuple[Alarm, ...] = ()  # which page someone; the gravest come first
     notices: tuple[Alarm, ...] = ()  # which can wait for office hours
     problems: tuple[str, ...] = ()  # the alarms' texts
+    openadr: OpenAdrLink | None = None  # that last reached the network operator; None if none is set up
 
 
 def clock_problem(
@@ -239,6 +241,7 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
         yield from _replica_faults(replica)
     for feeder in feeders:
         yield from _about(feeder, _troubles(feeder))
+    yield from openadr_alarms(health.openadr, health.now_s)
     if health.tariff_until_s is None:
         yield Alarm(AlarmKind.NO_PRICES, "There are no prices for now. Run `lowmere tariff load`.")
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:

@@ -42,6 +42,7 @@ from lowmere.replica.monitoring.health import (
     is_other_software,
     with_alarms,
 )
+from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link
 from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
 from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -216,6 +217,7 @@ class Monitor:
             replace(each, lacks_signers=_lacks_signers(each.last, unvoted[each.feeder_id] > spare))
             for each in await self._feeders(client, settings, sizes, live, replicas, gap)
         )
+        links = _by_feeder((await client.read(under(layout.OPENADR_LINKS)))[0], OpenAdrLink)
         now_s = self._clock.now_s()
         health = Health(
             running=not gap.is_restoring and all(each.is_running for each in feeders),
@@ -226,6 +228,7 @@ class Monitor:
             feeders=feeders,
             round=settings.round_at(now_s),
             round_s=settings.round_s,
+            openadr=current_link([links[each.name] for each in replicas if each.name in links], now_s),
             is_charging_held=listed.holds_charging,
             tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
         )

@@ -1,0 +1,6 @@
+"""Temporary caps from the network operator, by OpenADR 2.0b. See docs/openadr.md."""
+
+import warnings
+
+# OpenLEADR imports signxml, whose annotations name a deprecated algorithm. No operator can mend that.
+warnings.filterwarnings("ignore", "DSA is deprecated", module=r"signxml\.")

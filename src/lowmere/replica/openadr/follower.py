@@ -1,0 +1,218 @@
+"""Keeps the feeders' temporary caps equal to the events on the network operator's server.
+
+One replica polls at a time, and another takes its turn if it stops. Each poll gets the whole list of events,
+and stores only how the caps differ from it. So no replica has to remember anything, and an event is applied
+once however often it is sent. An event is answered only after a majority has stored its caps.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw
+from lowmere.errors import UserError
+from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
+from lowmere.replica.api.clock import check_clock_against_rounds
+from lowmere.replica.api.routes import Transaction, update
+from lowmere.replica.coordinator.config import OpenAdrConfig, ReplicaConfig
+from lowmere.replica.coordinator.heartbeat import check_clock
+from lowmere.replica.monitoring.openadr import OpenAdrLink
+from lowmere.replica.openadr.events import caps_of
+from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Put,
+    RevisionIs,
+    StoreUnavailable,
+    revision_of,
+    under,
+    value_of,
+)
+from lowmere.store.etcd.member_list import current_peers
+
+if TYPE_CHECKING:
+    from lowmere.replica.openadr.ven import EventList
+
+log = logging.getLogger(__name__)
+
+WHO = "OpenADR"  # in the audit log
+LOOK_S = 1.0  # between a waiting replica's looks at whose turn it is
+GRACE_S = 5.0  # that a poll may be overdue before another replica takes over
+MISSED_POLLS = 3  # the fewest that raise the alarm, however seldom the server wants to be polled
+MOST_PROBLEMS = 10
+
+
+class Turn(Struct, frozen=True):
+    """Which replica last heard from the server. The key's revision fences any list that is older."""
+
+    replica: str
+    poll_s: float
+
+
+class _Overtaken(Exception):
+    """Another replica has heard from the server since this one asked it."""
+
+
+async def follow_network_operator(config: ReplicaConfig, client: Client, clock: Clock) -> None:
+    """Follows the server until cancelled. With no `[openadr]` table, it withdraws this replica's link."""
+    if config.openadr:
+        return await _Follower(config, config.openadr, client, clock).run()
+    key = layout.OPENADR_LINKS + config.member.name
+    while True:
+        with contextlib.suppress(StoreUnavailable):
+            await client.txn([RevisionIs(key, 0)], (), [Delete(key)])
+            return None
+        await asyncio.sleep(GRACE_S)
+
+
+class _Follower:
+    def __init__(self, config: ReplicaConfig, openadr: OpenAdrConfig, client: Client, clock: Clock) -> None:
+        from lowmere.replica.openadr.ven import Ven  # It needs the `openadr` extra.
+
+        self._config, self._openadr, self._client, self._clock = config, openadr, client, clock
+        self._name, self._ven = config.member.name, Ven(openadr)
+        self._seen_revision, self._seen_s = 0, time.monotonic()  # of the turn, and when it changed
+        self._usual_kw: tuple[int, dict[str, float]] = -1, {}  # as of that revision of the notice
+
+    async def run(self) -> None:
+        try:
+            while True:
+                wait_s = LOOK_S
+                with contextlib.suppress(StoreUnavailable):
+                    wait_s = await self._look()
+                await asyncio.sleep(wait_s)
+        finally:
+            await self._ven.close()
+
+    async def _look(self) -> float:
+        """Polls if it is this replica's turn, and stores its link's state. Returns how long to wait."""
+        key = layout.OPENADR_LINKS + self._name
+        turns, links = await self._client.read(Get(layout.OPENADR_TURN), Get(key))
+        if revision_of(turns) != self._seen_revision:
+            self._seen_revision, self._seen_s = revision_of(turns), time.monotonic()
+        turn, stored = value_of(turns, Turn, Turn(self._name, 0.0)), value_of(links, OpenAdrLink, None)
+        link = stored or OpenAdrLink(self._name, "", 0.0)
+        if is_mine := turn.replica == self._name or time.monotonic() > self._seen_s + turn.poll_s + GRACE_S:
+            link = await self._try(link)
+        else:
+            self._ven.forget_registration()
+        alarm_after_s = max(self._openadr.alarm_after_s, MISSED_POLLS * self._ven.poll_s)
+        if (link := replace(link, url=self._openadr.url, alarm_after_s=alarm_after_s)) != stored:
+            await self._client.txn((), [Put(key, encode(link))])
+        return self._ven.poll_s if is_mine else LOOK_S
+
+    async def _try(self, link: OpenAdrLink) -> OpenAdrLink:
+        """The link after one poll."""
+        from lowmere.replica.openadr.ven import ServerFailure
+
+        try:
+            problems = await self._sync()
+        except _Overtaken:
+            return link
+        except StoreUnavailable:
+            raise
+        except Exception as error:  # No answer of the server's may end the API's process.
+            is_expected = isinstance(error, ServerFailure | UserError)
+            failure = str(error) if is_expected else f"its answer could not be used: {error!r}"[:300]
+            if failure != link.failure:
+                log.warning("the OpenADR poll failed: %s", failure, exc_info=not is_expected)
+            self._ven.forget_registration()
+            return replace(link, failure=failure)
+        return replace(link, synced_s=self._clock.now_s(), failure="", problems=problems[:MOST_PROBLEMS])
+
+    async def _sync(self) -> tuple[str, ...]:
+        """Makes the caps agree with the server's events, and answers them. Returns the problems found."""
+        client = self._client
+        await check_clock(client, len(current_peers(self._config.member)))
+        await check_clock_against_rounds(client, self._clock.now_s())
+        listed = await self._ven.events()
+        mine = Put(layout.OPENADR_TURN, encode(Turn(self._name, self._ven.poll_s)))
+        taken = await client.txn([RevisionIs(layout.OPENADR_TURN, self._seen_revision)], [mine])
+        if not taken.succeeded:
+            raise _Overtaken
+        usual_kw = await self._read_usual_caps()
+        misnamed = tuple(
+            f"`openadr.resources.{resource}`: found {feeder_id!r}; expected a feeder's name"
+            for resource, feeder_id in self._openadr.resources.items()
+            if feeder_id not in usual_kw
+        )
+        return misnamed + (await self._apply(listed, usual_kw, taken.revision) if listed else ())
+
+    async def _apply(self, listed: "EventList", usual_kw: dict[str, float], fence: int) -> tuple[str, ...]:
+        read = {event.event_id: caps_of(event, usual_kw, self._openadr) for event in listed.events}
+        doubted = {event_id: each.problem for event_id, each in read.items() if each.problem}
+        wanted: dict[str, list[TemporaryCap]] = defaultdict(list)
+        for each in read.values():
+            for feeder_id, caps in each.caps.items():
+                wanted[feeder_id] += caps
+        (items,) = await self._client.read(under(layout.CAPS))
+        call = Transaction(WHO, self._client, self._config, self._clock)
+        for feeder_id in sorted({*wanted, *(layout.feeder_of(item.key) for item in items)}):
+            await store_event_caps(call, feeder_id, wanted[feeder_id], doubted, fence)
+        await self._ven.answer(listed, {event_id: event_id not in doubted for event_id in read})
+        return tuple(f"Opted out of OpenADR event {each[:64]}: {why[:300]}" for each, why in doubted.items())
+
+    async def _read_usual_caps(self) -> dict[str, float]:
+        """Each feeder's own cap. Rosters are large, so they are read again only after a change."""
+        notices, sizes = await self._client.read(Get(layout.NOTICE), Get(layout.FEEDERS))
+        if revision_of(notices) != self._usual_kw[0] or not self._usual_kw[1]:
+            keys = [layout.FeederKeys(each).roster for each in value_of(sizes, dict[str, int], {})]
+            rosters = [item for key in keys for item in (await self._client.read(Get(key)))[0]]
+            feeders = (decode(item.value, Feeder) for item in rosters)
+            self._usual_kw = revision_of(notices), {each.feeder_id: each.cap_kw for each in feeders}
+        return self._usual_kw[1]
+
+
+@update
+async def store_event_caps(
+    call: Transaction, feeder_id: str, wanted: Sequence[TemporaryCap], doubted: Collection[str], fence: int
+) -> None:
+    """Makes `wanted` the feeder's caps from events, unless the turn's revision is no longer `fence`.
+
+    The operator's own caps stay. So do those of the `doubted` events, whose changes could not be read.
+    """
+    key, now = layout.FeederKeys(feeder_id).caps, int(call.clock.now_s() // INTERVAL_S)
+    turns, stored = await call.read(layout.OPENADR_TURN, key)
+    if revision_of(turns) != fence:
+        raise _Overtaken
+    before, asked = caps_in(stored, now), dict.fromkeys(cap for cap in wanted if cap.end > now)
+    kept = [c for c in before if not c.event_id or c.event_id in doubted or replace(c, announced=0) in asked]
+    known = {replace(cap, announced=0) for cap in kept}
+    added = [replace(cap, announced=now - 1) for cap in asked if cap not in known]  # A clock may lag.
+    if not (ended := [cap for cap in before if cap not in kept]) and not added:
+        return
+    writes = [Put(key, encode([*kept, *added]))]
+    if (first := first_lowered(before, added, now)) is not None:
+        writes += (await fall_back_until_checked(call, feeder_id, first * INTERVAL_S))[0]
+    words = [f"capped {feeder_id} at {caps_in_words(added)}"] if added else []
+    words += [f"cancelled the cap on {feeder_id} of {caps_in_words(ended)}"] if ended else []
+    kind = AuditKind.CAP if added else AuditKind.CAP_CANCELLED
+    what = AuditEvent("; ".join(words), kind, feeder_id, min(cap.cap_kw for cap in added or ended))
+    await call.commit(what, *writes)
+    log.info("OpenADR: %s", what.what, extra={"feeder": feeder_id})
+
+
+def first_lowered(before: Sequence[TemporaryCap], added: Sequence[TemporaryCap], now: int) -> int | None:
+    """The first interval from `now` in which an added cap is under all those from before, if there is one."""
+    moments = {now, *(cap.start for cap in added), *(cap.end for cap in before)}
+    highest_kw = float("inf")
+    lowered = (
+        each
+        for each in moments
+        if each >= now
+        and cap_in_force_kw(each, highest_kw, added) < cap_in_force_kw(each, highest_kw, before)
+    )
+    return min(lowered, default=None)
