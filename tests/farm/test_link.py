@@ -117,6 +117,18 @@ def test_a_farm_that_has_backed_off_still_follows_a_redirect_at_once():
     assert made[11][0] == "owner"
 
 
+def test_a_farm_that_was_cut_off_waits_no_longer_than_others_for_an_owner_that_hangs():
+    answers = iter([*[None] * 9, Scripted(Redirect("owner"))])
+    address, waited_s = dials(lambda address: next(answers, None), 12)[10]
+    assert address == "owner"
+    assert waited_s <= (session.TURN_WAIT + 2) * PATIENCE_S  # with the pause before the next dial
+
+
+def test_an_owner_that_is_named_again_after_a_timeout_is_given_longer():
+    made = dials(lambda address: None if address == "owner" else Scripted(Redirect("owner")), 7)
+    assert made[5][1] >= 4 * session.TURN_WAIT * PATIENCE_S
+
+
 def test_replicas_that_name_each_other_are_not_dialled_without_pause():
     made = dials(lambda address: Scripted(Redirect("a" if address == "b" else "b")), 40)
     assert all(spent_s > 0 for _, spent_s in made[1:])

@@ -6,6 +6,7 @@ import logging
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn, Protocol
@@ -75,6 +76,7 @@ class Session:
         self._named: str | None = None  # by a replica, as the owner or the standby
         self._standby: StandbyConnection | None = None
         self._failures = self._timeouts = 0
+        self._turns_missed: Counter[str] = Counter()  # timeouts just after a redirect, by owner
         self._heard_s = 0.0
         self._signalled_s = -math.inf  # when the last live signal or poll came
         self._report: messages.HealthReport | None = None
@@ -135,7 +137,7 @@ class Session:
             address = self._next.pop(0)
             is_sent_on = self._has_hung_up = False
             try:
-                is_sent_on = await self._converse(address)
+                is_sent_on = await self._converse(address, was_sent_on)
             except NewerFormat as error:
                 log.error("a message from %s is %s", address, error)
             except (OSError, Malformed) as error:
@@ -144,6 +146,7 @@ class Session:
                     log.info("lost %s: %s", address, error or "silence")
                 if isinstance(error, TimeoutError) and not self._has_hung_up:
                     self._timeouts += not self.owner
+                    self._turns_missed[address] += was_sent_on and not self.owner
                     self._next = [other for other in self._next if other != address]
             finally:
                 self.owner = self._deadline = None
@@ -154,10 +157,12 @@ class Session:
                 await asyncio.sleep(self._random.uniform(0, longest_s))
             was_sent_on = is_sent_on
 
-    async def _converse(self, address: str) -> bool:
+    async def _converse(self, address: str, was_sent_on: bool) -> bool:
         """Use one connection until it ends. Returns True if it redirected us to the owner."""
-        turn_s = self._wait_s(TURN_WAIT, self._timeouts)
+        turn_s = self._wait_s(TURN_WAIT, self._turns_missed[address])
         guess_s = self._wait_s(GUESS_WAIT, self._timeouts // GUESSES_PER_DOUBLING)
+        if not was_sent_on:  # Otherwise our line has just worked, so earlier timeouts say nothing of it.
+            turn_s = max(turn_s, guess_s)
         async with (
             asyncio.timeout(turn_s if address == self._named else guess_s) as deadline,
             self._connect(address) as connection,
@@ -185,6 +190,7 @@ class Session:
             self._deadline, self._connection = deadline, connection
             self.owner = self._lost = address
             self._failures = self._timeouts = 0
+            self._turns_missed.clear()
             self._take_welcome(answer)
             watch = asyncio.create_task(self._watch(connection, deadline))
             reporting = asyncio.create_task(self._keep_reporting(connection))
