@@ -61,6 +61,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Fixes and smaller decisions
 
+- [An old disk with nobody to ask](an-old-disk-with-nobody-to-ask.md)
 - [A backup that caught a version before its signatures](a-backup-just-before-the-signatures.md)
 - [`backup` onto a link left the real backup stale](a-backup-onto-a-link.md)
 - [A thief's bar on rises in shares never ended](a-bar-on-rises-that-never-ended.md)
