@@ -2,11 +2,15 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY
+from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
-from lowmere.core.secagg.live.values import PlainSum, Ranges
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.secagg.live.values import CARRY_TICKS, TICK_S, PlainSum, Quantity, Ranges
 from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
@@ -14,6 +18,8 @@ from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, World
 
 ONE = "farm-03"
+TICKS = 90  # in an interval
+A_TOTAL = still_open("a limit of any accurate total: see docs/limits.md")
 
 
 def explained(true_kw, *seen_kw):
@@ -23,8 +29,11 @@ def explained(true_kw, *seen_kw):
     return 1 - np.var(true_kw - fitted_kw) / np.var(true_kw)
 
 
-def attack(knows_of_its_absence, away=slice(0, DAY)):
-    """The largest of 30 farms is `away` on each of 14 days. No sum has noise, and no battery runs."""
+def attack(absences, away=slice(0, DAY)):
+    """The largest of 30 farms is `away` on each of 14 days. No sum has noise, and no battery runs.
+
+    `absences` are what it has saved of one such day, which starts at FIRST.
+    """
     fleet = with_connections(generate(30, days=21, seed=0))
     demand_kw, solar_kw = np.nan_to_num(fleet.demand_kw), np.nan_to_num(fleet.solar_kw)
     load_kw, target = demand_kw - solar_kw, int(demand_kw.mean(1).argmax())
@@ -34,8 +43,8 @@ def attack(knows_of_its_absence, away=slice(0, DAY)):
         for row, site_id in enumerate(fleet.site_ids):
             history = MeterHistory.of(site := fleet.site(site_id))
             history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
-            week, absences = history.week_before(now), [(now - DAY, now)] * (row == target)
-            summed_kw += farms_values(site, week, now, None, 0.0, absences * knows_of_its_absence)
+            week, hidden = history.week_before(now), np.add(absences, now - DAY - FIRST).tolist()
+            summed_kw += farms_values(site, week, now, None, 0.0, hidden * (row == target))
             counted_kw = week.demand_kw - week.solar_kw
             counted_kw[-1, away] *= row != target
             live_kw += counted_kw
@@ -46,60 +55,98 @@ def attack(knows_of_its_absence, away=slice(0, DAY)):
     return explained(*(np.array(kw)[:, away] for kw in (true_kw, means_kw, days_kw)))
 
 
+def live_sums(world, ticks, away, quantity=Quantity.DRAW, new_owner_at=(), record=None):
+    """Sum at these ticks from FIRST, with ONE silent in those `away`, and tell farms what the owner would."""
+    site_ids, record, zeros = tuple(world.sites), record or Absences(), np.zeros(len(world.sites), np.int64)
+    live = PlainSum(Ranges(quantity, zeros, zeros + 50), 0.0, np.random.default_rng(0))
+    for tick in ticks:
+        world.round = 2 + tick // (4 * TICKS)
+        record = decode(encode(record), Absences) if tick in new_owner_at else record
+        kw = np.array([np.nan if site_id == ONE and tick in away else 20.0 for site_id in site_ids])
+        for site_id, absence in record.note(site_ids, live.tick(tick, 900.0 * FIRST + TICK_S * tick, kw)):
+            world.tell(site_id, absence)
+    return record
+
+
 def test_a_farm_that_was_away_can_not_be_read_from_later_sums():
-    hidden, plain = attack(True), attack(False)
-    assert hidden < 0.25 and plain > 0.9
+    assert attack([(FIRST, FIRST + DAY)]) < 0.25 and attack([]) > 0.9
 
 
-@pytest.mark.parametrize("is_round_held", [True, False])
-def test_a_farm_hides_the_hours_around_a_round_that_was_held_without_it_even_after_a_reboot(is_round_held):
-    world = World()
+@pytest.mark.parametrize("new_owner_at", [(), (74 * TICKS,), (75 * TICKS,)])
+def test_a_farm_that_was_away_between_two_rounds_can_not_be_read_from_later_sums(
+    new_owner_at,
+):
+    world, away = World(), range(73 * TICKS - CARRY_TICKS, 75 * TICKS)
+    record = live_sums(world, range(72 * TICKS, 76 * TICKS), away, new_owner_at=new_owner_at)
+    assert world.disks[ONE].absences == ((FIRST + 73, FIRST + 75),) and not world.disks["farm-04"].absences
+    assert attack(world.disks[ONE].absences, away=slice(73, 75)) < 0.25
+    assert not record.ended and not record.lacked_since_s
+
+
+@pytest.mark.parametrize("is_summed", [True, False])
+def test_a_farm_hides_the_hours_that_were_summed_without_it_even_after_a_reboot(is_summed):
+    world, away = World(), range(TICKS - CARRY_TICKS, 8 * TICKS)
     world.play(1)
-    card = world.identities[ONE].card
-    if is_round_held:
-        world.owner.participants.left(world.now, ONE)
-        world.play(2)
-        world.owner.joined(world.now, card)
-    assert ONE in world.play(3).checked
+    live_sums(world, [tick for tick in range(8 * TICKS + 1) if is_summed or tick not in away], away)
     world.farms[ONE] = world.boot(ONE)
-    world.owner.joined(world.now, card)
+    world.owner.joined(world.now, world.identities[ONE].card)
     assert ONE in world.play(4).checked
-    assert world.disks[ONE].absences == ((FIRST, FIRST + 8),) * is_round_held
+    assert world.disks[ONE].absences == ((FIRST + 1, FIRST + 8),) * is_summed
     assert not world.disks["farm-04"].absences
 
 
-def test_a_farm_that_joins_a_running_feeder_hides_its_load_since_the_first_round():
+def test_a_farm_that_joins_a_running_feeder_hides_its_load_since_the_first_live_sum():
     world = World()
-    world.owner.participants.left(world.now, ONE)
-    assert all(ONE not in world.play(round).checked for round in (1, 2))
-    world.owner.joined(world.now, world.identities[ONE].card)
-    assert ONE in world.play(3).checked and ONE in world.play(4).checked
+    site = world.sites.pop(ONE)
+    record = live_sums(world, range(8 * TICKS), ())
+    world.sites[ONE] = site
+    record.listed([ONE])
+    live_sums(world, [8 * TICKS], (), record=record)
+    assert ONE in world.play(4).checked
     assert world.disks[ONE].absences == ((FIRST, FIRST + 8),)
     assert not world.disks["farm-04"].absences
 
 
-@still_open("it misses no round")
-def test_a_farm_that_was_away_for_half_an_hour_between_two_rounds_can_not_be_read_from_later_sums():
+@pytest.mark.parametrize("quantity", Quantity)
+def test_a_farm_that_misses_a_round_hides_nothing_that_was_seen_live(quantity):
+    """The hidden part would be a peak less its load. Meters see a farm even while it is cut off."""
     world = World()
     world.play(1)
     world.owner.participants.left(world.now, ONE)
-    world.owner.joined(world.now, world.identities[ONE].card)
     world.play(2)
-    assert attack(bool(world.disks[ONE].absences), away=slice(73, 75)) < 0.25
+    world.owner.joined(world.now, world.identities[ONE].card)
+    live_sums(world, range(8 * TICKS), range(TICKS, 7 * TICKS * (quantity == Quantity.BATTERY)), quantity)
+    assert ONE in world.play(3).checked and not world.disks[ONE].absences
 
 
-@pytest.mark.parametrize("times", [1, pytest.param(10, marks=still_open("the sum is mostly that farm"))])
-def test_the_live_sum_does_not_show_a_farm_that_is_so_many_times_the_others(times):
+def test_the_part_of_an_interval_in_which_a_farm_was_counted_is_not_hidden():
+    world = World()
+    site, week = world.sites[ONE], world.farms[ONE].battery.history.week_before(FIRST)
+    values = farms_values(site, week, FIRST, None, 0.0, [(FIRST - 1, FIRST - 0.75)])
+    counted_kw = week.demand_kw[:-1, -1].sum() + 0.75 * week.demand_kw[-1, -1]
+    assert 7 * LAYOUT.unpack(values)["load_kw"][-1] - counted_kw == pytest.approx(0.25 * 1.25**16)
+
+
+@pytest.mark.parametrize(
+    ("times", "guard"),
+    [(1, "connection"), (1, "declared"), (10, "connection"), pytest.param(10, "declared", marks=A_TOTAL)],
+)
+def test_the_live_sum_does_not_show_a_farm_that_is_so_many_times_the_others(times, guard):
     fleet = generate(24, days=14, seed=0)
     load_kw = np.nan_to_num(fleet.demand_kw - fleet.solar_kw)
     load_kw[target := np.argsort(load_kw.mean(1))[12]] *= times
-    ranges = Ranges.of_draws(load_kw.min(1), load_kw.max(1))
-    live = PlainSum(ranges, noise_for(load_kw.sum(0).max()), np.random.default_rng(0))
+    sites = list(with_connections(fleet).feeders[0].sites)
+    sites[target] = replace(sites[target], import_kw=times * sites[target].import_kw)
+    feeder = replace(fleet.feeders[0], sites=tuple(sites), cap_kw=float(load_kw.sum(0).max()), guard=guard)
+    bounds = live_limits(feeder, b"").bounds
+    assert (load_kw.max(1) <= bounds.import_kw).all()
+    ranges = Ranges.of_draws(bounds.floor_kw, bounds.import_kw)
+    live = PlainSum(ranges, noise_for(feeder.cap_kw), np.random.default_rng(0))
     seen_kw = [live.tick(tick, 0.0, kw.copy()).total_kw for tick, kw in enumerate(load_kw.T)]
     assert explained(load_kw[target].reshape(-1, DAY), np.reshape(seen_kw, (-1, DAY))) < 0.5
 
 
-@still_open("the meters less the hourly sums")
+@A_TOTAL
 def test_a_farm_that_is_missing_alone_from_a_metered_feeder_can_not_be_read():
     """Meters less the live sum of batteries are the feeder's load. Each day has 24 noisy sums of the rest."""
     fleet, rng = with_connections(generate(12, days=15, meter=True)), np.random.default_rng(0)

@@ -12,6 +12,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.messages import (
+    Absence,
     Ack,
     Check,
     FromFarm,
@@ -287,7 +288,7 @@ class Checker:
         if isinstance(message, Rejected):
             self._rejected(said, message)
             return
-        if isinstance(message, NewRoundInputs):  # It is of no round.
+        if isinstance(message, NewRoundInputs | Absence):  # It is of no round.
             return
         round = self._rounds.get(message.round)
         self._expect(Invariant.SAID_AFTER_STORED, round, "a round")

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
@@ -62,6 +63,7 @@ class FeederLog:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision = 0
+        self._absences_key = self._keys.tip.replace("/tip/", "/absences/", 1)
         self._same_list: list[RevisionIs] = []
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
@@ -86,6 +88,18 @@ class FeederLog:
         (items,) = await self.read(Get(self._keys.orders))
         self._orders_revision = revision_of(items)
         return overrides_in(items)
+
+    async def absences(self) -> Absences:
+        """When the last owner's live sums lacked each farm."""
+        (items,) = await self.read(Get(self._absences_key))
+        with contextlib.suppress(Malformed):
+            return value_of(items, Absences, Absences())
+        return Absences()
+
+    async def put_absences(self, encoded: bytes) -> None:
+        """Store them for the next owner, unless that has already taken over."""
+        ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._absences_key, encoded)]
+        await persist(partial(self._client.txn, ours, put, ()))
 
     async def keep_to_list(self, own: Credentials) -> None:
         """Store no outcome once this replica list has been replaced, since other replicas must then sign."""

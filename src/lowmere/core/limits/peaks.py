@@ -34,13 +34,13 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
     if week.known < DAY:
         week, usual_kw = latest, np.roll(latest.demand_kw.mean(0), now % DAY)
     import_kw, _ = site.connection_kw
-    highest_kw = _rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
+    highest_kw = rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
         max=import_kw
     )
     load_kw = max((each.demand_kw - each.solar_kw).max() for each in (week, latest))
     if load_kw > CONNECTION_SLACK * import_kw:
-        highest_kw = import_kw + _rounded_up(load_kw - import_kw, BEYOND_GRAIN)
-    peaks_kw = _rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
+        highest_kw = import_kw + rounded_up(load_kw - import_kw, BEYOND_GRAIN)
+    peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw))
 
 
@@ -51,6 +51,7 @@ def possible_demand_kw(site: Site, week: Week) -> Floats:
     return np.where(read_kw <= most_kw, read_kw, week.demand_kw)
 
 
-def _rounded_up(kw: Floats | float, grain: float) -> Floats:
+def rounded_up(kw: Floats | float, grain: float) -> Floats:
+    """The next power of `grain`, and at least 1 kW."""
     rounded_kw: Floats = grain ** np.ceil(np.log(np.maximum(kw, 1.0)) / np.log(grain))
     return rounded_kw

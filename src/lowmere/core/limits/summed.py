@@ -2,7 +2,7 @@
 
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
-farm that the live sum lacked. Where it was away, a farm therefore counts as at least its usual peak.
+farm that the live sum lacked. Where it was away, a farm therefore counts at a rounded peak instead.
 """
 
 from collections.abc import Iterable
@@ -14,8 +14,8 @@ from lowmere.core.grid.arrays import Floats, slots_from
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
-from lowmere.core.limits.peaks import possible_demand_kw
-from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.peaks import HIGHEST_GRAIN, possible_demand_kw, rounded_up
+from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
 
@@ -46,24 +46,36 @@ NOBODY = Summed(**LAYOUT.unpack(np.zeros(LAYOUT.length)))
 
 
 def farms_values(
-    site: Site, week: Week, now: int, bids: Bids | None, shadow_kw: float, absences: Iterable[tuple[int, int]]
+    site: Site,
+    week: Week,
+    now: int,
+    bids: Bids | None,
+    shadow_kw: float,
+    absences: Iterable[tuple[float, float]],
 ) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
     At a time of day with no sound reading, as after a lost disk, it is at its connection on every day.
     `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
-    Each of its `absences` is a first interval, and the one after the last.
+    Each of its `absences` is a start and an end, in intervals and fractions of one.
     """
     by_slot, load_kw = slots_from(-now), week.demand_kw - week.solar_kw
     days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
-    hidden_kw, oldest = load_kw.flatten(), now - WEEK
+    away, intervals = np.zeros_like(load_kw), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
     for first, end in absences:
-        away = slice(max(first - oldest, 0), max(end - oldest, 0))
-        hidden_kw[away] = hidden_kw[away].clip(week.demand_kw.mean(0).max())
-    mean_kw = hidden_kw.reshape(WEEK_DAYS, DAY).mean(0)
+        away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)
+    mean_kw = (load_kw + away.clip(max=1) * (_cover_kw(week, now) - load_kw) if away.any() else load_kw).mean(
+        0
+    )
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
     )
+
+
+def _cover_kw(week: Week, now: int) -> Floats:
+    """By interval from `now`, the week's highest demand in that part of the day, rounded up."""
+    peaks_kw = week.demand_kw.max(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1)
+    return rounded_up(peaks_kw, HIGHEST_GRAIN).repeat(DAY // DAY_PARTS)[slots_from(now)]

@@ -318,6 +318,13 @@ class NewRoundInputs(Message, frozen=True):
     outlook: RoundInputs
 
 
+class Absence(Message, frozen=True):
+    """The live sum of draws lacked this farm for this time, so its hourly values must hide its load then."""
+
+    first_s: Annotated[float, Meta(ge=0, le=2**40)]  # on the feeder's clock
+    end_s: Annotated[float, Meta(ge=0, le=2**40)]
+
+
 class Ack(Message, frozen=True):
     """The outcome of this round, and so this version, is on the farm's disk."""
 
@@ -359,6 +366,7 @@ Instruction = (
     | FallBack
     | Signal
     | NewRoundInputs
+    | Absence
 )
 ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction | LiveToFarm
 

@@ -20,7 +20,7 @@ class SiteTraces:
         self._feeder, self._import_kw = fleet.feeder_of(site_id), connection_of(self._site)[0]
         self._demand_kw, self._solar_kw = fleet.demand_kw[row], fleet.solar_kw[row]
         self._readings = MeterHistory(float(max(self._site.share_kw, self._site.battery.kw)))
-        self.absences: tuple[tuple[int, int], ...] = ()  # as on its disk at its last draw
+        self.absences: tuple[tuple[float, float], ...] = ()  # as on its disk at its last draw
         self._first = self._end = fleet.first_interval  # Everything before the end has been recorded.
 
     def start_at(self, interval: int) -> None:
@@ -55,11 +55,13 @@ class SiteTraces:
 
     def hiding_kw(self, now: int) -> Floats:
         """By interval from `now`, what the farm adds to that mean, to hide its load while it was absent."""
-        intervals, was_away = np.arange(now - 7 * DAY, now).reshape(7, DAY), np.zeros((7, DAY), bool)
-        for first, end in self.absences:
-            was_away |= (first <= intervals) & (intervals < end)
-        usual_peak_kw = self._week_before(now).demand_kw.mean(0).max()
-        added_kw: Floats = (was_away * (usual_peak_kw - self.loads_kw(now)).clip(0)).mean(0)
+        intervals = np.arange(now - 7 * DAY, now).reshape(7, DAY)
+        away = sum(
+            (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
+        )
+        peaks_kw = np.roll(self._week_before(now).demand_kw.max(0), now).reshape(6, -1).max(1).clip(1)
+        cover_kw = np.roll((1.25 ** np.ceil(np.log(peaks_kw) / np.log(1.25))).repeat(DAY // 6), -now)
+        added_kw: Floats = (away * (cover_kw - self.loads_kw(now))).mean(0)
         return added_kw
 
     def demands_kw(self, now: int) -> Floats:

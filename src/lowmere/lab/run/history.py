@@ -63,7 +63,7 @@ class OnDisk(Struct, frozen=True, array_like=True):
     outlook_now: int | None
     keeper_answer: tuple[int, int, bytes]
     check_answer: tuple[int, int, bytes] = (0, 0, b"")
-    absences: tuple[tuple[int, int], ...] = ()
+    absences: tuple[tuple[float, float], ...] = ()
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):

@@ -19,7 +19,8 @@ from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.status import LiveStatus
-from lowmere.core.protocol.messages import Pong
+from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.messages import Absence, Pong
 from lowmere.core.protocol.meter_messages import Compare, excess_steps
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
@@ -44,6 +45,8 @@ class LiveFeeder:
         self._meters = SimulatedMeters(feeder, faults, load)
         self._noise_kw, self._rng = noise_kw, seeded("live sum", seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
+        self._absences = Absences()
+        self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
         self._receiver = SignalReceiver(feeder.feeder_id, ())  # It rounds and dates a signal for all farms.
         self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
         self.states = new_states(len(self.sites))
@@ -102,4 +105,5 @@ class LiveFeeder:
             step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)
             self.controller.read_sum(now_s, reading)
+            self.to_tell += self._absences.note(self.controller.site_ids, reading)
         return reading

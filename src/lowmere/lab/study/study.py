@@ -171,6 +171,8 @@ class Study:
             for owner in self._owners.values()
             for site_ids, message in owner.outbox()
         ]
+        for live in self.live.values():
+            mail[:0], live.to_tell = [([site_id], encode(absence)) for site_id, absence in live.to_tell], []
         now_s = interval * INTERVAL_S
         for site_id, messages, reconnects in batches.call(FarmBatch.deliver, now_s, mail) if mail else ():
             card = self._identities[site_id].card

@@ -7,10 +7,12 @@ both: meters are asked for readings only while batteries are summed, and a lone 
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.controller import FeederController
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
@@ -41,6 +43,7 @@ class LiveSum:
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
         self.noise_kw, self.has_posted_meter = 0.0, False
+        self.absences, self._has_summed = Absences(), asyncio.Event()
         self._feedback, self._tell_meters = feedback, tell_meters
         self._compared: tuple[Compare, float] | None = None  # the last question, and the sum behind it
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
@@ -59,6 +62,15 @@ class LiveSum:
                 await asyncio.wait([self._sleep])
             finally:
                 self._sleep.cancel()
+
+    async def keep_absences(self, store: Callable[[bytes], Awaitable[None]]) -> NoReturn:
+        """Store `absences` whenever they have changed, until cancelled. No tick waits for that."""
+        stored = encode(self.absences)
+        while True:
+            await self._has_summed.wait()
+            self._has_summed.clear()
+            if (latest := encode(self.absences)) != stored:
+                await store(stored := latest)
 
     @property
     def wants_readings(self) -> bool:
@@ -83,6 +95,8 @@ class LiveSum:
             log.warning(text, self._feeder_id, extra={"feeder": self._feeder_id})
             ranges = None
         plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
+        if plan and (was := self.machine.plan) and was.site_ids != plan.site_ids:
+            self.absences.listed(set(plan.site_ids) - set(was.site_ids))
         self.machine.follow(self._clock.now_s(), plan)
         self._flush()
         self._tell_meters(None)
@@ -111,8 +125,16 @@ class LiveSum:
     def received(self, site_id: str, message: LiveFromFarm) -> None:
         """Take a farm's message."""
         if reading := self.machine.received(self._clock.now_s(), site_id, message):
-            self.on_reading(reading)
+            self._take(reading)
         self._flush()
+
+    def _take(self, reading: SumReading) -> None:
+        assert self.machine.plan
+        self.on_reading(reading)
+        for site_id, absence in self.absences.note(self.machine.plan.site_ids, reading):
+            if connection := self._connections.get(site_id):
+                connection.write(frame(absence))
+        self._has_summed.set()
 
     def _steer(self, reading: SumReading) -> None:
         if not self.signals:

@@ -135,6 +135,7 @@ class Owner:
             await self._begin(machine)
             await self._revise(machine)
             await self._read_meters()
+            self.live_sum.absences = await self._log.absences()
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
             self.signals = signals = SignalSender(
                 self.feeder_id, self.fence, self._own.key, self.feedback, lease, self._clock, self.connections
@@ -147,6 +148,7 @@ class Owner:
                 self.loaded.set()
                 self.live_sum.begin(signals)
                 tasks.create_task(self.live_sum.run())
+                tasks.create_task(self.live_sum.keep_absences(self._log.put_absences))
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine, counting))
                 tasks.create_task(signals.run())

@@ -135,7 +135,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
 
 
 def check_vector(
-    farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[int, int]] = ()
+    farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[float, float]] = ()
 ) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
     return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw, absences)

@@ -12,6 +12,7 @@ from lowmere.core.protocol.farm.state import Clocks, Dispatch, Identity, Reactio
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import (
+    Absence,
     Check,
     FallBack,
     Instruction,
@@ -87,6 +88,8 @@ class FarmMachine:
                     return self._open(moment, message)
                 case Check():
                     return self._check(moment, message)
+                case Absence():
+                    return self.round.take_absence(moment, message)
                 case Query():
                     return self.keeper.sketch(moment, message)
                 case Unmask():
@@ -171,6 +174,8 @@ class FarmMachine:
         self.battery.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         if trust.replicas.may_revoke(was):
             trust.forget_unsigned(moment)
+            if trust.replicas.charge_from_s != was.charge_from_s:  # A thief's could last a week.
+                trust.saved = replace(trust.saved, absences=())
             self.round.forget_open_round()
             limits.outlook = limits.new_outlook = None
             # Only a later round is dropped: a true order to fall back must not lapse early.

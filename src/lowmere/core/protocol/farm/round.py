@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.bids import Bids
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm import local
@@ -19,6 +19,7 @@ from lowmere.core.protocol.farm.state import LAST_ATTEMPT, Clocks, Reaction
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
+    Absence,
     Check,
     MaskedShare,
     NewerVersion,
@@ -44,7 +45,7 @@ LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
 # Intervals for which a farm repeats its reward and violation. They are of the last 24 hours, so their change
 # from one hour to the next would give away that hour's draw (P5).
 SCORE_SPAN = DAY
-MOST_ABSENCES = 84  # as many as a week of hourly rounds can have
+MOST_ABSENCES = 5 * WEEK  # as many as a week can have, since a farm is carried for three minutes
 
 
 class FarmRound:
@@ -130,7 +131,6 @@ class FarmRound:
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
         saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
-        saved = replace(saved, absences=self._absences(check, outlook.now))
         saved = replace(
             saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
         )
@@ -148,18 +148,14 @@ class FarmRound:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
             self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
-    def _absences(self, check: Check, now: int) -> tuple[tuple[int, int], ...]:
-        """The stretches between two of its draws in which a round was decided without it, in the last week.
-
-        The live sum has probably lacked it for some of each. With no round, there was no live sum either.
-        If it joins a feeder that already has a version, it has been away since the first round.
-        """
-        trust, last = self._trust, self._trust.saved.check_answer[0]
-        absences = [each for each in trust.saved.absences if each[1] > now - WEEK - DAY]
-        was_away = last < trust.heard_round if last else check.base_version > 0
-        if was_away and (first := int(trust.timetable.start_of(last or 1) // INTERVAL_S)) < now:
-            absences.append((first, now))
-        return tuple(absences[-MOST_ABSENCES:])
+    def take_absence(self, moment: Clocks, absence: Absence) -> Reaction:
+        """Save a time that its draws must hide for a week. It may be told of one several times."""
+        saved, oldest = self._trust.saved, moment.now_s / INTERVAL_S - WEEK - DAY
+        first, end = absence.first_s / INTERVAL_S, min(absence.end_s, moment.now_s + MAX_SKEW_S) / INTERVAL_S
+        kept = [each for each in saved.absences if each[1] > oldest]
+        if (first := max([first, *(each[1] for each in kept if each[0] < end)])) >= end:
+            return Reaction()
+        return Reaction(replace(saved, absences=(*kept, (first, end))[-MOST_ABSENCES:]))
 
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:
         """Its bids. They hold for the round, since any attempt may decide it."""
@@ -172,7 +168,7 @@ class FarmRound:
         # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, outlook.now, self._bids, self._absences(check, outlook.now))
+        values = self._check_vector(battery, outlook.now, self._bids, trust.saved.absences)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

@@ -67,7 +67,7 @@ class Saved(Struct, frozen=True):
     roster_share_kw: float = 0.0  # of the last listing
     drawn_imports: bytes = b""  # `Trust.imports` at the last draw
     drawn_sha256: bytes = b""  # of that draw
-    absences: tuple[tuple[int, int], ...] = ()  # the intervals, of the last week, whose load its draws hide
+    absences: tuple[tuple[float, float], ...] = ()  # when the live sum lacked it, in intervals and fractions
 
 
 class Reaction(NamedTuple):
