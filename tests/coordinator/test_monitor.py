@@ -72,6 +72,7 @@ class Scene:
 
     def __init__(self, store, config):
         self.store, self.clock, self.tasks = store, SimulatedClock(QUICK.epoch_s), []
+        self.config = config
         self.monitor = Monitor(config, self.clock)
         self.own = read_credentials(config)
         self.tasks.append(asyncio.create_task(Signer(store, self.clock, Disk(), lambda: self.own, int).run()))

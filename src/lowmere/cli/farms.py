@@ -11,6 +11,7 @@ from lowmere.cli.inputs import Insist
 from lowmere.cli.remote import UNCHANGED, ApiClient, feeder_path, segment
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.files import writing
+from lowmere.runtime.tables.writing import as_text_cell
 
 farms = typer.Typer(
     name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
@@ -130,7 +131,7 @@ def invite(
                     api, keys, days, [each for each in unjoined if each["feeder_id"] == feeder_id]
                 )
                 left = {name: home for name, home in left.items() if name not in tokens}
-                rows.writerows((_as_text_cell(name), token) for name, token in tokens.items())
+                rows.writerows((as_text_cell(name), token) for name, token in tokens.items())
                 file.flush()
     except UserError as error:
         if len(left) == len(unjoined):
@@ -199,11 +200,6 @@ def _invite(api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]
         except OSError as error:  # The earlier tokens are void by now, so these must still be given out.
             typer.echo(f"The invitations are not noted for `lowmere replicas confirm`: {error}", err=True)
     return tokens
-
-
-def _as_text_cell(text: str) -> str:
-    """The text, behind an apostrophe if a spreadsheet would run it as a formula that can read the tokens."""
-    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
 
 
 def _figures(*values: float | None) -> dict[str, float]:

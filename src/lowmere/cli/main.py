@@ -16,6 +16,7 @@ from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
 from lowmere.cli.meter import meter
 from lowmere.cli.operators import changes, operators, tokens
+from lowmere.cli.proof import check_proof, proof
 from lowmere.cli.remote import with_api_options
 from lowmere.cli.replicas import replica, replicas
 from lowmere.cli.report import compare, report, verify
@@ -34,6 +35,7 @@ app = typer.Typer(
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
     "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators, tokens],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
+    "Show the network operator": [proof, check_proof],
     "Back up and repair": [backup, restore, recover, confirm_clock, skip_rounds],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],
 }

@@ -93,6 +93,7 @@ def ask(
     *,
     into: type[T],
     shun: str = "",
+    only: str = "",
     is_patient: bool = True,
 ) -> T:
     """The answer of the first replica that can give one. Raises UserError, Denied or Unavailable.
@@ -101,6 +102,7 @@ def ask(
     Unless `is_patient`, each replica is asked only once.
 
     The replica called `shun` is not asked. Nor is one whose keys were revoked.
+    With `only`, no other address is.
     """
     from lowmere.cli.revoked_keys import RevocationCheck, replicas_certificate
     from lowmere.provision.operator import read_operator_config
@@ -130,7 +132,7 @@ def ask(
                 return _exchange(connection, method, path, data, headers)
             return _change(connection, method, path, data, headers)
 
-    answer = _first_answer(operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
+    answer = _first_answer([only] if only else operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
     return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]
 
 

@@ -95,12 +95,19 @@ def known_replicas(config: Path, operator: OperatorConfig) -> KnownReplicas:
     return KnownReplicas(kept.replicas.number, tuple(each.tls_key for each in kept.replicas.replicas))
 
 
+def cluster_key_of(config: Path, operator: OperatorConfig) -> bytes | None:
+    """The co-op's public key, from operator.toml or the co-op's own folder; None if neither has it."""
+    try:
+        private = config.resolve().parent / "keys/signing.key"
+        return bytes.fromhex(operator.cluster_key) or public_key(private.read_bytes())
+    except (OSError, ValueError):
+        return None
+
+
 def kept_list(config: Path, operator: OperatorConfig) -> ReplicaListCache | None:
     """The list kept beside operator.toml, or the co-op's own if that is there. None without a cluster key."""
     folder = config.resolve().parent
-    try:
-        key = bytes.fromhex(operator.cluster_key) or public_key((folder / "keys/signing.key").read_bytes())
-    except (OSError, ValueError):
+    if not (key := cluster_key_of(config, operator)):
         return None
     path, own = folder / "replica-list", ReplicaListCache(key, folder / "keys/replica-list").signed
     return ReplicaListCache(key, path if path.exists() or os.access(folder, os.W_OK) else None, own)

@@ -33,7 +33,7 @@ WORKING = (
 )
 # These are many, and written only once. So they can be read a page at a time, long after the rest, and
 # still as they were then; etcd itself forgets a revision within 30 s.
-HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.CHANGES)
+HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.CHANGES)
 # Evidence names every farm: this is all of it for 900, two days for 100,000.
 EVIDENCE_FARM_ROUNDS = 5_000_000
 PAGE_KEYS = 20_000
@@ -116,6 +116,8 @@ async def read_store(client: Client, votes_wait_s: float = 0.0) -> dict[str, byt
         await asyncio.sleep(AGAIN_S)
     for span in (under(layout.CHANGES), *_feeders_history(values)):
         values |= await read_span(client, span, present.revision)
+    for keys in map(layout.FeederKeys, _sizes(values)):  # Later ones too, since each replaces its day's last.
+        values |= await read_span(client, Get(keys.draws(0), keys.draws(layout.LAST)))
     return values
 
 
@@ -152,9 +154,12 @@ def _all_but(prefixes: Iterable[str]) -> list[Get]:
     return [Get(*span) for span in zip(firsts, [*(hole.key for hole in holes), whole.end], strict=True)]
 
 
+def _sizes(values: dict[str, bytes]) -> dict[str, int]:
+    return decode(values[layout.FEEDERS], dict[str, int]) if layout.FEEDERS in values else {}
+
+
 def _feeders_history(values: dict[str, bytes]) -> Iterable[Get]:
-    sizes = decode(values[layout.FEEDERS], dict[str, int]) if layout.FEEDERS in values else {}
-    rounds = EVIDENCE_FARM_ROUNDS // max(sum(sizes.values()), 1)
+    rounds = EVIDENCE_FARM_ROUNDS // max(sum(_sizes(values).values()), 1)
     for key in [key for key in values if key.startswith(layout.HEADS)]:
         keys, last = layout.FeederKeys(layout.feeder_of(key)), last_outcome(values[key]).round
         yield Get(keys.evidence(max(last - rounds, 0)), keys.evidence(layout.LAST))

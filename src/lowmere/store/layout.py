@@ -35,6 +35,7 @@ given-up/F            the digest of the last version that no majority would sign
 unsigned/F/VERSION    empty; one for each such version, unless farms turn out to have it. SIGNATURES_LOST if a
                       restore lost what became of it
 evidence/F/ROUND      why a recent round ended as it did
+draws/F/DAY/HASH      a day's measured draws and caps, for the month's proof
 versions/F/VERSION    the SHA-256 of the policy; kept for ever
 versions/F/9-HASH     many old ones of those, in place of their own keys
 """
@@ -66,6 +67,7 @@ VOTES = ROOT + "votes/"
 UNSIGNED = ROOT + "unsigned/"
 SIGNATURES_LOST = b"lost"
 EVIDENCE = ROOT + "evidence/"
+DRAWS = ROOT + "draws/"
 VERSIONS = ROOT + "versions/"
 TARIFF = ROOT + "tariff/"
 CAPS = ROOT + "caps/"
@@ -81,6 +83,11 @@ def tariff(day: int) -> str:
 def feeder_of(key: str) -> str:
     """The feeder_id at the end of a key."""
     return unquote(key.rpartition("/")[2])
+
+
+def day_of(key: str) -> int:
+    """The day in a key of recorded draws."""
+    return int(key.split("/")[-2])
 
 
 def is_pack(key: str) -> bool:
@@ -128,6 +135,10 @@ class FeederKeys:
     def evidence(self, round: int) -> str:
         """The key of a round's evidence."""
         return f"{EVIDENCE}{self._name}/{round:010}"
+
+    def draws(self, day: int) -> str:
+        """What the keys of a UTC day's recorded draws start with."""
+        return f"{DRAWS}{self._name}/{day:010}/"
 
     def unsigned(self, version: int) -> str:
         """The key that marks a version as one that no majority signed."""

@@ -136,7 +136,9 @@ class FeederController:
 
     def _note_draw(self, now_s: float, draw_kw: float, disputed_kw: float) -> None:
         cap_kw, self._has_new_reading = self._cap_kw[_slot(now_s)], True
-        self._means.note(now_s, draw_kw, cap_kw, disputed_kw)
+        reserves_kw = self._sent.reserves_kw if self._sent else {}
+        unseen_kw = max(sum(reserves_kw.values()) - reserves_kw.get("guard_kw", 0.0), 0.0)
+        self._means.note(now_s, draw_kw, cap_kw, disputed_kw, unseen_kw)
         is_over = draw_kw - (0.0 if self.is_metered else disputed_kw) > cap_kw
         self._over_since_s = min(self._over_since_s, now_s) if is_over else math.inf
 
@@ -258,7 +260,7 @@ class FeederController:
         """What goes into the evidence of the round that began in interval `now`."""
         hour = self._means.last_hour(now)
         breaches = tuple(
-            breach_alarm(interval * INTERVAL_S, *each[1:])
+            breach_alarm(interval * INTERVAL_S, *each[1:4])
             for interval, each in hour.items()
             if each.is_breach(self.is_metered)
         )

@@ -19,6 +19,7 @@ class MeasuredInterval(NamedTuple):
     mean_kw: float
     cap_kw: float  # its mean over the same time, since a cap may be set or cancelled at any moment
     disputed_kw: float = 0.0  # of `mean_kw`: what a lower meter did not show, or a sum may overstate
+    unseen_kw: float = 0.0  # on top of `mean_kw`: what was reserved for load that a sum lacks
 
     @property
     def is_covered(self) -> bool:
@@ -34,9 +35,7 @@ class MeasuredInterval(NamedTuple):
         part = more.covered_s / (self.covered_s + more.covered_s)
         return MeasuredInterval(
             self.covered_s + more.covered_s,
-            self.mean_kw + (more.mean_kw - self.mean_kw) * part,
-            self.cap_kw + (more.cap_kw - self.cap_kw) * part,
-            self.disputed_kw + (more.disputed_kw - self.disputed_kw) * part,
+            *(old + (new - old) * part for old, new in zip(self[1:], more[1:], strict=True)),
         )
 
 
@@ -45,15 +44,17 @@ class IntervalMeans:
 
     def __init__(self) -> None:
         self.intervals: dict[int, MeasuredInterval] = {}
-        self._held_s, self._held = -math.inf, (0.0, 0.0, 0.0)
+        self._held_s, self._held = -math.inf, (0.0, 0.0, 0.0, 0.0)
 
-    def note(self, now_s: float, draw_kw: float, cap_kw: float, disputed_kw: float) -> None:
+    def note(
+        self, now_s: float, draw_kw: float, cap_kw: float, disputed_kw: float, unseen_kw: float = 0.0
+    ) -> None:
         """Take the draw as it is known from now on."""
         if now_s > self._held_s > -math.inf:
             interval, into_s = divmod(self._held_s, INTERVAL_S)
             seconds = min(now_s - self._held_s, HOLD_S, INTERVAL_S - into_s)
             self.add(int(interval), MeasuredInterval(seconds, *self._held))
-        self._held_s, self._held = now_s, (draw_kw, cap_kw, disputed_kw)
+        self._held_s, self._held = now_s, (draw_kw, cap_kw, disputed_kw, unseen_kw)
 
     def add(self, interval: int, more: MeasuredInterval) -> None:
         """Add to an interval, unless it is full or has ended, as under a last owner whose clock was ahead."""

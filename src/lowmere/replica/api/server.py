@@ -24,6 +24,7 @@ from lowmere.replica.api import (
     meters,
     operators,
     overrides,
+    proof,
     replicas,
     rounds,
     status,
@@ -51,7 +52,7 @@ log = logging.getLogger(__name__)
 
 Chore = Callable[[ReplicaConfig, Client, Clock], Coroutine[None, None, None]]
 _CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
-_OTHERS = backup, check_settings, dashboard, meter_readings, rounds, status
+_OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10

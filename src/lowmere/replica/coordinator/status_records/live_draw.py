@@ -20,8 +20,9 @@ from lowmere.core.live.meters import ALARM_AFTER_S
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.coordinator.owner import Owner
-from lowmere.runtime.clock import Clock
+from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
+from lowmere.store.draws import RecordedDraw, add_draws
 from lowmere.store.layout import FeederKeys
 
 log = logging.getLogger(__name__)
@@ -33,7 +34,7 @@ RELEARN_S = ALARM_AFTER_S + 2 * SILENT_S  # that a new owner may need to find a 
 class DrawRecord(Struct, frozen=True):
     """What an owner last knew of its feeder's draw."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     fence: int
     round: int
@@ -80,6 +81,7 @@ class DrawRecorder:
     def __init__(self, client: Client, clock: Clock) -> None:
         self._client, self._clock = client, clock
         self._inherited: dict[Owner, _Inherited] = {}
+        self._kept: dict[Owner, dict[int, RecordedDraw]] = {}  # what was last stored for the month's proof
 
     async def record(self, owners: list[Owner]) -> None:
         """Store the present state of each of these owners' feeders."""
@@ -98,9 +100,27 @@ class DrawRecorder:
         # If one feeder has been lost, nothing is written. The worker drops it within a heartbeat.
         fences = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence) for owner in writes]
         await self._client.txn(fences, list(writes.values()))
+        self._kept = {owner: each for owner, each in self._kept.items() if owner in writes}
+        for owner, record in records.items():
+            if record:
+                await self._keep(owner, record, record.now_s)
+
+    async def _keep(self, owner: Owner, record: DrawRecord, now_s: float) -> None:
+        """Add the record's intervals that have ended to those that are kept for the month's proof."""
+        ended = {
+            interval: RecordedDraw.of(each, record.status.source == "meters")
+            for interval, each in record.intervals.items()
+            if (interval + 1) * INTERVAL_S <= now_s
+        }
+        if ended != self._kept.get(owner):
+            fence = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence)]
+            await add_draws(self._client, owner.feeder_id, ended, fence)
+            self._kept[owner] = ended
 
     async def _inherit(self, owner: Owner) -> None:
         record = await read_record(self._client, FeederKeys(owner.feeder_id).live, DrawRecord)
+        if record:
+            await self._keep(owner, record, self._clock.now_s())
         self._inherited[owner] = _Inherited()
         if record:
             self._inherited[owner] = _Inherited(

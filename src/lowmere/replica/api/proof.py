@@ -1,0 +1,79 @@
+"""The month's proof: a feeder's draw and cap in each quarter-hour, signed for the network operator."""
+
+import csv
+import io
+from collections.abc import Mapping
+from datetime import datetime, tzinfo
+from typing import Annotated
+
+from msgspec import Meta
+
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.means import COVERED
+from lowmere.core.protocol.proof import SignedProof, sign_proof
+from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.runtime.tables.times import zone_named
+from lowmere.runtime.tables.writing import as_text_cell
+from lowmere.store.draws import RecordedDraw, read_draws
+
+routes = Routes()
+
+Month = Annotated[str, Meta(pattern=r"^2\d{3}-(0[1-9]|1[0-2])$")]
+COLUMNS = (
+    *("feeder_id", "start", "measured_by", "measured_s", "draw_kw", "least_kw", "most_kw"),
+    *("cap_kw", "over_cap", "excess_kw"),
+)
+RECORDED_WITHIN_S = 60  # of an interval's end
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/proof", role="operator")
+async def get_proof(
+    call: RequestContext, feeder_id: str, month: Month, timezone: str = "UTC", until_s: int | None = None
+) -> SignedProof:
+    """A month's draws and caps as CSV, with this replica's signature.
+
+    For the present month, pass one replica's `until_s` to the others, so that all sign the same table.
+    """
+    zone, (year, number) = zone_named(timezone or "UTC"), map(int, month.split("-"))
+    start_s = datetime(year, number, 1, tzinfo=zone).timestamp()
+    end_s = datetime(year + number // 12, number % 12 + 1, 1, tzinfo=zone).timestamp()
+    now_s = call.clock.now_s()
+    end_s = min(end_s, now_s, now_s - RECORDED_WITHIN_S if until_s is None else max(until_s, 0))
+    intervals = range(int(start_s // INTERVAL_S), int(end_s // INTERVAL_S))
+    draws = await read_draws(call.client, feeder_id, intervals.start, intervals.stop) if intervals else {}
+    if not draws:
+        raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
+    table = proof_table(feeder_id, intervals, draws, zone)
+    signed = sign_proof(table.encode(), read_credentials(call.config))
+    return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
+
+
+def proof_table(
+    feeder_id: str, intervals: range, draws: Mapping[int, RecordedDraw], zone: tzinfo | None
+) -> str:
+    """One row for each interval, those that nothing measured included."""
+    writer = csv.DictWriter(text := io.StringIO(), COLUMNS)
+    writer.writeheader()
+    for interval in intervals:
+        start = datetime.fromtimestamp(interval * INTERVAL_S, zone).isoformat(timespec="minutes")
+        writer.writerow(
+            {"feeder_id": as_text_cell(feeder_id), "start": start} | _figures(draws.get(interval))
+        )
+    return text.getvalue()
+
+
+def _figures(draw: RecordedDraw | None) -> dict[str, str]:
+    if not draw:
+        return {"measured_by": "nothing", "measured_s": "0", "over_cap": "unknown"}
+    least_w, most_w = draw.mean_w - draw.disputed_w, draw.mean_w + draw.unseen_w
+    verdict = "yes" if least_w > draw.cap_w else "possibly" if most_w > draw.cap_w else "no"
+    if draw.covered_s < COVERED * INTERVAL_S:
+        verdict = "unknown" if verdict == "no" else "possibly"
+    watts = {"draw_kw": draw.mean_w, "least_kw": least_w, "most_kw": most_w, "cap_kw": draw.cap_w}
+    watts["excess_kw"] = max(draw.mean_w - draw.cap_w, 0)
+    return {name: f"{w / 1000:.3f}" for name, w in watts.items()} | {
+        "measured_by": "feeder meters" if draw.is_metered else "sum of farms",
+        "measured_s": str(draw.covered_s),
+        "over_cap": verdict,
+    }

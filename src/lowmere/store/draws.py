@@ -1,0 +1,78 @@
+"""Each feeder's measured draw and cap in every quarter-hour, kept for the month's proof.
+
+A day is one value, under a name that its content gives it. So a restore can only add to what a store holds,
+and a day may then have several values until it is next written.
+"""
+
+import hashlib
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.live.means import MeasuredInterval
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.store import layout
+from lowmere.store.client import Client, Condition, Delete, Get, Item, Put
+from lowmere.store.layout import FeederKeys
+
+KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
+
+
+class RecordedDraw(Struct, frozen=True, array_like=True):
+    """One quarter-hour, as `MeasuredInterval` has it. Whole numbers keep a year small."""
+
+    is_metered: bool  # or else it is the farms' live sum
+    covered_s: int
+    mean_w: int
+    cap_w: int
+    disputed_w: int
+    unseen_w: int
+
+    @classmethod
+    def of(cls, measured: MeasuredInterval, is_metered: bool) -> "RecordedDraw":
+        """The record of an interval that has ended."""
+        figures_kw = measured.mean_kw, measured.cap_kw, measured.disputed_kw, measured.unseen_kw
+        return cls(is_metered, round(measured.covered_s), *(round(1000 * kw) for kw in figures_kw))
+
+
+async def read_draws(client: Client, feeder_id: str, first: int, end: int) -> dict[int, RecordedDraw]:
+    """What is recorded of the intervals from `first` up to `end`."""
+    keys = FeederKeys(feeder_id)
+    (items,) = await client.read(Get(keys.draws(first // DAY), keys.draws(end // DAY + 1)))
+    return {interval: each for interval, each in _merged(items).items() if first <= interval < end}
+
+
+async def add_draws(
+    client: Client, feeder_id: str, draws: Mapping[int, RecordedDraw], fence: Sequence[Condition]
+) -> None:
+    """Records these intervals, if the `fence` holds. They replace any records that cover no more time."""
+    keys = FeederKeys(feeder_id)
+    for day in sorted({interval // DAY for interval in draws}):
+        (items,) = await client.read(Get(keys.draws(day), keys.draws(day + 1)))
+        known = _merged(items)
+        news = {at: new for at, new in draws.items() if at // DAY == day and _is_news(new, known.get(at))}
+        if not news:
+            continue
+        value = encode(dict(sorted((known | news).items())))
+        key = keys.draws(day) + hashlib.sha256(value).hexdigest()[:16]
+        gone = [Delete(each.key) for each in items if each.key != key] or await _expired(client, keys, day)
+        await client.txn(fence, [Put(key, value), *gone])
+
+
+def _is_news(new: RecordedDraw, old: RecordedDraw | None) -> bool:
+    """The same figures keep the source that they were first stored with, if meters have come or gone."""
+    return not old or (new.covered_s >= old.covered_s and replace(new, is_metered=old.is_metered) != old)
+
+
+def _merged(items: Iterable[Item]) -> dict[int, RecordedDraw]:
+    found = [pair for item in items for pair in decode(item.value, dict[int, RecordedDraw]).items()]
+    return dict(sorted(found, key=lambda pair: pair[1].covered_s))
+
+
+async def _expired(client: Client, keys: FeederKeys, today: int) -> list[Delete]:
+    """It counts recorded days, and not the time, so a clock that is years ahead can't erase any early."""
+    stored = await client.revisions([Get(keys.draws(0), keys.draws(today))])
+    days = sorted({layout.day_of(key) for key in stored})
+    return [Delete(keys.draws(0), keys.draws(days[-KEPT_DAYS]))] if len(days) > KEPT_DAYS else []

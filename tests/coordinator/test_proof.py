@@ -1,0 +1,119 @@
+"""The month's proof: what is recorded through changes of owner and restores, and what its signatures show."""
+
+import csv
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.secagg.live.values import PlainSum
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.replica.api.proof import get_proof, proof_table
+from lowmere.replica.api.routes import NotFound, RequestContext
+from lowmere.store.backup import read_store
+from lowmere.store.client import Delete, RevisionIs
+from lowmere.store.draws import KEPT_DAYS, RecordedDraw, add_draws, read_draws
+from lowmere.store.layout import LAST, FeederKeys
+from lowmere.store.restore import plan
+from tests.coordinator.test_live_draw import CAP_KW, roster, station  # noqa: F401
+from tests.coordinator.test_monitor import ROSTER, Store, scene  # noqa: F401
+
+# ruff: noqa: F811
+FEEDER = ROSTER.feeder_id
+
+
+def draw(mean_kw=90, covered_s=900, disputed_kw=0, unseen_kw=0):
+    return RecordedDraw(True, covered_s, 1000 * mean_kw, 100_000, 1000 * disputed_kw, 1000 * unseen_kw)
+
+
+async def recorded(store):
+    return await read_draws(store, FEEDER, 0, 10**9)
+
+
+async def rows(store):
+    draws = await recorded(store)
+    return list(
+        csv.DictReader(proof_table(FEEDER, range(min(draws), max(draws) + 1), draws, UTC).splitlines())
+    )
+
+
+async def test_a_quarter_hour_under_two_owners_is_recorded_once_with_its_excess(station):
+    await station.run(900, one=0.8, other=0.8)
+    await station.run(450, one=1.2, other=1.2)
+    await station.change_owner()
+    await station.run(480, one=1.1, other=1.1)
+    first, second = await rows(station.scene.store)
+    assert (first["over_cap"], first["measured_by"], second["over_cap"]) == ("no", "feeder meters", "yes")
+    assert float(second["excess_kw"]) == pytest.approx(0.15 * CAP_KW, rel=0.05)
+    assert 880 <= int(second["measured_s"]) <= 900
+
+
+@pytest.mark.parametrize("roster", [False], indirect=True)
+async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been(station):
+    live, clock = station.scene.owner.feedback, station.scene.clock
+    live_sum, kw = PlainSum(live.ranges, 1.0, np.random.default_rng(0)), np.full(len(live.site_ids), 5.0)
+    kw[0] = np.nan
+    for tick in range(92):
+        live.read_sum(clock.now_s(), live_sum.tick(tick, clock.now_s(), kw))
+        live.tick(clock.now_s())
+        clock._now_s += 10
+    await station.record()
+    (row,) = await rows(station.scene.store)
+    assert row["measured_by"] == "sum of farms"
+    assert float(row["most_kw"]) - float(row["draw_kw"]) >= 0.95 * live.ranges.high_kw[0]
+
+
+@pytest.mark.parametrize(
+    ("record", "verdict"),
+    [
+        (draw(100), "no"),
+        (draw(101), "yes"),
+        (draw(101, disputed_kw=2), "possibly"),
+        (draw(99, unseen_kw=2), "possibly"),
+        (draw(101, covered_s=700), "possibly"),
+        (draw(50, covered_s=700), "unknown"),
+        (None, "unknown"),
+    ],
+)
+def test_a_row_is_within_the_cap_only_if_it_surely_was(record, verdict):
+    (row,) = csv.DictReader(proof_table("=cmd()", range(1), {0: record}, UTC).splitlines())
+    assert (row["feeder_id"], row["over_cap"]) == ("'=cmd()", verdict)
+
+
+async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene):
+    now_s = datetime(2027, 12, 1, tzinfo=UTC).timestamp()
+    call = RequestContext("me", scene.store, scene.config, SimulatedClock(now_s), None)
+    await add_draws(scene.store, FEEDER, {int(now_s // 900) - 40 * DAY: draw()}, ())
+    found = list(
+        csv.DictReader((await get_proof(call, FEEDER, "2027-10", "Europe/Dublin")).table.splitlines())
+    )
+    assert len({row["start"] for row in found}) == 31 * DAY + 4
+    assert (found[0]["start"], found[-1]["start"]) == ("2027-10-01T00:00+01:00", "2027-10-31T23:45+00:00")
+    for month in "2027-09", "2027-12", "2028-01":
+        with pytest.raises(NotFound):
+            await get_proof(call, FEEDER, month)
+
+
+async def test_thirteen_months_are_kept_and_a_clock_years_ahead_erases_only_a_day():
+    store = Store()
+    await add_draws(store, FEEDER, {day * DAY: draw() for day in range(KEPT_DAYS + 10)}, ())
+    assert len(await recorded(store)) == KEPT_DAYS + 1 > 366 + 2 * 31
+    await add_draws(store, FEEDER, {9000 * DAY: draw()}, ())
+    assert len(await recorded(store)) == KEPT_DAYS + 1
+
+
+async def test_a_deposed_owner_records_nothing():
+    await add_draws(store := Store(), FEEDER, {0: draw()}, [RevisionIs(FeederKeys(FEEDER).owner, 7)])
+    assert not await recorded(store)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_a_restore_keeps_the_records_of_both_the_backup_and_the_store(scene, is_lost):
+    store, keys = scene.store, FeederKeys(FEEDER)
+    await add_draws(store, FEEDER, {1: draw(110), 2: draw(covered_s=100)}, ())
+    saved = await read_store(store)
+    await store.txn((), [Delete(keys.draws(0), keys.draws(LAST))] * is_lost)
+    await add_draws(store, FEEDER, {2: draw(120), 3: draw()}, ())
+    await store.txn((), plan(await read_store(store), saved))
+    assert await recorded(store) == {1: draw(110), 2: draw(120), 3: draw()}
