@@ -9,6 +9,7 @@ from collections import ChainMap
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
+from typing import cast
 from weakref import WeakSet
 
 from lowmere.compile_cache import log_late_compiling
@@ -95,7 +96,7 @@ class PacedProcess:
         steer(reading._replace(total_kw=reading.total_kw + step_kw))
 
     def _connections(self) -> Mapping[str, CountedConnection]:
-        each = [owner.connections for owner in self._owners()]
+        each = [cast(dict[str, PeerSocket], owner.connections) for owner in self._owners()]
         return each[0] if len(each) == 1 else ChainMap[str, PeerSocket](*each)
 
     def _owned(self) -> dict[str, control.Ownership]:

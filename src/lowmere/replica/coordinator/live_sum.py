@@ -19,7 +19,8 @@ from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
 from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.gateway import frame
+from lowmere.replica.coordinator.peer import Peer
 from lowmere.replica.coordinator.signal_sender import SignalSender
 from lowmere.runtime.clock import Clock
 
@@ -34,7 +35,7 @@ class LiveSum:
         feeder_id: str,
         fence: int,
         clock: Clock,
-        connections: Mapping[str, PeerSocket],
+        connections: Mapping[str, Peer],
         feedback: FeederController,
         tell_meters: Callable[[Compare | None], None],
     ) -> None:

@@ -16,6 +16,7 @@ from lowmere.core.live.controller import FeederController
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
     Ack,
+    FromFarm,
     HealthReport,
     Hello,
     Open,
@@ -33,9 +34,11 @@ from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
+from lowmere.replica.coordinator.clock_guard import LATE_ROUNDS, ClockGuard, ClockReading, is_in_the_future
+from lowmere.replica.coordinator.clock_judge import FarmsVerdict
 from lowmere.replica.coordinator.gateway import PeerSocket, frame
 from lowmere.replica.coordinator.live_sum import LiveSum
+from lowmere.replica.coordinator.peer import Peer
 from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.replica.coordinator.signal_sender import Lease, SignalSender
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -104,7 +107,7 @@ class Owner:
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock, self._fault_hook = client, own, clock, fault_hook
         self._log = FeederLog(client, feeder_id, fence)
-        self.connections: dict[str, PeerSocket] = {}
+        self.connections: dict[str, Peer] = {}
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
@@ -168,46 +171,67 @@ class Owner:
     async def attend(
         self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey, ready: Ready | None = None
     ) -> None:
-        """Serve one farm until its connection ends. Its update and its other messages come in here."""
-        site_id = card.site_id
-        if earlier := self.connections.get(site_id):
+        """Serve one farm until its connection ends."""
+        self.joined(connection, card, ready)
+        try:
+            while (message := await connection.receive()) and self._is_current(connection):
+                self.received(connection, message)
+        finally:
+            self.left(connection)
+
+    def joined(self, connection: Peer, card: SignedMaskKey, ready: Ready | None = None) -> None:
+        """Take in a farm that has been admitted, and bring it up to date."""
+        if not (machine := self.machine):
+            return
+        if earlier := self.connections.get(card.site_id):
             earlier.reject(Rejected(0, "replaced", "a newer connection has this farm's keys"))
             earlier.close()
-        self.connections[site_id], self._cards[site_id] = connection, card
+        self.connections[card.site_id], self._cards[card.site_id] = connection, card
         machine.joined(self._now(), card)
         self._flush(machine)
         self.live_sum.joined(card, ready)
-        try:
-            while (message := await connection.receive()) and self.connections.get(site_id) is connection:
-                if isinstance(message, LiveFromFarm):
-                    self.live_sum.received(site_id, message)
-                    continue
-                match message:
-                    case Ping():
-                        self.heard_clock(site_id, message.wall_s)
-                        connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
-                    case Ack():
-                        self.acknowledged[site_id] = message.round
-                        continue
-                    case HealthReport():
-                        self.new_reports[site_id] = message
-                        self.feedback.responses.report(site_id, message.response_s)
-                        continue
-                    case Rejected():
-                        machine.reject(site_id, message)
-                    case SiteConfigAck():
-                        self.roster_sync.confirmed(site_id, message)
-                    case Hello() | Renew():
-                        machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
-                    case _:
-                        machine.received(self._now(), site_id, message)
-                self._flush(machine)
-        finally:
-            if self.connections.get(site_id) is connection:
-                del self.connections[site_id]
-                machine.participants.left(self._now(), site_id)
-                self.live_sum.left(site_id)
-                self._wakeup.set()
+
+    def received(self, connection: Peer, message: FromFarm | Rejected) -> None:
+        """Take a farm's message, or the rejection that it has earned by sending none that can be read."""
+        machine, site_id = self.machine, connection.site_id
+        if not machine or not self._is_current(connection):
+            return
+        if isinstance(message, LiveFromFarm):
+            self.live_sum.received(site_id, message)
+            return
+        match message:
+            case Ping():
+                self.heard_clock(site_id, message.wall_s)
+                connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
+            case Ack():
+                self.acknowledged[site_id] = message.round
+                return
+            case HealthReport():
+                self.new_reports[site_id] = message
+                self.feedback.responses.report(site_id, message.response_s)
+                return
+            case Rejected():
+                machine.reject(site_id, message)
+            case SiteConfigAck():
+                self.roster_sync.confirmed(site_id, message)
+            case Hello() | Renew():
+                machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
+            case _:
+                machine.received(self._now(), site_id, message)
+        self._flush(machine)
+
+    def left(self, connection: Peer) -> None:
+        """Note that a farm's connection has ended."""
+        if not self._is_current(connection):
+            return
+        del self.connections[connection.site_id]
+        if self.machine:
+            self.machine.participants.left(self._now(), connection.site_id)
+            self.live_sum.left(connection.site_id)
+            self._wakeup.set()
+
+    def _is_current(self, connection: Peer) -> bool:
+        return self.connections.get(connection.site_id) is connection
 
     def is_checking_with_older_card(self, card: SignedMaskKey) -> bool:
         """Whether a check is going on that may hold an older card of this farm.
@@ -253,6 +277,14 @@ class Owner:
             return False
         now = read_clocks(self._clock)
         return self._guard.is_out(now, machine.config.settings, self._roster(machine), rounds)
+
+    def farms_verdict(self) -> FarmsVerdict:
+        """What the farms' clocks say of ours."""
+        if not self.is_outvoted:
+            return FarmsVerdict.UPHELD if self.machine else FarmsVerdict.UNDECIDED
+        if self.is_outvoted_within(LATE_ROUNDS):
+            return FarmsVerdict.NEAR
+        return FarmsVerdict.FAR if self.is_outvoted_within(math.inf) else FarmsVerdict.UNDECIDED
 
     def is_held_with_too_few_farms(self) -> bool:
         """Whether rounds are held for the clock, while too few farms have come for one to publish."""

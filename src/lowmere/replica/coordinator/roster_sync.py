@@ -16,7 +16,8 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.key_changes import leads_to
 from lowmere.core.protocol.messages import Hello, Rotate, SiteConfig, SiteConfigAck
 from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.gateway import frame
+from lowmere.replica.coordinator.peer import Peer
 from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import Client, read_record
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register
@@ -32,9 +33,7 @@ MAX_AT_ONCE = 1000  # rotations in one write, since each claim is an operation o
 CLAIMED_CHANGES = 8  # of a farm's rotations. Keys from before those are taken for a fork.
 
 
-def refusal(
-    register: Register | None, connection: PeerSocket, card: SignedMaskKey | None = None
-) -> str | None:
+def refusal(register: Register | None, connection: Peer, card: SignedMaskKey | None = None) -> str | None:
     """Why this certificate may not speak for its farm; None if it may."""
     if not register or connection.site_id not in register.sites:
         return "not on the roster of its feeder"
@@ -61,7 +60,7 @@ def is_shut_out(register: Register | None, site_id: str) -> bool:
     return register is not None and (site_id not in register.sites or register.of(site_id).revoked)
 
 
-def _ask_to_rotate(register: Register, connection: PeerSocket) -> None:
+def _ask_to_rotate(register: Register, connection: Peer) -> None:
     if (enrolment := register.of(connection.site_id)).must_rotate:
         connection.write(frame(Rotate(enrolment.mask_key)))
 
@@ -82,7 +81,7 @@ class RosterSync:
 
     register: Register | None = None
 
-    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, PeerSocket]) -> None:
+    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, Peer]) -> None:
         self.round = 0  # the last that may rest on an older roster than ours
         self._checked: tuple[int, dict[str, Site]] = 0, {}  # the last round that we began, and its roster
         self._client, self._feeder_id, self._connections = client, feeder_id, connections
@@ -90,7 +89,7 @@ class RosterSync:
         self._wakeup = asyncio.Event()
         self._shares_kw: dict[str, float] = {}  # the highest that each farm knows to be its own
         self._loss: RecoveryMarker | None = None
-        self._rotating: dict[PeerSocket, Hello] = {}  # whose new keys wait to be stored
+        self._rotating: dict[Peer, Hello] = {}  # whose new keys wait to be stored
         self._storing_keys = asyncio.Lock()
         self._rotations: Counter[str] = Counter()  # in this round
 
@@ -130,7 +129,7 @@ class RosterSync:
                 self._tell(read, connection)
             _ask_to_rotate(read, connection)
 
-    async def catch_up(self, connection: PeerSocket, hello: Hello) -> None:
+    async def catch_up(self, connection: Peer, hello: Hello) -> None:
         """Bring the register up to date with a farm's `Hello`, and store its keys if it has rotated them.
 
         If the farm and we differ, it may be we who are behind. It must never be told an older share.
@@ -149,7 +148,7 @@ class RosterSync:
         if hello.key_changes and refusal(self.register, connection, hello.card):
             await self._revoke_if_forked(connection, hello)
 
-    async def _revoke_if_forked(self, connection: PeerSocket, hello: Hello) -> None:
+    async def _revoke_if_forked(self, connection: Peer, hello: Hello) -> None:
         """Shut out both holders of a farm's keys, since nothing tells which is the farm (P7).
 
         The other may have rotated first, or had a replica's thief put its keys in the store.
@@ -169,7 +168,7 @@ class RosterSync:
             log.warning("%s; invite it again", what, extra={"farm": site_id})
         await self.refresh()
 
-    def _rotated(self, connection: PeerSocket, hello: Hello) -> Enrolment | None:
+    def _rotated(self, connection: Peer, hello: Hello) -> Enrolment | None:
         """The farm's enrolment with the keys that it shows, if they are new and follow from its own."""
         register, site_id, card = self.register, connection.site_id, hello.card
         if not register or site_id not in register.sites or self._rotations[site_id] >= MAX_ROTATIONS:
@@ -214,7 +213,7 @@ class RosterSync:
         for connection in waiting:
             self._rotating.pop(connection, None)
 
-    def greet(self, connection: PeerSocket, hello: Hello) -> None:
+    def greet(self, connection: Peer, hello: Hello) -> None:
         """Tell a new connection of changed figures, or to rotate its keys. Call it before any outcome."""
         register, site_id, loss = self.register, connection.site_id, self._loss
         self._shares_kw[site_id] = hello.own_share_kw if not loss or _knows_its_share(hello, loss) else 0.0
@@ -252,7 +251,7 @@ class RosterSync:
         what = AuditEvent("confirmed a lower share", AuditKind.SHARE_FREED)
         await change(self._client, who, what, register.unchanged(), [register.put(freed)])
 
-    def _tell(self, register: Register, connection: PeerSocket) -> None:
+    def _tell(self, register: Register, connection: Peer) -> None:
         site = on_roster = register.sites[connection.site_id]
         if self._loss:
             site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))

@@ -18,7 +18,8 @@ from lowmere.core.protocol.signal import sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.coordinator.clock_guard import ClockReading
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.gateway import frame
+from lowmere.replica.coordinator.peer import Peer
 from lowmere.runtime.clock import Clock
 from lowmere.store.feeder_log import persist
 
@@ -65,7 +66,7 @@ class SignalSender:
         feedback: FeederController,
         lease: Lease,
         clock: Clock,
-        connections: Mapping[str, PeerSocket],
+        connections: Mapping[str, Peer],
     ) -> None:
         self._feeder_id, self._fence, self._key = feeder_id, fence, key
         self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections

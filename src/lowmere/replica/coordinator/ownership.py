@@ -1,0 +1,98 @@
+"""Which feeders a worker takes, leaves and hands over. It does no I/O, and reads no clock.
+
+The worker gives it each view of the cluster, and carries out the actions that come back. A wrong decision
+costs only time, since every change of owner is conditional on the feeder's fence.
+"""
+
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from lowmere.replica.coordinator import placement
+from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView
+from lowmere.replica.coordinator.placement import WorkerId
+
+PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS  # with no answer from the store; long enough to sit out an election
+WRITE_S = 1.0  # for a change of owner to be stored
+SLOW_WRITE_S = 10.0  # for that or a heartbeat, once the usual waits have proved too short
+MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which must not move feeders.
+
+
+class Holding(NamedTuple):
+    """The state of a feeder that this worker has taken."""
+
+    fence: int
+    is_idle: bool = False  # loaded, and between rounds
+    has_ended: bool = False
+    has_failed: bool = False  # It ended with an error, and the worker has resigned it.
+
+
+class Leave(NamedTuple):
+    """Stop running this feeder."""
+
+    feeder_id: str
+
+
+class Assign(NamedTuple):
+    """Store `worker` as the owner, if the fence is unchanged. Then run the feeder, or leave it."""
+
+    feeder_id: str
+    fence: int
+    worker: WorkerId
+
+
+def decide(
+    me: WorkerId, view: ClusterView, held: Mapping[str, Holding], deserted: Collection[str] = ()
+) -> list[Leave | Assign]:
+    """What this worker should do now, in order. It takes `deserted` feeders even from a live owner."""
+    left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
+    kept = held.keys() - left
+    actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
+    owners = {feeder_id: worker for feeder_id, worker in view.owners.items() if feeder_id not in view.vacant}
+    for feeder_id, worker in placement.place(view.sizes, owners, view.live, view.resigned).items():
+        if feeder_id not in kept and (worker == me or feeder_id in deserted):
+            actions.append(Assign(feeder_id, view.fences.get(feeder_id, 0), me))
+    if kept and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned)):
+        feeder_id, taker = move
+        if feeder_id in kept and held[feeder_id].is_idle:
+            actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
+    return actions
+
+
+def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holding) -> bool:
+    if view.fences.get(feeder_id) != holding.fence or me not in view.live:
+        return True
+    # After a failure, only once the others can know of it, or we would take the feeder straight back.
+    return holding.has_ended and (feeder_id in view.vacant or not holding.has_failed)
+
+
+class StorePace:
+    """How long a worker waits for its store, judged by how long its heartbeats have taken."""
+
+    def __init__(self) -> None:
+        self._slow_beats = 0  # quick heartbeats that it takes to show that the store is no longer slow
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the store has lately answered, but late."""
+        return self._slow_beats > 0
+
+    @property
+    def write_s(self) -> float:
+        """The deadline for storing a change of owner."""
+        return SLOW_WRITE_S if self.is_slow else WRITE_S
+
+    def heartbeat_s(self, beat_s: float, has_quorum: bool) -> float:
+        """The deadline for a heartbeat: short, in case the store's leader dies with it, unless that fails."""
+        usual_s = _usual_wait_s(beat_s)
+        return usual_s if has_quorum and not self.is_slow else max(usual_s, SLOW_WRITE_S)
+
+    def answered(self, took_s: float, deadline_s: float, beat_s: float) -> None:
+        """Note a stored heartbeat. Time beyond its deadline was a pause of ours, and not the store's."""
+        if min(took_s, deadline_s) > _usual_wait_s(beat_s):
+            self._slow_beats = min(2 * self._slow_beats + 1, MOST_SLOW_BEATS)
+        else:
+            self._slow_beats = max(self._slow_beats - 1, 0)
+
+
+def _usual_wait_s(beat_s: float) -> float:
+    return max(2 * beat_s, 0.5)

@@ -1,0 +1,62 @@
+"""A worker's decisions about feeders and its clock, from views alone."""
+
+from dataclasses import replace
+
+import pytest
+
+from lowmere.core.protocol.settings import Settings
+from lowmere.replica.coordinator.clock_guard import ClockReading
+from lowmere.replica.coordinator.clock_judge import ClockJudge, FarmsVerdict
+from lowmere.replica.coordinator.heartbeat import ClusterView
+from lowmere.replica.coordinator.ownership import Assign, Holding, Leave, decide
+from lowmere.replica.coordinator.placement import Resignation, WorkerId
+
+A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
+VIEW = ClusterView(Settings(0), {"f": 10}, frozenset({A, B}), {"f": A}, {"f": 7}, {}, missed={A: 0, B: 0})
+NOW = ClockReading(0, 0, 0)
+
+
+def test_a_feeder_is_taken_only_from_an_owner_that_is_not_live():
+    assert decide(B, VIEW, {}) == []
+    assert decide(B, replace(VIEW, live=frozenset({B})), {}) == [Assign("f", 7, B)]
+
+
+def test_an_owner_leaves_a_feeder_whose_fence_has_moved():
+    assert decide(A, replace(VIEW, owners={"f": B}, fences={"f": 8}), {"f": Holding(7)}) == [Leave("f")]
+
+
+def test_an_owner_that_ended_without_a_fault_loads_its_feeder_again():
+    assert decide(A, VIEW, {"f": Holding(7, has_ended=True)}) == [Leave("f"), Assign("f", 7, A)]
+
+
+def test_a_failed_owner_leaves_only_once_its_resignation_is_stored():
+    held = {"f": Holding(7, has_ended=True, has_failed=True)}
+    assert decide(A, VIEW, held) == []
+    assert decide(A, replace(VIEW, resigned={"f": {A: Resignation(7, 1, "")}}), held) == [Leave("f")]
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_a_feeder_is_handed_over_only_between_rounds(is_idle):
+    view = replace(VIEW, sizes={"f": 10, "g": 10}, owners={"f": A, "g": A}, fences={"f": 7, "g": 8})
+    actions = decide(A, view, {"f": Holding(7, is_idle), "g": Holding(8, is_idle)})
+    assert actions == [Assign("g", 8, B)] * is_idle
+
+
+def test_an_outvoted_worker_gives_way_until_its_clock_is_set():
+    judge, split = ClockJudge("a", NOW), replace(VIEW, clocks_are_split=True)
+    judge.observe(split, NOW, 0, [FarmsVerdict.FAR])
+    assert not judge.gives_way
+    judge.observe(split, NOW, 0, [FarmsVerdict.NEAR])
+    judge.observe(split, NOW, 1e6, [])
+    assert judge.gives_way
+    judge.observe(split, ClockReading(600, 600, 0), 1e6, [])
+    assert not judge.gives_way
+
+
+def test_two_outvoted_replicas_ask_the_farms_again_after_a_round():
+    judge, split = ClockJudge("a", NOW), replace(VIEW, clocks_are_split=True, giving_way=frozenset("b"))
+    judge.observe(split, NOW, 0, [FarmsVerdict.FAR])
+    judge.observe(split, NOW, 3600, [])
+    assert judge.gives_way
+    judge.observe(split, NOW, 3601, [])
+    assert not judge.gives_way
