@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.limits.reserve import RESERVE_WORDS, Reserve, live_limits, reserve, room_taken
+from lowmere.core.limits.state import dump_state, load_state
 from tests.limits.coop import EVERYONE, FARMS, FEEDER, Coop, changed
 
 DECLARED_KW = 1.25**16  # the first power of the grain above a steady 30 kW
@@ -57,8 +58,16 @@ def test_no_farm_can_hide_more_than_the_guard_whatever_it_reports(figures):
     sites = (Site(f"{i:02}", share, Battery(0, 0, 1, 0), *both) for i, (share, *both) in enumerate(figures))
     bounds = live_limits(Feeder("f", 5000.0, tuple(sites)), b"").bounds
     guard_kw = reserve(bounds, absent(farms=len(figures)), 0).guard_kw
-    assert (bounds.import_kw - bounds.floor_kw <= guard_kw).all() and guard_kw <= bounds.import_kw.max()
+    assert (bounds.import_kw - bounds.floor_kw <= guard_kw).all()
+    assert guard_kw <= (bounds.import_kw + bounds.export_kw).max()
     assert (-bounds.export_kw <= bounds.floor_kw).all() and (bounds.floor_kw <= bounds.import_kw).all()
+
+
+def test_export_connections_widen_the_guard_only_where_farms_generate():
+    coop = Coop().run()
+    assert live_limits(FEEDER, coop.state).bounds.guard_kw <= 400
+    with_sun = live_limits(FEEDER, dump_state(replace(load_state(coop.state), sunless=()))).bounds
+    assert with_sun.guard_kw == 800 and (with_sun.floor_kw == -400).all()
 
 
 def test_one_large_connection_is_paid_for_by_its_floor_and_not_by_the_guard(bounds):
@@ -67,7 +76,8 @@ def test_one_large_connection_is_paid_for_by_its_floor_and_not_by_the_guard(boun
 
 @pytest.mark.parametrize("large", [0, 1, 3, 10])
 def test_floors_never_take_much_more_than_the_largest_connection_would_as_the_guard(large):
-    taken = room_taken(changed(range(large), import_kw=1500))
+    coop = Coop(changed(range(large), import_kw=1500)).run()
+    taken = room_taken(coop.feeder, coop.state)
     assert taken.guard_kw + taken.floors_kw <= 1.7 * (1500 if large else 400)
 
 

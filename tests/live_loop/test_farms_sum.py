@@ -11,7 +11,6 @@ from lowmere.core.limits.reserve import guard_for
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
-from tests.open_bugs import still_open
 
 GUARD = guard_for(FeederModel(meters=()).feeder) / CAP_KW
 
@@ -46,7 +45,6 @@ def test_load_alone_over_the_cap_is_answered_with_discharge_down_to_the_cap_and_
     assert longest_over_s(draws, 1.02) <= 40 and 0.95 < draws.mean() < 1
 
 
-@still_open("exports are under the floors")
 def test_farms_that_export_to_their_neighbours_raise_no_breach():
     """Half draw 110% of the cap, and the rest export 40%."""
     feeder = FeederModel(meters=())
@@ -58,6 +56,38 @@ def test_farms_that_export_to_their_neighbours_raise_no_breach():
         now_s = feeder.now_s + 10 * tick
         live.read_sum(now_s, summing.tick(tick, now_s, np.repeat([110.0, -40.0], 10)))
     assert AlarmKind.CAP_BREACHED not in {alarm.kind for alarm in live.measured(FIRST + 4).alarms}
+
+
+def decisions_for(draws_kw, export_kw):
+    """A quarter-hour's decisions for farms with these draws and export connections, and its alarms."""
+    feeder = FeederModel(meters=())
+    sites = tuple(
+        replace(site, export_kw=kw) for site, kw in zip(feeder.feeder.sites, export_kw, strict=True)
+    )
+    live, outlook = feeder.live, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(feeder.cap_kw))
+    live.follow(CapsInForce(replace(feeder.feeder, sites=sites), outlook))
+    summing, decisions = PlainSum(live.ranges, 0.0, feeder.rng), []
+    for tick in range(90):
+        now_s = feeder.now_s + 10 * tick
+        live.read_sum(now_s, summing.tick(tick, now_s, np.array(draws_kw)))
+        decisions.append(live.tick(now_s))
+    return decisions, live.measured(FIRST + 4).alarms
+
+
+def test_the_room_that_exports_make_is_granted():
+    decisions, _ = decisions_for([110.0] * 10 + [-40.0] * 10, [50.0] * 20)
+    assert not any(each.cut or each.discharge > 0 for each in decisions)
+    assert sum(each.increment for each in decisions) > 1
+
+
+def test_exports_that_a_large_farms_floor_hides_raise_no_breach_and_ask_for_no_discharge():
+    decisions, alarms = decisions_for([70.0] * 19 + [-600.0], [0.0] * 19 + [600.0])
+    assert not alarms and not any(each.discharge > 0 for each in decisions)
+
+
+def test_a_breach_is_found_though_every_farm_could_export():
+    decisions, alarms = decisions_for([55.0] * 20, [50.0] * 20)
+    assert [alarm.kind for alarm in alarms] == [AlarmKind.CAP_BREACHED] and decisions[-1].discharge > 0
 
 
 def test_a_reserve_stops_charging_but_asks_for_no_discharge():

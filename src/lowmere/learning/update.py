@@ -22,6 +22,7 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     violation: float  # energy charged beyond the share, in battery fills
     peaks: bytes  # its usual kW of demand in each of DAY_PARTS; empty from a farm with too little history
     highest_kw: float = 0.0  # its declared peak
+    has_sun: bool = True
 
 
 def flaw(update: LocalUpdate) -> str | None:

@@ -23,6 +23,7 @@ class Declaration(NamedTuple):
 
     peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
+    has_sun: bool = True  # whether it generated anything in that week. If not, it has nothing to export.
 
 
 def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
@@ -41,7 +42,8 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
     if load_kw > CONNECTION_SLACK * import_kw:
         highest_kw = import_kw + rounded_up(load_kw - import_kw, BEYOND_GRAIN)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
-    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw))
+    has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
+    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun)
 
 
 def possible_demand_kw(site: Site, week: Week) -> Floats:

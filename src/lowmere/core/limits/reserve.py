@@ -10,6 +10,7 @@
 A reserve stops charging, and never asks for discharge. journal/the-guard.md has how the guard is sized.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -21,8 +22,8 @@ from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
 
-# For each kW of floor, in kW of room: a sum less all floors must pass the cap before it asks for discharge or
-# shows a breach. So only a few farms get one.
+# In kW of room, for each kW that a floor cuts off a farm's range. A sum less all that is cut off must pass
+# the cap before it asks for discharge or shows a breach. So only a few farms' ranges are cut.
 FLOOR_COST = 0.1
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
@@ -45,11 +46,7 @@ class FarmBounds(NamedTuple):
     guard_kw: float
     losses: float
     uninstalled_kw: float
-
-    @property
-    def lifted_kw(self) -> float:
-        """The most that floors add to a live sum of farms that don't export. It is no draw to discharge."""
-        return float(self.floor_kw.clip(0).sum())
+    lifted_kw: float  # the most that floors add to a live sum, with the exports that they hide
 
     def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
         """By slot, the most that these farms charge under an allowance."""
@@ -80,7 +77,8 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
     # The fallback allowance is on top of its usual demand at most. It may not know of a lower connection.
     charging_kw = np.minimum(battery_kwh[:, None] * state.held_allowance().clip(0), battery_kw[:, None])
     in_fallback_kw = np.minimum(rise * usual_kw, import_kw[:, None]) + charging_kw * ~is_unheard[:, None]
-    floor_kw = floors_kw(feeder)  # Its peaks may be false too, and must hide no more than the guard.
+    floor_kw = floors_kw(feeder, state.sunless)
+    # Its peaks may be false too, and must hide no more than the guard.
     bound_kw = np.maximum(in_fallback_kw, np.maximum(peak_kw, floor_kw)[:, None])
     is_declared = feeder.guard == "declared"
     return FarmBounds(
@@ -96,39 +94,45 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
         bound_kw + beyond_kw[:, None],
         beyond_kw,
         usual_beyond_kw,
-        float(bound_kw[~is_unheard].max(initial=0)) if is_declared else guard_for(feeder),
+        float(bound_kw[~is_unheard].max(initial=0)) if is_declared else guard_for(feeder, state.sunless),
         feeder.losses,
         feeder.uninstalled_kw,
+        float((floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0).sum()),
     )
 
 
-def guard_for(feeder: Feeder) -> float:
+def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
     """The guard G, in kW. A farm's reports start at its connection less G, so none can hide more than G.
 
     A lower G frees room kW for kW, but a farm that draws less than its floor takes the difference. G makes
     their sum least, if at the cap each farm draws anything up to twice its part of it, by connection.
+    Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms.
     """
-    import_kw, _ = _connections_kw(feeder)
+    import_kw, export_kw = _connections_kw(feeder, sunless)
     if not import_kw.any():
         return 0.0
     most_kw = (import_kw * min(2 * feeder.cap_kw / import_kw.sum(), 1.0)).clip(1.0)
-    guards_kw = np.ceil(np.linspace(1, 0, 101) * import_kw.max())
+    guards_kw = np.ceil(np.linspace(1, 0, 101) * (import_kw + export_kw).max())
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)
+    cut_off_kw = (import_kw + export_kw - guards_kw[:, None]).clip(0)
     under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)
-    return float(guards_kw[(guards_kw + (under_kw + FLOOR_COST * floor_kw).sum(1)).round().argmin()])
+    return float(guards_kw[(guards_kw + (under_kw + FLOOR_COST * cut_off_kw).sum(1)).round().argmin()])
 
 
-def floors_kw(feeder: Feeder) -> Floats:
-    """By installed farm, the lowest draw that it can report. It changes only with the roster."""
-    import_kw, export_kw = _connections_kw(feeder)
-    guard_kw = np.inf if feeder.guard == "declared" else guard_for(feeder)
-    floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_kw)
+def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
+    """By installed farm, the lowest draw that it can report. A `sunless` farm can report no export."""
+    if feeder.guard == "declared":
+        return -_connections_kw(feeder)[1, :]
+    import_kw, export_kw = _connections_kw(feeder, sunless)
+    floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_for(feeder, sunless))
     return floor_kw
 
 
-def _connections_kw(feeder: Feeder) -> Floats:
+def _connections_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
     connections = [GridConnection.of(site).on_feeder(feeder.cap_kw) for site in feeder.installed_sites]
-    return np.array(connections, float).reshape(-1, 2).T
+    both_kw, idle = np.array(connections, float).reshape(-1, 2).T, set(sunless)
+    both_kw[1] *= [site.site_id not in idle for site in feeder.installed_sites]
+    return both_kw
 
 
 class Reserve(NamedTuple):
@@ -211,7 +215,7 @@ def room_taken(feeder: Feeder, state: bytes = b"") -> RoomTaken:
     bounds = farm_bounds(feeder, load_state(state))
     return RoomTaken(
         reserve(bounds, np.zeros(len(bounds.site_ids), bool), 0).guard_kw,
-        bounds.lifted_kw,
+        float(bounds.floor_kw.clip(0).sum()),
         feeder.cap_kw * feeder.losses / (1 + feeder.losses),
         bounds.uninstalled_kw,
         float(bounds.import_kw.max(initial=0)),

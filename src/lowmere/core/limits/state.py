@@ -23,6 +23,7 @@ class CheckState(msgspec.Struct, frozen=True):
     daily_fallbacks: dict[int, bytes] = {}  # the highest fallback allowance of each day of the last week
     usual_price: bytes = b""  # as in `SafetyLimits`
     sold_kw: bytes = b""  # by slot, the room that the last round had for sale
+    sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing
 
     def held_allowance(self) -> Floats:
         """By slot, the highest fallback allowance that any farm can hold."""
@@ -35,14 +36,16 @@ class CheckState(msgspec.Struct, frozen=True):
         figures_kw = np.column_stack([peaks_kw, [each.highest_kw for each in new.values()]])
         is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
+        has_sun = dict.fromkeys(self.sunless, False)
         for site_id, is_taken in zip(new, np.ravel(is_possible), strict=True):
             if is_taken:
-                peaks[site_id], highest_kw[site_id] = new[site_id]
+                peaks[site_id], highest_kw[site_id], has_sun[site_id] = new[site_id]
         ids = [site.site_id for site in feeder.installed_sites]
         return replace(
             self,
             peaks={site_id: peaks[site_id] for site_id in ids if site_id in peaks},
             highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
+            sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
         )
 
     def lacks_batteries_of(self, feeder: Feeder) -> bool:

@@ -60,7 +60,10 @@ class CheckedMerge:
         """The candidate for a round. An `earlier` policy's parameters are offered in place of the merged."""
         in_order = [updates[site_id] for site_id in sorted(updates)]
         parameters, weights = aggregated(self._rule.strategy, active.parameters, in_order)
-        declared = {site_id: Declaration(each.peaks, each.highest_kw) for site_id, each in updates.items()}
+        declared = {
+            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun)
+            for site_id, each in updates.items()
+        }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
         offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
         candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
