@@ -79,6 +79,7 @@ class AlarmKind(StrEnum):
     ROUND_UNSIGNED = "round_unsigned", ALARM
     CLOCK_WRONG = "clock_wrong", ALARM
     NO_PRICES = "no_prices", NOTICE
+    PRICES_RUN_OUT = "prices_run_out", ALARM
     RESTORE_UNFINISHED = "restore_unfinished", ALARM
     ROUNDS_SKIPPED = "rounds_skipped", NOTICE
 

@@ -127,9 +127,8 @@ def test_one_members_tariff_does_not_replace_everyones_unasked(tmp_path, sent):
     (file := tmp_path / "t.csv").write_text(
         f"time,import_price,export_price,tariff_id\n{time_at(NOW)},0.3,0,night"
     )
-    with pytest.raises(UserError, match="column tariff_id: found 'night', but all farms have one tariff"):
-        load(ApiClient(), file)
-    assert not sent
+    load(ApiClient(), file)
+    assert {price["tariff_id"] for price in sent[0]} == {"night"}
 
 
 def test_a_feed_in_tariff_and_old_prices_load_if_the_operator_insists(tmp_path, sent):

@@ -137,11 +137,11 @@ def test_traces_in_watts_are_refused(tmp_path):
         reviewed_fleet(tmp_path, insist=False)
 
 
-def test_several_tariffs_are_said_to_be_unsupported(tmp_path):
+def test_a_site_must_name_one_of_several_tariffs(tmp_path):
     write_fleet(FLEET, tmp_path)
     rows = list(csv.DictReader((tmp_path / "tariff.csv").read_text().splitlines()))
     write(tmp_path / "tariff.csv", [row | {"tariff_id": name} for name in "ab" for row in rows])
-    with pytest.raises(UserError, match="Several tariffs are not supported yet"):
+    with pytest.raises(UserError, match=r"row 2, column tariff_id: .* the folder's tariffs: a, b"):
         reviewed_fleet(tmp_path, insist=False)
 
 

@@ -9,6 +9,7 @@ import typer
 
 from lowmere.cli.inputs import Insist
 from lowmere.cli.remote import UNCHANGED, ApiClient, feeder_path, segment
+from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.writing import as_text_cell
@@ -23,6 +24,7 @@ WEAR = typer.Option(help="The cost of each kWh discharged.")
 IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
 EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
 BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
+TARIFF = typer.Option(help="The tariff that it pays: see `lowmere tariff list`.")
 INSTALLED = typer.Option(
     "--installed/--not-installed", help="Whether it has a controller. Joining marks it as installed."
 )
@@ -49,6 +51,7 @@ def add(
     wear_per_kwh: Annotated[float, WEAR] = 0,
     backup_kwh: Annotated[float, BACKUP] = 0,
     installed: Annotated[bool, INSTALLED] = True,
+    tariff_id: Annotated[str, TARIFF] = MAIN_TARIFF,
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
@@ -56,7 +59,10 @@ def add(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
     api.change(
-        "POST", "farms", {"site_id": site_id, "feeder_id": feeder, "installed": installed, **figures}, insist
+        "POST",
+        "farms",
+        {"site_id": site_id, "feeder_id": feeder, "tariff_id": tariff_id, "installed": installed, **figures},
+        insist,
     )
 
 
@@ -73,13 +79,19 @@ def change(
     wear_per_kwh: Annotated[float | None, WEAR] = None,
     backup_kwh: Annotated[float | None, BACKUP] = None,
     installed: Annotated[bool | None, INSTALLED] = None,
+    tariff_id: Annotated[str | None, TARIFF] = None,
     insist: Insist = False,
 ) -> None:
-    """Change a farm's share, battery, connection or backup. A running farm hears of it by itself."""
+    """Change a farm's share, battery, connection, backup or tariff. A running farm hears of it by itself."""
     figures = _figures(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
-    api.change("POST", f"farms/{segment(site_id)}", {"installed": installed, **figures}, insist)
+    api.change(
+        "POST",
+        f"farms/{segment(site_id)}",
+        {"tariff_id": tariff_id, "installed": installed, **figures},
+        insist,
+    )
 
 
 @farms.command()
@@ -217,6 +229,7 @@ def _line(farm: dict[str, Any]) -> str:
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
     line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
     line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
+    line += "" if farm["tariff_id"] == MAIN_TARIFF else "  tariff {tariff_id}"
     line += "" if farm["installed"] else "  (not installed)"
     line += "  (reports beyond that are overruled)" if farm["overruled"] else ""
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""

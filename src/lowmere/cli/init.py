@@ -22,7 +22,7 @@ Wrote {folder}, for {farms} farm(s) on {feeders} feeder(s). Next:
   1. Keep a safe copy of all of {folder}: it can't be made again. Keep {folder}/keys off the replicas.
   2. Copy each replica's folder to its machine, and start them all with `lowmere replica replica.toml`:
 {replicas}
-  3. In {folder}, run `lowmere status`, then `lowmere tariff load`.
+  3. In {folder}, run `lowmere status`, then `lowmere tariff set` or `lowmere tariff load`.
   4. Run `lowmere farms invite --all tokens.csv`, and at each farm `lowmere farm join TOKEN --out FOLDER`."""
 
 
@@ -46,11 +46,13 @@ def init(
         Path,
         typer.Option(
             help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
-            "import_kw; and if wanted export_kw, backup_kwh, installed (0 or 1)"
+            "import_kw; and if wanted export_kw, backup_kwh, installed (0 or 1), tariff_id"
         ),
     ] = Path("sites.csv"),
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,
     operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
+    timezone: Annotated[str, typer.Option(help="By whose clock the farms work: Europe/Dublin...")] = "UTC",
+    currency: Annotated[str, typer.Option(help="Of prices and battery wear: EUR...")] = "",
     rule: Annotated[str, typer.Option(help="The merge rule.")] = "default",
     round_s: Annotated[int, typer.Option(min=1, max=3600, help="Short rounds are for trials.")] = 3600,
     upload_window_s: Timing = None,
@@ -64,6 +66,8 @@ def init(
     import msgspec
 
     from lowmere.core.grid.site import ONE_METER_NOTE, checked_id
+    from lowmere.core.grid.time import checked_timezone
+    from lowmere.core.protocol.price_book import checked_currency
     from lowmere.core.protocol.settings import Settings, Timings
     from lowmere.core.secagg.keepers import MIN_SUM
     from lowmere.learning.rules import rule_named
@@ -86,14 +90,16 @@ def init(
     }
     try:
         rule_named(rule)
+        checked_timezone(timezone)
+        checked_currency(currency)
         timings = msgspec.convert(wanted, Timings)
     except ValueError as error:
         raise UserError(str(error).replace("`$.", "`")) from None
     if max(timings.upload_window_s + timings.check_window_s, timings.patience_s) >= round_s:
         raise UserError("a round must be longer than --patience-s, and than both windows together")
-    write_coop(
-        folder, Settings(time.time() // round_s * round_s, round_s, rule, timings), rosters, servers, operator
-    )
+    epoch_s = time.time() // round_s * round_s
+    settings = Settings(epoch_s, round_s, rule, timings, timezone=timezone, currency=currency)
+    write_coop(folder, settings, rosters, servers, operator)
     configs = {each.name: str(folder / "replicas" / each.name / "replica.toml") for each in servers}
     places = "\n".join(
         f"       {folder}/replicas/{each.name} to {each.host}, ports {each.port} to {each.last_port}"

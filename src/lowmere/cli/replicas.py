@@ -322,7 +322,9 @@ def _review_lines(review: dict[str, Any]) -> Iterator[str]:
         rest = {name: value for name, value in feeder.items() if name not in ("roster", "temporary_caps")}
         yield from (f"  {name}={_value(value)}" for name, value in rest.items())
         yield from (f"  {_fields(site)}" for site in sites)
-    yield from [f"tariff: {_fields(run)}" for run in review["tariff"]] or ["no tariff"]
+    yield from [f"tariff: {_fields(run)}" for run in review["tariff"]] or ["no loaded prices"]
+    for tariff_id, terms in review["tariff_terms"].items():
+        yield f"terms of tariff {_value(tariff_id)}: {_fields(terms)}"
     yield f"logins_to_remove={_value(review['logins_to_remove'])}"
     yield f"digest: {review['digest']}"
 

@@ -19,6 +19,7 @@ from lowmere.core.grid.plausibility import (
     temporary_cap_doubts,
 )
 from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.price_book import terms_doubts
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,
     FEEDER_COLUMNS,
@@ -30,7 +31,7 @@ from lowmere.provision.rosters import (
     known_feeder,
     read_rosters,
 )
-from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
+from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff, read_terms
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, read_rows, read_table
 from lowmere.runtime.tables.table import column_key, shortened
@@ -119,9 +120,14 @@ class InputReview:
     def tariff(self, path: Path) -> float:
         """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
         self.columns(path, TARIFF_COLUMNS, KNOWN_TARIFF_COLUMNS)
-        rows, usual_price, *_ = read_tariff(path)
-        self.add_prices(path, find_swap(list(rows.values())))
+        tariffs, usual_price, _ = read_tariff(path)
+        self.add_prices(path, *(find_swap(list(rows.values())) for rows in tariffs.values()))
         return usual_price
+
+    def terms(self, path: Path, usual_price: float) -> None:
+        """Reviews a tariff's terms."""
+        doubts = terms_doubts(read_terms(path), usual_price)
+        self.doubts += [f"{path}, key {each.field}: {each.sentence}" for each in doubts]
 
     def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
         """Reviews caps.csv against the feeders' usual caps."""

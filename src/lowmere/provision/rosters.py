@@ -23,6 +23,7 @@ from lowmere.core.grid.site import (
     Site,
 )
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
+from lowmere.provision.tariff_file import tariff_id_in
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, bad_cell, read_rows
 
@@ -128,7 +129,12 @@ def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site
         given.pop("backup_kwh", None)
     installed = row.get(INSTALLED, _flag) if row.cells.get(INSTALLED) else True
     site = Site(
-        row.text("site_id", parse_id), row.get("share_kw", _amount), battery, installed=installed, **given
+        row.text("site_id", parse_id),
+        row.get("share_kw", _amount),
+        battery,
+        installed=installed,
+        tariff_id=tariff_id_in(row),
+        **given,
     )
     if site.backup_kwh > battery.kwh:
         raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")

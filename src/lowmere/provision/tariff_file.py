@@ -1,5 +1,7 @@
-"""Reading tariff.csv, for `lowmere tariff load` and for fleet folders."""
+"""Reading tariffs' files, for `lowmere tariff` and for fleet folders: prices in CSV, and terms in TOML."""
 
+from collections import defaultdict
+from collections.abc import Mapping
 from datetime import UTC, tzinfo
 from functools import partial
 from pathlib import Path
@@ -8,58 +10,80 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.plausibility import COLUMNS, USUAL_PRICE, PriceRow
+from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.price_book import TariffTerms, checked_tariff_id
+from lowmere.core.protocol.settings import MAX_CURRENCY
+from lowmere.runtime.config import read_config
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.times import by_row_order, steps_s, unix_times_s
 
 TARIFF_COLUMNS = ("time", *COLUMNS)
+MAX_TERMS_BYTES = 2**17
 STEPS = 1, 2, 4  # the intervals that one row can price
 
 
 class TariffFile(NamedTuple):
-    """What a tariff file holds."""
+    """What a file of prices holds."""
 
-    rows: dict[int, PriceRow]  # by the interval at which each starts, in file order
-    usual_price: float  # per kWh, as the file states it, or else USUAL_PRICE
-    currency: str  # empty if the file doesn't say
-    tariff_id: str
-
-    def by_interval(self) -> list[PriceRow]:
-        """A row for each interval that is priced, in order. A row of the file lasts 15, 30 or 60 minutes."""
-        given = sorted(self.rows.values())
-        starts = np.array([row.interval for row in given], float)
-        steps = steps_s(starts * INTERVAL_S) / INTERVAL_S if len(given) > 1 else np.ones(len(given))
-        lengths = np.minimum(np.where(np.isin(steps, STEPS), steps, 1), np.diff(starts, append=np.inf))
-        return [
-            row._replace(interval=row.interval + later)
-            for row, length in zip(given, lengths, strict=True)
-            for later in range(int(length))
-        ]
+    tariffs: dict[str, dict[int, PriceRow]]  # by tariff_id, then by each row's first interval, in file order
+    usual_price: float = USUAL_PRICE  # per kWh, if the file states it
+    currency: str = ""  # likewise
 
 
-def read_tariff(path: Path, zone: tzinfo | None = UTC) -> TariffFile:
+def by_interval(rows: Mapping[int, PriceRow]) -> list[PriceRow]:
+    """A row for each interval that is priced, in order. A row of the file lasts 15, 30 or 60 minutes."""
+    given = sorted(rows.values())
+    starts = np.array([row.interval for row in given], float)
+    steps = steps_s(starts * INTERVAL_S) / INTERVAL_S if len(given) > 1 else np.ones(len(given))
+    lengths = np.minimum(np.where(np.isin(steps, STEPS), steps, 1), np.diff(starts, append=np.inf))
+    return [
+        row._replace(interval=row.interval + later)
+        for row, length in zip(given, lengths, strict=True)
+        for later in range(int(length))
+    ]
+
+
+def read_tariff(path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TARIFF) -> TariffFile:
     """The file's prices. Times with no offset are in `zone`, and are refused if that is None.
 
-    Raises BadInput for a bad cell, two prices for one time, or a second tariff or currency.
+    Rows with no `tariff_id` are of `default_id`. Raises BadInput for a bad cell, two prices for one tariff
+    and time, or a second currency.
     """
     table = cells.read_table(path, TARIFF_COLUMNS)
-    given, read_time = list(cells.rows_of(table)), cells.time_reader(table, "time")
-    either_s = [row.text("time", lambda text: unix_times_s(read_time(text), zone)) for row in given]
-    rows: dict[int, PriceRow] = {}
-    usual_price, currency, tariff_ids = USUAL_PRICE, "", set()
-    for row, time_s in zip(given, by_row_order(*np.reshape(either_s, (-1, 2)).T), strict=True):
-        tariff_ids.add(row.cells.get("tariff_id", ""))
-        if len(tariff_ids) > 1:
-            found = " and ".join(map(repr, sorted(tariff_ids)))
-            raise row.bad("tariff_id", f"found {found}; expected one. Several tariffs are not supported yet.")
-        interval = row.text("time", partial(cells.interval_at, time_s))
-        prices = PriceRow(interval, row.number, *(row.get(key, cells.finite) for key in COLUMNS))
-        if (earlier := rows.setdefault(interval, prices))._replace(row=row.number) != prices:
-            raise row.bad("time", f"{row.cells['time']} comes twice, here and in row {earlier.row}")
+    given, read_time = defaultdict(list), cells.time_reader(table, "time")
+    usual_price, currency = USUAL_PRICE, ""
+    for row in cells.rows_of(table):
+        given[tariff_id_in(row, default_id)].append(row)
         if row.cells.get("usual_price"):
             usual_price = row.get("usual_price", cells.positive)
         if named := row.cells.get("currency"):
+            if len(named) > MAX_CURRENCY:
+                raise row.bad(
+                    "currency", f"found {named[:MAX_CURRENCY]!r} and more; expected a code such as EUR"
+                )
             if currency not in ("", named):
                 raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
             currency = named
-    return TariffFile(rows, usual_price, currency, min(tariff_ids, default=""))
+    tariffs: dict[str, dict[int, PriceRow]] = {tariff_id: {} for tariff_id in given}
+    for tariff_id, rows in given.items():
+        either_s = [row.text("time", lambda text: unix_times_s(read_time(text), zone)) for row in rows]
+        for row, time_s in zip(rows, by_row_order(*np.reshape(either_s, (-1, 2)).T), strict=True):
+            interval = row.text("time", partial(cells.interval_at, time_s))
+            prices = PriceRow(interval, row.number, *(row.get(key, cells.finite) for key in COLUMNS))
+            earlier = tariffs[tariff_id].setdefault(interval, prices)
+            if earlier._replace(row=row.number) != prices:
+                raise row.bad("time", f"{row.cells['time']} comes twice, here and in row {earlier.row}")
+    return TariffFile(tariffs, usual_price, currency)
+
+
+def tariff_id_in(row: cells.Row, default_id: str = MAIN_TARIFF) -> str:
+    """The tariff that a row of prices or of sites names."""
+    return row.text("tariff_id", checked_tariff_id) if row.cells.get("tariff_id") else default_id
+
+
+def read_terms(path: Path) -> TariffTerms:
+    """A tariff's terms, from a TOML file. Raises UserError, which names the line or the key."""
+    if path.is_file() and path.stat().st_size > MAX_TERMS_BYTES:
+        raise cells.BadInput(f"{path}: is over {MAX_TERMS_BYTES // 1024} KiB, which no tariff's terms need")
+    return read_config(path, TariffTerms)

@@ -28,6 +28,7 @@ from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.openadr.follower import follow_network_operator
 from lowmere.replica.outside_copy import restore_if_rolled_back
+from lowmere.replica.prices.fetcher import fetch_prices
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.runtime.logs import log_to_stderr
@@ -58,7 +59,7 @@ async def serve_on_wall_clock(config: ReplicaConfig) -> None:
     """The body of the API's process."""
     with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    await Api(config, WallClock()).run(follow_network_operator)
+    await Api(config, WallClock()).run(fetch_prices, follow_network_operator)
 
 
 async def sign_on_wall_clock(config: ReplicaConfig) -> None:

@@ -30,6 +30,7 @@ WORKING = (
     *(layout.ROOT + name for name in ("digest/", "gap", "log/", "members/", "notice", "owners/", "workers/")),
     *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),
     layout.ROOT + "openadr/",
+    layout.FETCH_ERRORS,
 )
 # These are many, and written only once. So they can be read a page at a time, long after the rest, and
 # still as they were then; etcd itself forgets a revision within 30 s.

@@ -1,7 +1,7 @@
 """What the operator puts in the store: settings, rosters, tariffs, caps and the replica list."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -11,10 +11,11 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.price_book import PriceBook, TariffTerms
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Put, RevisionIs, unchanged, value_of
+from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 
@@ -41,7 +42,7 @@ class FeederConfig:
     edition: tuple[int, int]  # changes when the settings or the roster do
     settings: Settings
     roster: bytes  # left encoded, since it is large and seldom changes
-    tariff: list[Prices]
+    tariffs: PriceBook
     caps: tuple[TemporaryCap, ...]
     gap: RecoveryMarker
 
@@ -69,9 +70,12 @@ async def found(client: Client, bootstrap: Bootstrap) -> None:
     await client.txn(unfounded, [Put(key, encode(value)) for key, value in last.items()])
 
 
-async def put_tariff(client: Client, days: Sequence[Prices]) -> None:
-    """Stores prices. Each block lies within one UTC day, and replaces that day's prices."""
-    puts = [Put(layout.tariff(day.first // DAY), encode(day)) for day in days]
+async def put_tariff(
+    client: Client, days: Sequence[Prices], terms: Mapping[str, TariffTerms] | None = None
+) -> None:
+    """Stores prices and terms. Each block lies within one UTC day, and replaces its tariff's for that day."""
+    puts = [Put(layout.tariff(day.first // DAY, day.tariff_id), encode(day)) for day in days]
+    puts += [Put(layout.tariff_terms(tariff_id), encode(each)) for tariff_id, each in (terms or {}).items()]
     for start in range(0, len(puts), _DAYS_PER_WRITE):
         await client.txn((), puts[start : start + _DAYS_PER_WRITE], deadline_s=_WRITE_DEADLINE_S)
 
@@ -87,13 +91,13 @@ async def read_feeder_config(
 ) -> FeederConfig:
     """What is needed to open a feeder's round at `interval`, all as of one revision."""
     keys = layout.FeederKeys(feeder_id)
-    gets = [Get(layout.SETTINGS), Get(keys.roster), _tariff_days(interval), Get(keys.caps), Get(layout.GAP)]
-    (settings,), (roster,), tariff, caps, gap = (await client.txn((), gets, deadline_s=deadline_s)).items
+    gets = [Get(keys.roster), Get(keys.caps), Get(layout.GAP), *_book_reads(_round_days(interval))]
+    (roster,), caps, gap, (settings,), *tariffs = (await client.txn((), gets, deadline_s=deadline_s)).items
     return FeederConfig(
         (settings.revision, roster.revision),
         decode(settings.value, Settings),
         roster.value,
-        [decode(day.value, Prices) for day in tariff],
+        _book_in([settings], *tariffs),
         value_of(caps, tuple[TemporaryCap, ...], ()),
         marker_in(gap),
     )
@@ -101,16 +105,36 @@ async def read_feeder_config(
 
 async def read_prices_and_caps(
     client: Client, feeder_id: str, interval: int, deadline_s: float
-) -> tuple[list[Prices], tuple[TemporaryCap, ...]]:
-    """The tariff and the temporary caps that make a feeder's `RoundInputs` from `interval`."""
-    gets = [_tariff_days(interval), Get(layout.FeederKeys(feeder_id).caps)]
-    tariff, caps = (await client.txn((), gets, deadline_s=deadline_s)).items
-    return [decode(day.value, Prices) for day in tariff], value_of(caps, tuple[TemporaryCap, ...], ())
+) -> tuple[PriceBook, tuple[TemporaryCap, ...]]:
+    """The tariffs and the temporary caps that make a feeder's `RoundInputs` from `interval`."""
+    gets = [Get(layout.FeederKeys(feeder_id).caps), *_book_reads(_round_days(interval))]
+    caps, *book = (await client.txn((), gets, deadline_s=deadline_s)).items
+    return _book_in(*book), value_of(caps, tuple[TemporaryCap, ...], ())
 
 
-def _tariff_days(interval: int) -> Get:
-    first, last = (interval - PRICE_HISTORY) // DAY, (interval + 2 * HORIZON) // DAY
-    return Get(layout.tariff(first), layout.tariff(last + 1))
+async def read_price_book(client: Client, days: range) -> PriceBook:
+    """Every tariff's terms, and its prices on these UTC days."""
+    return _book_in(*await client.read(*_book_reads(days)))
+
+
+def terms_in(items: Sequence[Item]) -> dict[str, TariffTerms]:
+    """The terms that were read from under `layout.TARIFF_TERMS`, by tariff_id."""
+    return {item.key.removeprefix(layout.TARIFF_TERMS): decode(item.value, TariffTerms) for item in items}
+
+
+def _round_days(interval: int) -> range:
+    return range((interval - PRICE_HISTORY) // DAY, (interval + 2 * HORIZON) // DAY + 1)
+
+
+def _book_reads(days: range) -> list[Get]:
+    prices = Get(layout.tariff(days.start), layout.tariff(days.stop))
+    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS)]
+
+
+def _book_in(settings: list[Item], days: list[Item], terms: list[Item]) -> PriceBook:
+    ours = value_of(settings, Settings, Settings(0))
+    blocks = [decode(day.value, Prices) for day in days]
+    return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency)
 
 
 async def exchange_replica_list(

@@ -8,7 +8,10 @@ claims/F/FARM         KeyClaim: the proof that its key in the register is its ow
 disputes/REPLICA      after a theft, the claims that it knows not to be their farms' latest
 meters/F              the meters at its head, and who may speak for each
 caps/F                its temporary caps
-tariff/DAY            Prices
+tariff/DAY            Prices of the main tariff
+tariff/DAY/ID         those of another tariff, or of a market
+tariff-terms/ID       TariffTerms: its repeating rates, and any market that it follows
+fetch-errors/MARKET   why its prices could not be fetched; for show, and can be lost
 orders/F              Overrides: what the operator has told its owner to do
 resumed/F             empty; its revision is that of the last `resume`, which a late `to-share` must not undo
 operators             who may use the API
@@ -42,6 +45,8 @@ versions/F/9-HASH     many old ones of those, in place of their own keys
 
 from urllib.parse import quote, unquote
 
+from lowmere.core.grid.site import MAIN_TARIFF
+
 ROOT = "/lowmere/"
 SETTINGS = ROOT + "settings"
 FEEDERS = ROOT + "feeders"
@@ -70,14 +75,21 @@ EVIDENCE = ROOT + "evidence/"
 DRAWS = ROOT + "draws/"
 VERSIONS = ROOT + "versions/"
 TARIFF = ROOT + "tariff/"
+TARIFF_TERMS = ROOT + "tariff-terms/"
+FETCH_ERRORS = ROOT + "fetch-errors/"
 CAPS = ROOT + "caps/"
 LAST = 10**10 - 1  # No number in a key is higher.
 _PACKS = "/9-"  # after every version, and before LAST, so that a read of all versions finds these too
 
 
-def tariff(day: int) -> str:
+def tariff(day: int, tariff_id: str = MAIN_TARIFF) -> str:
     """The key of one UTC day's prices. Days count from the Unix epoch."""
-    return f"{TARIFF}{day:010}"
+    return f"{TARIFF}{day:010}" + ("" if tariff_id == MAIN_TARIFF else "/" + quote(tariff_id, safe=""))
+
+
+def tariff_terms(tariff_id: str) -> str:
+    """The key of a tariff's terms."""
+    return TARIFF_TERMS + tariff_id
 
 
 def feeder_of(key: str) -> str:

@@ -40,7 +40,7 @@ from lowmere.store.versions import digests_in
 NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
 # promised and what has been stopped: none of that is safe to forget.
-TURNED_BACK = (layout.TARIFF, layout.CAPS)
+TURNED_BACK = (layout.TARIFF, layout.TARIFF_TERMS, layout.CAPS)
 BATCH_KEYS, BATCH_BYTES = 1000, 2 * 2**20
 TRIES = 10  # enough to outlast an election
 

@@ -18,6 +18,7 @@ MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
 RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
+MAIN_TARIFF = "main"  # the tariff_id of a site that names none
 ONE_METER_NOTE = "one meter alone can only lower the grants, so the feeder keeps the live sum's reserves"
 
 # The operator's settings for a feeder's cap check: their ranges, and where it is not `Feeder`'s, the default.
@@ -56,6 +57,7 @@ class Site(msgspec.Struct, frozen=True):
     # backs the farm up. See journal/connection-and-backup.md.
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
     installed: bool = True  # False: it draws from the feeder, but has no controller yet
+    tariff_id: str = MAIN_TARIFF
 
     @property
     def connection_kw(self) -> tuple[float, float]:
@@ -87,8 +89,8 @@ def stricter_of(listed: Site, installed: Site) -> Site:
 
 
 def is_refitted(was: Site, now: Site) -> bool:
-    """Whether anything but the share differs."""
-    return msgspec.structs.replace(now, share_kw=was.share_kw) != was
+    """Whether anything but the share and the tariff differs."""
+    return msgspec.structs.replace(now, tariff_id=was.tariff_id, share_kw=was.share_kw) != was
 
 
 def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
@@ -156,6 +158,14 @@ class Feeder(msgspec.Struct, frozen=True):
     def installed_sites(self) -> tuple[Site, ...]:
         """The sites that have a controller, and so take part in rounds."""
         return tuple(site for site in self.sites if site.installed)
+
+    @property
+    def farms_by_tariff(self) -> dict[str, int]:
+        """For each tariff that a site is on, how many of its sites are installed."""
+        counts: dict[str, int] = {}
+        for site in self.sites:
+            counts[site.tariff_id] = counts.get(site.tariff_id, 0) + site.installed
+        return counts
 
     @property
     def uninstalled_kw(self) -> float:

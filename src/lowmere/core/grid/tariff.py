@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY
 
 HORIZON = DAY  # intervals that a check looks ahead
@@ -14,8 +15,19 @@ PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to tr
 PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
 
 
+class TariffPrices(msgspec.Struct, frozen=True):
+    """One tariff's part of a round's inputs. The fields are as in `RoundInputs`."""
+
+    import_price: bytes = b""
+    export_price: bytes = b""
+    repeating: RepeatingTariff | None = None
+
+
 class RoundInputs(msgspec.Struct, frozen=True):
-    """A round's inputs: prices per kWh and caps in kW, by interval."""
+    """A round's inputs: prices per kWh and caps in kW, by interval.
+
+    A farm gets its own tariff's prices. The owner has the main tariff's in their place, and `other_tariffs`.
+    """
 
     now: int  # the round's first interval
     first: int  # the interval of the first price
@@ -24,6 +36,26 @@ class RoundInputs(msgspec.Struct, frozen=True):
     nominal_cap_kw: float
     cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
     later_caps: tuple[tuple[int, float], ...] = ()  # the start and kW of each beyond those, to LATER_HORIZON
+    timezone: str = "UTC"  # the co-op's
+    currency: str = ""  # of the prices, such as EUR; empty if the operator has not said
+    repeating: RepeatingTariff | None = None  # which prices every interval that has no price above
+    reference_price: float = 0.0  # see the function of that name
+    other_tariffs: tuple[tuple[frozenset[str], TariffPrices], ...] = ()  # each with the farms that are on it
+
+    def priced_by(self, tariff: TariffPrices) -> "RoundInputs":
+        """These inputs with that tariff's prices, and no other's."""
+        return msgspec.structs.replace(self, **msgspec.structs.asdict(tariff), other_tariffs=())
+
+    def without_prices(self) -> "RoundInputs":
+        """The part of these inputs that is the same for farms on every tariff."""
+        return self.priced_by(TariffPrices())
+
+    def for_farm(self, site_id: str) -> "RoundInputs":
+        """The owner's inputs, as this farm gets them."""
+        for site_ids, tariff in self.other_tariffs:
+            if site_id in site_ids:
+                return self.priced_by(tariff)
+        return msgspec.structs.replace(self, other_tariffs=())
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:
@@ -34,7 +66,8 @@ def caps_kw(outlook: RoundInputs) -> Floats:
 def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
     """Import and export prices for `count` intervals from `first`, or None if none is known.
 
-    An unknown price is the last known one at that time of day, or failing that the mean of all.
+    An unknown price is the repeating tariff's. With none, it is the last known one at that time of day, or
+    failing that the mean of all.
     """
     found = outlook and _prices(outlook, first, count)
     return (found[0].copy(), found[1].copy()) if found else None
@@ -45,15 +78,27 @@ def _prices(outlook: RoundInputs, first: int, count: int) -> tuple[Floats, Float
     given = min(len(outlook.import_price), len(outlook.export_price))
     bought, sold = unpack(outlook.import_price[:given]), unpack(outlook.export_price[:given])
     known = np.flatnonzero(np.isfinite(bought) & np.isfinite(sold))
+    wanted = first - outlook.first + np.arange(count)
+    if outlook.repeating:
+        rows, exact = outlook.repeating.prices(first, count), np.isin(wanted, known)
+        rows[:, exact] = bought[wanted[exact]], sold[wanted[exact]]
+        return rows[0], rows[1]
     if not len(known):
         return None
     latest = np.full(DAY, -1)
     np.maximum.at(latest, known % DAY, known)
-    wanted = first - outlook.first + np.arange(count)
     exact = known[np.minimum(np.searchsorted(known, wanted), len(known) - 1)] == wanted
     source = np.where(exact, wanted, latest[wanted % DAY])
     # Index -1 is the mean, which is appended for this.
     return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
+
+
+def reference_price(outlook: RoundInputs | None, import_price: Floats) -> float:
+    """The price per kWh of which congestion prices are parts, for a farm with this day's `import_price`.
+
+    Where a feeder's farms have several tariffs the owner states one, so a bid is the same money on each.
+    """
+    return (outlook.reference_price if outlook else 0.0) or float(np.abs(import_price).mean())
 
 
 class UsualPrices:
@@ -77,7 +122,7 @@ class UsualPrices:
 
     def after(self, outlook: RoundInputs) -> RoundInputs:
         """The last outlook heard with one more day of the usual prices, which `prices` then repeats."""
-        if not self._sums[2].all():
+        if outlook.repeating or not self._sums[2].all():
             return outlook
         bought, sold = np.roll(self._sums[:2] / self._sums[2], -_end(outlook), axis=1)
         known = 4 * (_end(outlook) - outlook.first)

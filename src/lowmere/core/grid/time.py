@@ -1,11 +1,13 @@
-"""Intervals, rounds and the allowed clock skew. Unlike `lowmere.runtime.clock`, this never reads the time."""
+"""Intervals, rounds, local time and the allowed clock skew. Nothing here reads a clock."""
 
 from datetime import UTC, datetime
 from typing import NamedTuple
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 INTERVAL_S = 900
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
+_LAST_INTERVAL = 2**28  # in the year 9625
 
 
 class Timetable(NamedTuple):
@@ -38,3 +40,23 @@ class Timetable(NamedTuple):
 def time_at(interval: int) -> datetime:
     """The start of an interval, in UTC. Intervals count from the Unix epoch."""
     return datetime.fromtimestamp(interval * INTERVAL_S, UTC)
+
+
+def checked_timezone(name: str) -> str:
+    """The name, if it is a time zone's in the IANA database; else ValueError."""
+    try:
+        if name not in ("localtime", "posixrules"):  # These differ from one machine to the next.
+            return ZoneInfo(name).key
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        pass
+    raise ValueError(f"found {name[:80]!r}; expected a time zone such as Europe/Dublin or UTC")
+
+
+def local_time(unix_s: float, timezone: str) -> datetime:
+    """What a clock in that time zone shows at this time."""
+    return datetime.fromtimestamp(unix_s, ZoneInfo(timezone))
+
+
+def local_time_at(interval: int, timezone: str) -> datetime:
+    """The start of an interval in that time zone. One that no `datetime` can hold counts as the nearest."""
+    return local_time(min(max(interval, 0), _LAST_INTERVAL) * INTERVAL_S, timezone)

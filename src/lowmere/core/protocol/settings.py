@@ -5,13 +5,16 @@ from typing import Annotated, ClassVar
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack, unpack
-from lowmere.core.grid.site import DAY
-from lowmere.core.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs
+from lowmere.core.grid.site import DAY, MAIN_TARIFF
+from lowmere.core.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs, TariffPrices
 from lowmere.core.grid.time import Timetable
 
+MAX_CURRENCY = 20  # characters
 Seconds = Annotated[float, Meta(gt=0)]
+Currency = Annotated[str, Meta(max_length=MAX_CURRENCY)]
 
 
 class Timings(Struct, frozen=True):
@@ -44,12 +47,16 @@ class Timings(Struct, frozen=True):
 class Settings(Struct, frozen=True):
     """The whole cluster's settings."""
 
+    FORMAT: ClassVar[int] = 2
+
     epoch_s: float  # when round 1 starts, on the feeder's clock
     round_s: Seconds = 3600.0
     rule: str = "default"
     timings: Timings = Timings()
     log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
     evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # and its evidence
+    timezone: str = "UTC"  # the co-op's, by its IANA name
+    currency: Currency = ""  # of prices and battery wear; empty if the operator has not said
 
     @property
     def timetable(self) -> Timetable:
@@ -68,10 +75,13 @@ class Settings(Struct, frozen=True):
 class Prices(Struct, frozen=True):
     """Consecutive intervals' prices per kWh, as float32. Nobody acts on them before `announced`."""
 
+    FORMAT: ClassVar[int] = 2
+
     first: int
     import_price: bytes
     export_price: bytes
     announced: int
+    tariff_id: str = MAIN_TARIFF  # or the name of a market: see `DayAhead.market`
 
     @property
     def rows(self) -> Floats:
@@ -84,7 +94,27 @@ class Prices(Struct, frozen=True):
         for block in *others, self:
             span = rows[:, block.first % DAY :][:, : block.rows.shape[1]]
             span[:] = np.where(np.isnan(block.rows), span, block.rows)
-        return Prices(self.first - self.first % DAY, pack(rows[0]), pack(rows[1]), self.announced)
+        midnight = self.first - self.first % DAY
+        return replace(self, first=midnight, import_price=pack(rows[0]), export_price=pack(rows[1]))
+
+
+def known_prices(blocks: Iterable[Prices], first: int, count: int, known_at: int) -> Floats:
+    """Import and export prices, in two rows; NaN where none is announced. Later blocks override earlier."""
+    rows = np.full((2, count), np.nan)
+    for block in blocks:
+        start, length = block.first - first, len(block.import_price) // 4
+        if block.announced <= known_at and -length < start < count:
+            columns, values = start + np.arange(length), block.rows
+            wanted = (columns >= 0) & (columns < count) & np.isfinite(values[0])
+            rows[:, columns[wanted]] = values[:, wanted]
+    return rows
+
+
+def round_prices(blocks: Iterable[Prices], now: int, known_at: int) -> TariffPrices:
+    """Those of a tariff's prices that go into the outlook from interval `now`."""
+    bought, sold = known_prices(blocks, now - PRICE_HISTORY, PRICE_HISTORY + 2 * HORIZON, known_at)
+    known = int(np.flatnonzero(np.isfinite(bought)).max(initial=-1)) + 1
+    return TariffPrices(pack(bought[:known]), pack(sold[:known]))
 
 
 class TemporaryCap(Struct, frozen=True, omit_defaults=True):
@@ -109,16 +139,7 @@ def outlook_at(
 ) -> RoundInputs:
     """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
     first, known_at = now - PRICE_HISTORY, max(now, known_at)
-    prices = np.full((2, PRICE_HISTORY + 2 * HORIZON), np.nan, "<f4")
-    for block in tariff:
-        values = np.stack(
-            [np.frombuffer(block.import_price, "<f4"), np.frombuffer(block.export_price, "<f4")]
-        )
-        columns = block.first - first + np.arange(values.shape[1])
-        wanted = (columns >= 0) & (columns < prices.shape[1]) & (block.announced <= known_at)
-        prices[:, columns[wanted]] = values[:, wanted]
-    known = int(np.flatnonzero(np.isfinite(prices[0])).max(initial=-1)) + 1
-
+    prices = round_prices(tariff, now, known_at)
     intervals = now + np.arange(HORIZON)
     temporary, announced = np.full(HORIZON, np.inf), [cap for cap in caps if cap.announced <= known_at]
     beyond = (cap for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON)
@@ -130,8 +151,8 @@ def outlook_at(
     return RoundInputs(
         now,
         first,
-        prices[0, :known].tobytes(),
-        prices[1, :known].tobytes(),
+        prices.import_price,
+        prices.export_price,
         cap_kw,
         coming_kw.tobytes(),
         later,

@@ -19,8 +19,9 @@ MAX_GROWTH = 2.0  # how many times the installed battery or connection a farm le
 
 
 def outlook_digest(outlook: RoundInputs) -> bytes:
-    """The SHA-256 of the time, the caps and the prices that a check is about."""
-    return hashlib.sha256(encode(replace(outlook, nominal_cap_kw=float(outlook.nominal_cap_kw)))).digest()
+    """The SHA-256 of the time and the caps that a check is about. It is the same on every tariff."""
+    common = replace(outlook.without_prices(), nominal_cap_kw=float(outlook.nominal_cap_kw))
+    return hashlib.sha256(encode(common)).digest()
 
 
 def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:

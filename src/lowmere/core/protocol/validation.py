@@ -10,13 +10,14 @@ import numpy as np
 
 from lowmere.core.grid.site import DAY, MAX_AMOUNT
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
-from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.grid.time import INTERVAL_S, Timetable, checked_timezone
 from lowmere.core.limits.bids import NO_SALE, PRICES
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, FALLBACK_LIFE, OPEN
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.messages import Check, Open
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.settings import MAX_CURRENCY
 from lowmere.learning.update import PARAMETERS
 
 MAX_INTERVAL = 2**31
@@ -39,6 +40,12 @@ def validate_outlook(outlook: RoundInputs) -> None:
             )
     _require_between("outlook.nominal_cap_kw", outlook.nominal_cap_kw, 0, math.nextafter(2.0**127, 0))
     _require_row("outlook.cap_kw", outlook.cap_kw, -MAX_FLOAT32, MAX_FLOAT32, HORIZON)
+    _require_between("outlook.reference_price", outlook.reference_price, 0, MAX_FLOAT32)
+    _require_between("len(outlook.currency)", len(outlook.currency), 0, MAX_CURRENCY)
+    try:
+        checked_timezone(outlook.timezone)
+    except ValueError as error:
+        raise Malformed(f"`outlook.timezone`: {error}") from None
 
 
 def validate_check(check: Check) -> None:

@@ -224,7 +224,7 @@ class FarmHistory:
                 self._upload(got.round).rejected += 1
             case Open():
                 rounds[got.round].openings.add(
-                    (got.base_version, hashlib.sha256(encode(got.outlook)).digest())
+                    (got.base_version, hashlib.sha256(encode(got.outlook.without_prices())).digest())
                 )
                 self._sealed = max(self._sealed, got.round if got.seconds_left is None else 0)
             case Check():

@@ -29,7 +29,12 @@ from lowmere.lab.cluster.local import LocalCluster
 from lowmere.lab.cluster.lockstep import Lockstep, Patience
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.run.folder import LOGS, RunFolder
-from lowmere.lab.run.scenario import announced_in_mid_round, first_interval_of, tariff_days, temporary_caps
+from lowmere.lab.run.scenario import (
+    announced_in_mid_round,
+    first_interval_of,
+    price_book,
+    temporary_caps,
+)
 from lowmere.lab.run.store_records import last_change_revision, last_look, read_operations
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
@@ -149,7 +154,8 @@ class Runner:
         return self._pace is not None or self._is_up
 
     async def _announce(self, client: Client) -> None:
-        await put_tariff(client, tariff_days(self._fleet))
+        book = price_book(self._fleet)
+        await put_tariff(client, book.days, book.terms)
         for feeder_id in self._decided:
             await put_caps(client, feeder_id, temporary_caps(self._fleet, feeder_id))
 

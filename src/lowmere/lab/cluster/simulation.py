@@ -135,7 +135,13 @@ class Simulation:
         self._keys = CoopKeys.create()
         self._run_id = secrets.randbits(32)
         operator, self._token = new_operator("simulation", "operator")
-        settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule, timings=self.timings)
+        settings = Settings(
+            first_interval_of(fleet, 1) * INTERVAL_S,
+            rule=options.rule,
+            timings=self.timings,
+            timezone=fleet.timezone,
+            currency=fleet.currency,
+        )
         feeders = tuple(map(with_noise_floor, fleet.feeders))
         self._bootstrap = Bootstrap(settings, feeders, (operator,), meters=meter_ids(fleet))
         self._runner: Runner | None = None

@@ -10,14 +10,17 @@ from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.plausibility import Doubt, find_wrong_unit, load_doubts
-from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
+from lowmere.core.grid.plausibility import USUAL_PRICE, Doubt, load_doubts
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAIN_TARIFF, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
+from lowmere.core.grid.time import checked_timezone
 from lowmere.core.protocol.codec import encode
-from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
+from lowmere.lab.fleet.tariffs import Tariff, read_tariffs, terms_files
+from lowmere.lab.fleet.traces import read_span, read_traces, write_traces
 from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,
@@ -30,13 +33,17 @@ from lowmere.provision.rosters import (
     known_feeder,
     read_rosters,
 )
-from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
+from lowmere.provision.tariff_file import TARIFF_COLUMNS
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.config import read_config, write_config
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, bad_cell, time_of
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
+LATER_FIELDS = [
+    ("tariff_id", MAIN_TARIFF)
+]  # that rosters have gained since run format 2, with their defaults
 MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 
 
@@ -50,6 +57,18 @@ class CapChange(Struct, frozen=True):
     announced: int
 
 
+class FleetSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """A fleet folder's fleet.toml, which may be left out."""
+
+    timezone: str = "UTC"  # by whose clock the farms work
+
+    def __post_init__(self) -> None:
+        try:
+            checked_timezone(self.timezone)
+        except ValueError as error:
+            raise ValueError(f"`timezone`: {error}") from None
+
+
 @dataclass(frozen=True, eq=False)
 class Fleet:
     """The feeders, sites, traces, prices and temporary caps that a simulation or a study runs on."""
@@ -59,11 +78,13 @@ class Fleet:
     first_interval: int
     demand_kw: Floats  # site x interval, NaN where missing
     solar_kw: Floats
-    import_price: Floats  # From first_interval to the end of the traces or beyond.
+    import_price: Floats  # Of sites with no entry in `tariffs`: see `Tariff`.
     export_price: Floats
     caps: tuple[CapChange, ...] = ()
     folder: Path | None = None  # that it was read from
     currency: str = ""  # of the prices, such as EUR; empty if the tariff doesn't say
+    timezone: str = "UTC"
+    tariffs: Mapping[str, Tariff] = dataclasses.field(default_factory=dict)  # by tariff_id
 
     @property
     def rounds(self) -> int:
@@ -73,10 +94,29 @@ class Fleet:
     def sha256(self) -> str:
         """A digest of all that a run's results depend on."""
         rosters = self.feeders, self.site_ids, self.first_interval, self.caps
-        digest = hashlib.sha256(encode(rosters))
+        digest = hashlib.sha256(encode(_without_unused_fields(to_builtins(rosters))))
         for values in self.demand_kw, self.solar_kw, self.import_price, self.export_price:
             digest.update(np.ascontiguousarray(values).data)
+        for tariff_id, (bought, sold, terms) in sorted(self.tariffs.items()):
+            digest.update(encode((tariff_id, bought.tobytes(), sold.tobytes(), terms)))
+        digest.update(b"" if self.timezone == "UTC" else self.timezone.encode())
         return digest.hexdigest()
+
+    def tariff(self, tariff_id: str) -> Tariff:
+        """The prices of the sites that have this tariff_id."""
+        return self.tariffs.get(tariff_id) or Tariff(self.import_price, self.export_price)
+
+    @property
+    def tariff_ids(self) -> list[str]:
+        """The tariffs that its sites are on."""
+        return _tariff_ids(self.feeders)
+
+    def prices(self, columns: slice | NDArray[np.int64]) -> tuple[Floats, Floats]:
+        """Each site's import prices and export prices, at these columns of the traces: site x interval."""
+        tariffs = [self.tariff(self.site(site_id).tariff_id) for site_id in self.site_ids]
+        return np.array([each.import_price[columns] for each in tariffs]), np.array(
+            [each.export_price[columns] for each in tariffs]
+        )
 
     def money(self, amount: float) -> str:
         """The amount as text, in whole units of the tariff's currency."""
@@ -119,13 +159,37 @@ def read_fleet(path: Path | str) -> Fleet:
         problem = f"the traces end after {len(span)} intervals, short of 7 days' history and one hour to run"
         raise bad_cell(folder / "traces.parquet", last.row, "time", problem)
     # The tariff comes first: it catches a stray time that would make the traces' arrays enormous.
-    prices, currency = _read_tariff(folder / "tariff.csv", first, last)
+    tariffs, currency = read_tariffs(folder, _tariff_ids(feeders), first, last)
+    prices = (tariffs.get(MAIN_TARIFF) or next(iter(tariffs.values())))[:2]
+    others = {name: each for name, each in tariffs.items() if name != MAIN_TARIFF or each.terms}
     demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
     caps = tuple(change for change in changes if change.feeder_id in in_use)
     fleet = Fleet(
         feeders, site_ids, span.start, demand_kw, solar_kw, *prices, caps, folder.resolve(), currency
     )
-    return with_connections(fleet)
+    return with_connections(dataclasses.replace(fleet, timezone=_timezone(folder, tariffs), tariffs=others))
+
+
+def _tariff_ids(feeders: Iterable[Feeder]) -> list[str]:
+    return sorted({site.tariff_id for feeder in feeders for site in feeder.sites})
+
+
+def _timezone(folder: Path, tariffs: Mapping[str, Tariff]) -> str:
+    """The time zone in fleet.toml, or else that of a repeating tariff, or else UTC."""
+    if (folder / "fleet.toml").exists():
+        return read_config(folder / "fleet.toml", FleetSettings).timezone
+    return next((each.terms.timezone for each in tariffs.values() if each.terms), "UTC")
+
+
+def _without_unused_fields(value: object) -> object:
+    """Rosters as builtins, less LATER_FIELDS. So a fleet keeps the digest that its earlier runs recorded."""
+    if isinstance(value, dict):
+        return {
+            key: _without_unused_fields(each)
+            for key, each in value.items()
+            if (key, each) not in LATER_FIELDS
+        }
+    return list(map(_without_unused_fields, value)) if isinstance(value, list | tuple) else value
 
 
 def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
@@ -133,7 +197,9 @@ def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
     review = InputReview()
     demand_kw, solar_kw = _peaks_kw(fleet)
     peaks_kw = dict(zip(fleet.site_ids, np.maximum(demand_kw, solar_kw).tolist(), strict=True))
-    usual_price = review.tariff(folder / "tariff.csv")
+    usual_price = review.tariff(folder / "tariff.csv") if (folder / "tariff.csv").exists() else USUAL_PRICE
+    for path in terms_files(folder).values():
+        review.terms(path, usual_price)
     for feeder in fleet.feeders:
         # Medians, so that a few wild readings don't count.
         rows = (fleet.demand_kw[fleet.row(site.site_id)] for site in feeder.sites)
@@ -202,14 +268,13 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     _write_csv(folder / "feeders.csv", columns, feeders)
     _write_csv(
         folder / "sites.csv",
-        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED),
+        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, "tariff_id"),
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
-    times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
-    prices = zip(times, fleet.import_price, fleet.export_price, strict=True)
-    _write_csv(
-        folder / "tariff.csv", (*TARIFF_COLUMNS, "currency"), ((*row, fleet.currency) for row in prices)
-    )
+    _write_tariffs(fleet, folder)
+    (folder / "fleet.toml").unlink(missing_ok=True)
+    if fleet.timezone != _timezone(folder, fleet.tariffs):
+        write_config(folder / "fleet.toml", FleetSettings(fleet.timezone))
     if fleet.caps:
         _write_csv(folder / "caps.csv", CAP_COLUMNS, map(_cap_cells, fleet.caps))
     else:
@@ -243,34 +308,34 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
     return changes
 
 
-def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Floats], str]:
-    """The import and export prices from `first` on, and their currency."""
-    found = read_tariff(path)
-    prices, usual_price = {row.interval: row for row in found.by_interval()}, found.usual_price
-    end = first.interval
-    while end in prices:
-        end += 1
-    if end <= last.interval:
-        problem = (
-            f"there is no row for {time_of(end)}, but traces.parquet runs from {time_of(first.interval)} "
-            f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row}). "
-            "Rows must be 15, 30 or 60 minutes apart, even where the price doesn't change."
-        )
-        raise bad_cell(path, prices[end - 1].row + 1 if end - 1 in prices else 2, "time", problem)
-    rows = [prices[each] for each in range(first.interval, end)]
-    if wrong := find_wrong_unit(rows, usual_price, "say what is usual in a column usual_price"):
-        raise bad_cell(path, *wrong)
-    return (
-        np.array([row.import_price for row in rows]),
-        np.array([row.export_price for row in rows]),
-    ), found.currency
+def _write_tariffs(fleet: Fleet, folder: Path) -> None:
+    for path in terms_files(folder).values():
+        path.unlink()
+    columns = (*TARIFF_COLUMNS, "currency", *["tariff_id"] * (fleet.tariff_ids != [MAIN_TARIFF]))
+    rows = []
+    for tariff_id in fleet.tariff_ids:
+        bought, sold, terms = fleet.tariff(tariff_id)
+        if terms:
+            write_config(folder / f"tariff-{tariff_id}.toml", terms)
+            continue
+        for interval, prices in enumerate(zip(bought, sold, strict=True), fleet.first_interval):
+            rows.append((time_of(interval), *prices, fleet.currency, tariff_id)[: len(columns)])
+    _write_csv(folder / "tariff.csv", columns, rows)
 
 
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
     site = fleet.site(site_id)
     battery = site.battery.kwh, site.battery.kw, site.battery.efficiency, site.battery.wear_per_kwh
     limits = site.import_kw, site.export_kw, site.backup_kwh
-    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery, *limits, int(site.installed)
+    return (
+        site_id,
+        fleet.feeder_of(site_id).feeder_id,
+        site.share_kw,
+        *battery,
+        *limits,
+        int(site.installed),
+        site.tariff_id,
+    )
 
 
 def _cap_cells(cap: CapChange) -> tuple[object, ...]:

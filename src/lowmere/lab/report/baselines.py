@@ -59,14 +59,15 @@ def _dispatch(accounts: Accounting, ceiling_kw: Floats, import_kw: Floats) -> Fl
     fleet, battery_kw = accounts.fleet, np.zeros(accounts.load_kw.shape)
     batteries, stored_kwh = accounts.batteries.copy(), accounts.batteries[:, 0] / 2 - accounts.backup_kwh
     batteries[:, 0] -= accounts.backup_kwh
+    priced = min(len(fleet.tariff(each).import_price) for each in fleet.tariff_ids)
     for now in range(0, accounts.intervals, REPLAN):
         ahead, span = np.arange(AHEAD), slice(now, now + REPLAN)
         usual_kw = accounts.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
         priced_until = ((fleet.first_interval + HISTORY + now + NOTICE) // DAY + 1) * DAY
-        unknown = min(priced_until - fleet.first_interval, len(fleet.import_price))
+        unknown = min(priced_until - fleet.first_interval, priced)
         # A price that is not known yet is the last known one at that time of day.
         times = np.minimum(HISTORY + now + ahead, unknown - DAY + (HISTORY + now + ahead - unknown) % DAY)
-        forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
+        forecast = usual_kw[:, ahead % DAY], *fleet.prices(times)
         ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
         readings_kw = np.where(accounts.metered[:, span], accounts.load_kw[:, span], np.nan)
         battery_kw[:, span] = follow(*forecast, ceilings_kw, import_kw, readings_kw, batteries, stored_kwh)

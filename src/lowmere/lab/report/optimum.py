@@ -8,6 +8,7 @@ against it is never flattered. HiGHS finds the tolls on a feeder whose batteries
 large ones. Where a feeder has no more batteries than pools, the bound is the exact optimum.
 """
 
+import math
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from os import cpu_count
@@ -58,11 +59,11 @@ def _feeder_optimum(
         headroom_kw = np.maximum(headroom_kw, added_kw)
         solved = pooled(headroom_kw)
     toll, saving = solved or np.zeros((2, len(headroom_kw)))  # No tolls at all still give a bound.
-    prices = accounts.import_price[span] + toll, accounts.export_price[span] + toll
     no_ceiling = np.full(len(toll), np.inf)
     bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
     for row, floor_kwh in zip(rows, _floors_kwh(accounts, rows, ends_kwh), strict=True):
         battery = accounts.batteries[row] - [floor_kwh, 0, 0, 0]
+        prices = accounts.import_price[row, span] + toll, accounts.export_price[row, span] + toll
         limits_kw = no_ceiling, accounts.import_kw[row]
         bound += plan(accounts.load_kw[row, span], *prices, *limits_kw, battery, *ends_kwh[row] - floor_kwh)[
             0
@@ -77,9 +78,15 @@ def _floors_kwh(accounts: Accounting, rows: NDArray[np.int64], ends_kwh: Floats)
 
 
 def _pools(accounts: Accounting, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
-    """Like with like: by how many hours of its own farm's imports a battery holds."""
+    """Like with like: by tariff, and then by how many hours of its own farm's imports a battery holds."""
     hours = accounts.batteries[rows, 0] / (accounts.load_kw[rows].clip(min=0).mean(1) + 1e-9)
-    return np.array_split(rows[hours.argsort()], min(pools, len(rows)))
+    rows = rows[hours.argsort()]
+    by_tariff = (rows[accounts.tariff_ids[rows] == each] for each in np.unique(accounts.tariff_ids[rows]))
+    return [
+        pool
+        for alike in by_tariff
+        for pool in np.array_split(alike, min(math.ceil(pools * len(alike) / len(rows)), len(alike)))
+    ]
 
 
 def _pooled(
@@ -109,7 +116,8 @@ def _add_pool(
     """
     load_kw, (kwh, kw, efficiencies, wears) = accounts.load_kw[rows, span], accounts.batteries[rows].T
     efficiency, wear = np.average(efficiencies, weights=kwh), np.average(wears, weights=kwh)
-    bought, sold, steps = accounts.import_price[span], accounts.export_price[span], load_kw.shape[1]
+    bought, sold = accounts.import_price[rows[0], span], accounts.export_price[rows[0], span]
+    steps = load_kw.shape[1]
     room_kw = (accounts.import_kw[rows, None] - load_kw).clip(0, kw[:, None]).sum(0)
     surplus_kw, load_kw = (-load_kw).clip(0, kw[:, None]).sum(0), load_kw.clip(0, kw[:, None]).sum(0)
     first_kwh, last_kwh = ends_kwh[rows].sum(0)

@@ -61,7 +61,14 @@ def follow(usual_kw, import_price, export_price, ceiling_kw, import_kw, readings
         _, kw, efficiency, _ = battery
         kw_in, kw_out = INTERVALS_PER_HOUR / efficiency, INTERVALS_PER_HOUR * efficiency
         targets_kwh = plan(
-            usual_kw[row], import_price, export_price, ceiling_kw[row], import_kw[row], battery, 0.0, 0.0
+            usual_kw[row],
+            import_price[row],
+            export_price[row],
+            ceiling_kw[row],
+            import_kw[row],
+            battery,
+            0.0,
+            0.0,
         )[1]
         for step, load_kw in enumerate(readings_kw[row]):
             if np.isnan(load_kw):

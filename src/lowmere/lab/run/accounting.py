@@ -20,8 +20,9 @@ class Accounting:
         self.traced_kw = np.array([_filled(row) for row in fleet.demand_kw - fleet.solar_kw])  # with history
         self.load_kw = self.traced_kw[:, span]
         self.metered = np.isfinite(fleet.demand_kw[:, span] - fleet.solar_kw[:, span])
-        self.import_price, self.export_price = fleet.import_price[span], fleet.export_price[span]
+        self.import_price, self.export_price = fleet.prices(span)  # site x interval
         sites = [fleet.site(site_id) for site_id in fleet.site_ids]
+        self.tariff_ids = np.array([site.tariff_id for site in sites])
         self.import_kw = np.array([site.import_kw for site in sites], float)
         self.backup_kwh = np.array([site.backup_kwh for site in sites], float)
         batteries = [site.battery for site in sites]

@@ -5,6 +5,7 @@ import hashlib
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import HISTORY, Fleet
@@ -33,15 +34,20 @@ def first_interval_of(fleet: Fleet, round: int) -> int:
 
 def tariff_days(fleet: Fleet) -> list[Prices]:
     """The fleet's prices, a day at a time, each with the interval in which it is announced."""
-    first, end = fleet.first_interval, fleet.first_interval + len(fleet.import_price)
-    days = []
-    for midnight in range(first - first % DAY, end, DAY):
-        start = max(midnight, first)
-        span = slice(start - first, midnight + DAY - first)
-        days.append(
-            Prices(start, pack(fleet.import_price[span]), pack(fleet.export_price[span]), midnight - NOTICE)
-        )
+    first, days = fleet.first_interval, []
+    for tariff_id in fleet.tariff_ids:
+        bought, sold, terms = fleet.tariff(tariff_id)
+        for midnight in () if terms else range(first - first % DAY, first + len(bought), DAY):
+            start = max(midnight, first)
+            span = slice(start - first, midnight + DAY - first)
+            days.append(Prices(start, pack(bought[span]), pack(sold[span]), midnight - NOTICE, tariff_id))
     return days
+
+
+def price_book(fleet: Fleet) -> PriceBook:
+    """The fleet's tariffs, as a co-op would hold them."""
+    terms = {tariff_id: each.terms for tariff_id, each in fleet.tariffs.items() if each.terms}
+    return PriceBook(tariff_days(fleet), terms, fleet.timezone, fleet.currency)
 
 
 def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:

@@ -21,7 +21,7 @@ from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided
 from lowmere.core.protocol.replica_list import Credentials
-from lowmere.core.protocol.settings import Settings, outlook_at
+from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
@@ -33,7 +33,7 @@ from lowmere.lab.run.scenario import (
     check_request,
     farm_secret,
     first_interval_of,
-    tariff_days,
+    price_book,
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
@@ -65,7 +65,7 @@ class Study:
         self._fleet, self._options, self._faults = fleet, options, faults
         manifest = vars(options) | {"rounds": self.rounds, "faults": msgspec.to_builtins(faults)}
         self.folder = self._run = RunFolder(out.resolve(), fleet, self.rounds, manifest)
-        self._tariff = tariff_days(fleet)
+        self._tariffs = price_book(fleet)
         self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
         self._now = time.time()  # A wait takes no time here: it only moves this on.
         self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
@@ -117,9 +117,7 @@ class Study:
         for feeder_id, owner in self._owners.items():
             self.live[feeder_id].begin(faults)
             first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
-            owner.begin(
-                round, outlook_at(first, owner.config.feeder.cap_kw, self._tariff, caps), owner.config
-            )
+            owner.begin(round, self._tariffs.outlook(first, owner.config.feeder, caps), owner.config)
 
     def _play(self, batches: FarmBatches, round: int) -> None:
         began_s, owners = self._now, self._owners.values()
@@ -160,7 +158,7 @@ class Study:
             if is_sudden:
                 owner.set_overrides(Overrides(share_through=round))
             first, feeder = first_interval_of(self._fleet, round), owner.config.feeder
-            owner.revise(feeder, outlook_at(first, feeder.cap_kw, self._tariff, caps, known_at=interval))
+            owner.revise(feeder, self._tariffs.outlook(first, feeder, caps, known_at=interval))
             self.live[feeder_id].controller.follow(*owner.news())
             self._exchange(batches, interval)
 

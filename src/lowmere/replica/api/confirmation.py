@@ -18,6 +18,7 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import PRICE_HISTORY
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.price_book import TariffTerms
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.replica.api.caps import ListedCap, shown_caps
@@ -31,6 +32,7 @@ from lowmere.store import layout
 from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap, kept_orders
 from lowmere.store.audit import AuditEvent
 from lowmere.store.backup import read_span
+from lowmere.store.catalogue import terms_in
 from lowmere.store.client import Client, Get, Put, under, value_of
 from lowmere.store.credentials import (
     NEW,
@@ -73,6 +75,7 @@ class PriceRun(Struct, frozen=True):
     import_price: str
     export_price: str
     announced: datetime | None  # Nobody acts on them before this.
+    tariff_id: str  # or a market's name
 
 
 class RosterReview(Struct, frozen=True):
@@ -83,6 +86,7 @@ class RosterReview(Struct, frozen=True):
     settings: Settings
     feeders: list[FeederReview]
     tariff: list[PriceRun]  # from the first day that a farm is still told of
+    tariff_terms: dict[str, TariffTerms]
     logins_to_remove: list[str]  # all but the caller's
     charge_from_s: float  # the start of the first round that can rest on nothing else
 
@@ -163,7 +167,8 @@ async def _review(call: RequestContext) -> tuple[RosterReview, list[Put]]:
         writes.append(Put(layout.GAP, encode(true_gap)))
     logins, own = (await read_operators(call.client))[0], shown_digest(call.request)
     tariff = await _price_runs(call.client, int(now_s // INTERVAL_S))
-    shown = settings, reviews, tariff, [each.name for each in logins if each.token_sha256 != own]
+    terms = terms_in(*await call.client.read(under(layout.TARIFF_TERMS)))
+    shown = settings, reviews, tariff, terms, [each.name for each in logins if each.token_sha256 != own]
     digest = hashlib.sha256(encode(shown)).hexdigest()[:32]
     is_due = call.config.replica_list_cache().replicas.holds_charging
     return RosterReview(is_due, digest, *shown, settings.start_of(first_round)), writes
@@ -214,7 +219,7 @@ async def _price_runs(client: Client, now: int) -> list[PriceRun]:
         rows = zip(unpack(block.import_price), unpack(block.export_price), strict=True)
         for prices, alike in groupby((f"{bought:.7g}", f"{sold:.7g}") for bought, sold in rows):
             end = first + len(list(alike))
-            runs.append(PriceRun(time_at(first), time_at(end), *prices, announced))
+            runs.append(PriceRun(time_at(first), time_at(end), *prices, announced, block.tariff_id))
             first = end
     return runs
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, site_doubts
 from lowmere.core.grid.site import (
+    MAIN_TARIFF,
     MAX_AMOUNT,
     Amount,
     Battery,
@@ -19,6 +20,7 @@ from lowmere.core.grid.site import (
     is_refitted,
 )
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.replica.api.caps import fall_back_until_checked, last_cap_ends_s
@@ -32,6 +34,7 @@ from lowmere.replica.api.routes import (
     Stale,
     refuse_doubts,
 )
+from lowmere.replica.api.tariff import unknown_tariff_doubts
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.replica.coordinator.status_records.farm_reports import read_reports
 from lowmere.store import layout
@@ -64,9 +67,11 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
     export_kw: Amount | None = None  # by default, import_kw
     backup_kwh: Amount = 0.0
     installed: bool = True  # False: it draws, but has no controller yet. Joining makes it true.
+    tariff_id: str = MAIN_TARIFF
 
     def __post_init__(self) -> None:
         checked_id(self.site_id)
+        checked_tariff_id(self.tariff_id)
 
     def site(self) -> Site:
         """The farm as the roster holds it. Raises Conflict if its backup is more than its battery."""
@@ -77,7 +82,14 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
             )
         export_kw = self.import_kw if self.export_kw is None else self.export_kw
         return Site(
-            self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh, self.installed
+            self.site_id,
+            self.share_kw,
+            battery,
+            self.import_kw,
+            export_kw,
+            self.backup_kwh,
+            self.installed,
+            tariff_id=self.tariff_id,
         )
 
 
@@ -105,6 +117,12 @@ class FarmChange(PartialChange, frozen=True):
     export_kw: Amount | None = None
     backup_kwh: Amount | None = None
     installed: bool | None = None
+    tariff_id: str | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.tariff_id is not None:
+            checked_tariff_id(self.tariff_id)
 
 
 class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
@@ -163,6 +181,7 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     after = _with(register, body.site(), NEW)
     _must_fit(call, register, after)
     refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
+    refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id), insist)
     await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
     raised = _raised_peak_in_words(register.feeder, after.feeder)
     return Done(f"{body.site_id} is on the roster.{raised} Next: `lowmere farms invite {body.site_id}`.")
@@ -170,11 +189,14 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
 async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insist: bool = False) -> Done:
-    """Change a farm's share, battery, connection or backup, or whether it is installed.
+    """Change a farm's share, battery, connection, backup or tariff, or whether it is installed.
 
     A lowered share is free for others once the farm has confirmed it, or after a week.
     """
-    what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
+    changes = (
+        f"{key} {value:{'' if isinstance(value, str) else 'g'}}" for key, value in body.given().items()
+    )
+    what = f"changed farm {site_id}: " + ", ".join(changes)
     register, now_s = await home_of(call, site_id), call.clock.now_s()
     was, site = register.sites[site_id], replace(_listed(call, register, site_id), **body.given()).site()
     enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
@@ -191,6 +213,7 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
     accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
     refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
+    refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id or MAIN_TARIFF), insist)
     event = AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw)
     await call.commit(event, *_puts(after.feeder, after.enrolments))
     held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if is_held else ""
@@ -375,6 +398,7 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         site.export_kw,
         site.backup_kwh,
         site.installed,
+        tariff_id=site.tariff_id,
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),

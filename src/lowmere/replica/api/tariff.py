@@ -1,37 +1,59 @@
-"""Routes to show and load the tariff: the prices that all farms pay."""
+"""Routes for tariffs' terms and prices, and for the co-op's time zone and currency."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from datetime import datetime
 from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
 from lowmere.core.grid.plausibility import (
     USUAL_PRICE,
+    Doubt,
     PriceRow,
     find_gap,
     find_wrong_unit,
     likely_mistakes,
     when,
 )
-from lowmere.core.grid.site import DAY
-from lowmere.core.grid.time import time_at
+from lowmere.core.grid.repeating_tariff import PerKwh
+from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder
+from lowmere.core.grid.time import checked_timezone, time_at
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.price_book import (
+    MARKET,
+    TariffTerms,
+    checked_currency,
+    checked_tariff_id,
+    terms_doubts,
+)
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
-from lowmere.replica.api.routes import HOW_TO_INSIST, Done, RequestContext, Routes
+from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.routes import (
+    HOW_TO_INSIST,
+    Conflict,
+    Done,
+    NotFound,
+    PartialChange,
+    RequestContext,
+    Routes,
+    refuse_doubts,
+)
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.replica.monitoring.price_coverage import TariffCoverage, read_coverage
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Get, Item, Put
+from lowmere.store.catalogue import read_price_book
+from lowmere.store.client import Delete, Get, Item, Put
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
-PerKwh = Annotated[float, Meta(ge=-1e6, le=1e6)]
+UsualPrice = Annotated[float, Meta(gt=0, le=1e6)]
 
 
 class Price(Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,17 +64,97 @@ class Price(Struct, frozen=True, forbid_unknown_fields=True):
     export_price: PerKwh
 
 
-@routes.get("/api/v1/tariff", role="viewer")
-async def show_tariff(call: RequestContext, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] = 2) -> list[Price]:
-    """The known prices, from the start of today (UTC)."""
+class LoadedPrice(Price, frozen=True, forbid_unknown_fields=True):
+    """One interval's prices per kWh, on one tariff."""
+
+    tariff_id: str = MAIN_TARIFF
+
+    def __post_init__(self) -> None:
+        checked_tariff_id(self.tariff_id)
+
+
+class Locale(PartialChange, frozen=True):
+    """The co-op's time zone, by its IANA name, and its currency, by its ISO 4217 code."""
+
+    timezone: str | None = None
+    currency: str | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        checked_currency(self.currency or "")
+        if self.timezone is not None:
+            checked_timezone(self.timezone)
+
+
+@routes.post("/api/v1/locale", role="operator")
+async def set_locale(call: RequestContext, body: Locale) -> Done:
+    """Set the co-op's time zone or its currency. No price is moved or converted."""
+    settings = replace(await read_settings(call), **body.given())
+    what = " and ".join(f"the {key} to {value or 'none'}" for key, value in body.given().items())
+    await call.commit(AuditEvent(f"set {what}"), Put(layout.SETTINGS, encode(settings)))
+    return Done(f"Set {what}. No price was moved or converted.")
+
+
+@routes.get("/api/v1/tariffs", role="viewer")
+async def list_tariffs(call: RequestContext) -> list[TariffCoverage]:
+    """Every tariff that has farms, terms or recent prices, and how long its prices last."""
     await refuse_if_outvoted(call.client)
-    now = int(call.clock.now_s() // INTERVAL_S)
-    (items,) = await call.client.read(Get(layout.tariff(now // DAY), layout.tariff(now // DAY + days)))
-    blocks = [block for item in items if (block := decode(item.value, Prices)).announced <= now]
+    farms = Counter[str]()
+    for feeder_id in await named_feeders(call.client, None):
+        (rosters,) = await call.client.read(Get(layout.FeederKeys(feeder_id).roster))
+        for roster in rosters:
+            farms.update(decode(roster.value, Feeder).farms_by_tariff)
+    return list(await read_coverage(call.client, _now(call), farms))
+
+
+@routes.post("/api/v1/tariffs/{tariff_id}", role="operator")
+async def set_terms(
+    call: RequestContext,
+    tariff_id: str,
+    body: TariffTerms,
+    usual_price: UsualPrice = USUAL_PRICE,
+    insist: bool = False,
+) -> Done:
+    """Set a tariff's repeating rates, and any market that it follows. Loaded prices override both."""
+    try:
+        checked_tariff_id(tariff_id)
+    except ValueError as error:
+        raise UserError(f"`tariff_id`: {error}") from None
+    await _must_be_in(call, body.currency)
+    refuse_doubts(terms_doubts(body, usual_price), insist)
+    kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
+    done = f"Tariff {tariff_id} is set, and its prices {kind}."
+    if overriding := await _coming_keys(call, tariff_id):
+        done += f" The {len(overriding)} day(s) that were loaded still hold, until `lowmere tariff unload`."
+    what = AuditEvent(f"set the terms of tariff {tariff_id}, whose prices {kind}", AuditKind.TARIFF)
+    await call.commit(what, Put(layout.tariff_terms(tariff_id), encode(body)))
+    return Done(done)
+
+
+@routes.delete("/api/v1/tariffs/{tariff_id}", role="operator")
+async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
+    """Take a tariff's terms away. It keeps the prices that were loaded."""
+    if not await _has_terms(call, tariff_id):
+        raise NotFound(f"tariff {tariff_id} has no terms")
+    what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF)
+    await call.commit(what, Delete(layout.tariff_terms(tariff_id)))
+    return Done(f"Tariff {tariff_id} now has only the prices that are loaded.")
+
+
+@routes.get("/api/v1/tariff", role="viewer")
+async def show_tariff(
+    call: RequestContext, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] = 2, tariff_id: str = MAIN_TARIFF
+) -> list[Price]:
+    """A tariff's known prices, from the start of today (UTC), whether loaded, repeating or fetched."""
+    await refuse_if_outvoted(call.client)
+    today = (now := _now(call)) // DAY
+    book = await read_price_book(call.client, range(today, today + days))
+    rows = book.prices(tariff_id, today * DAY, days * DAY, known_at=now).astype(np.float32)
+    if np.isnan(rows).all() and (doubts := await unknown_tariff_doubts(call, tariff_id)):
+        raise NotFound(f"`tariff_id`: {doubts[0].sentence}")
     return [
-        Price(time_at(block.first + offset), float(f"{bought:.7g}"), float(f"{sold:.7g}"))
-        for block in blocks
-        for offset, (bought, sold) in enumerate(block.rows.T)
+        Price(time_at(interval), float(f"{bought:.7g}"), float(f"{sold:.7g}"))
+        for interval, (bought, sold) in enumerate(rows.T, today * DAY)
         if np.isfinite(bought)
     ]
 
@@ -60,49 +162,100 @@ async def show_tariff(call: RequestContext, days: Annotated[int, Meta(ge=1, le=M
 @routes.post("/api/v1/tariff", role="operator")
 async def load_tariff(
     call: RequestContext,
-    body: Annotated[list[Price], Meta(min_length=1)],
-    usual_price: Annotated[float, Meta(gt=0, le=1e6)] = USUAL_PRICE,
+    body: Annotated[list[LoadedPrice], Meta(min_length=1)],
+    usual_price: UsualPrice = USUAL_PRICE,
     allow_gaps: bool = False,
     insist: bool = False,
+    currency: str = "",
 ) -> Done:
     """Set the prices of these intervals, all or none. Other intervals keep theirs.
 
     Prices far beyond `usual_price`, which is roughly what a kWh costs in the co-op's currency, are refused.
     So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
     So are a spike, hours of zeros, and prices that are all over a day old or mostly higher for export than
-    for import, unless `insist`.
+    for import, and a tariff that has no farms, terms or prices yet, unless `insist`. If a `currency` is
+    given, it must be the co-op's.
     """
     await refuse_if_outvoted(call.client)
-    days = _by_day(body)
-    rows = sorted(
-        PriceRow(int(price.time.timestamp() // INTERVAL_S), number, price.import_price, price.export_price)
-        for number, price in enumerate(body, 1)
-    )
-    gap = None if allow_gaps else find_gap(rows, "pass allow_gaps=true")
-    if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with usual_price"):
-        raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence}")
-    for problem in (
-        () if insist else likely_mistakes(rows, usual_price, int(call.clock.now_s() // INTERVAL_S))
-    ):
-        raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence} {HOW_TO_INSIST}")
-    if not allow_gaps:
-        await _must_follow_on(call, rows[0].interval)
-    keys = [layout.tariff(day) for day in days]
+    await _must_be_in(call, currency)
+    days, tariffs = _by_day(body), defaultdict(list)
+    for number, price in enumerate(body, 1):
+        interval = int(price.time.timestamp() // INTERVAL_S)
+        tariffs[price.tariff_id].append(PriceRow(interval, number, price.import_price, price.export_price))
+    refuse_doubts(await unknown_tariff_doubts(call, *tariffs), insist)
+    for tariff_id, rows in tariffs.items():
+        rows.sort()
+        gap = None if allow_gaps else find_gap(rows, "pass allow_gaps=true")
+        if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with usual_price"):
+            raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence}")
+        for problem in () if insist else likely_mistakes(rows, usual_price, _now(call)):
+            raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence} {HOW_TO_INSIST}")
+        if not allow_gaps and not await _has_terms(call, tariff_id):
+            await _must_follow_on(call, tariff_id, rows[0].interval)
+    keys = [layout.tariff(*place) for place in days]
     first, last = (f"{each(price.time for price in body):%Y-%m-%d %H:%M %Z}" for each in (min, max))
-    what = f"loaded {len(body)} prices, from {first} to {last}"
+    named = "" if tariffs.keys() == {MAIN_TARIFF} else f" of {', '.join(list(tariffs)[:10])}"
+    what = f"loaded {len(body)} prices{named}, from {first} to {last}"
     stored = zip(keys, days, await call.read(*keys), strict=True)
-    writes = [Put(key, encode(_over(day, days[day], items))) for key, day, items in stored]
+    writes = [Put(key, encode(_over(*place, days[place], items))) for key, place, items in stored]
     await call.commit(AuditEvent(what, AuditKind.TARIFF), *writes)
     return Done(f"{what[0].upper()}{what[1:]}. Farms get them now.")
 
 
-async def _must_follow_on(call: RequestContext, first: int) -> None:
-    """Refuses prices from interval `first` if the stored ones run out between now and then."""
-    now = int(call.clock.now_s() // INTERVAL_S)
-    if first <= now:
+@routes.delete("/api/v1/tariff", role="operator")
+async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
+    """Drop a tariff's loaded prices from today (UTC) on, so that its terms hold.
+
+    Given a market's name, such as market:entsoe/IE_SEM, it drops the fetched ones, which are fetched again.
+    """
+    await refuse_if_outvoted(call.client)
+    if not tariff_id.startswith(MARKET) and not await _has_terms(call, tariff_id):
+        raise Conflict(
+            f"tariff {tariff_id} has no terms, so it would have no prices; see `lowmere tariff set`"
+        )
+    keys = await _coming_keys(call, tariff_id)
+    what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"
+    await call.commit(AuditEvent(what, AuditKind.TARIFF), *map(Delete, keys))
+    return Done(f"{what[0].upper()}{what[1:]}.")
+
+
+async def unknown_tariff_doubts(call: RequestContext, *tariff_ids: str) -> list[Doubt]:
+    """A doubt about each of these that is not the main tariff, and has no terms, recent prices or farms."""
+    if set(tariff_ids) == {MAIN_TARIFF}:
+        return []
+    known = sorted({MAIN_TARIFF, *(each.tariff_id for each in await list_tariffs(call))})
+    expected = f"expected a tariff that has farms, terms or prices: {', '.join(known[:10])}."
+    return [Doubt("tariff_id", f"found {each!r}; {expected}") for each in tariff_ids if each not in known][:5]
+
+
+def _now(call: RequestContext) -> int:
+    return int(call.clock.now_s() // INTERVAL_S)
+
+
+async def _must_be_in(call: RequestContext, currency: str) -> None:
+    if currency and (ours := (await read_settings(call)).currency) not in ("", currency.upper()):
+        raise Conflict(
+            f"`currency`: found {currency[:20]}; expected the co-op's {ours}. Nothing is converted"
+        )
+
+
+async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
+    return any(await call.read(layout.tariff_terms(tariff_id)))
+
+
+async def _coming_keys(call: RequestContext, tariff_id: str) -> list[str]:
+    """The keys of a tariff's stored prices, from today on."""
+    today = _now(call) // DAY
+    (items,) = await call.client.read(Get(layout.tariff(today), layout.tariff(today + MAX_DAYS)))
+    return [item.key for item in items if decode(item.value, Prices).tariff_id == tariff_id]
+
+
+async def _must_follow_on(call: RequestContext, tariff_id: str, first: int) -> None:
+    """Refuses prices from interval `first` if the tariff's stored ones run out between now and then."""
+    if first <= (now := _now(call)):
         return
-    (items,) = await call.client.read(Get(layout.tariff(now // DAY), layout.tariff(first // DAY + 1)))
-    blocks = [decode(item.value, Prices) for item in items]
+    book = await read_price_book(call.client, range(now // DAY, first // DAY + 1))
+    blocks = [block for block in book.days if block.tariff_id == tariff_id]
     priced = {block.first + int(at) for block in blocks for at in np.flatnonzero(np.isfinite(block.rows[0]))}
     end = max((each + 1 for each in priced if now <= each < first), default=first)
     if end < first and first not in priced:
@@ -113,22 +266,22 @@ async def _must_follow_on(call: RequestContext, first: int) -> None:
         )
 
 
-def _by_day(prices: list[Price]) -> dict[int, Floats]:
-    days: dict[int, Floats] = defaultdict(lambda: np.full((2, DAY), np.nan))
+def _by_day(prices: list[LoadedPrice]) -> dict[tuple[int, str], Floats]:
+    days: dict[tuple[int, str], Floats] = defaultdict(lambda: np.full((2, DAY), np.nan))
     for price in prices:
         interval, rest_s = divmod(price.time.timestamp(), INTERVAL_S)
         day, slot = divmod(int(interval), DAY)
         if rest_s or interval < 0 or price.time.year not in YEARS:
             raise UserError(f"{price.time.isoformat()} is not the start of a quarter-hour from 1970 to 9998")
-        if np.isfinite(days[day][0, slot]):
+        if np.isfinite(days[day, price.tariff_id][0, slot]):
             raise UserError(f"{price.time.isoformat()} has two prices")
-        days[day][:, slot] = price.import_price, price.export_price
+        days[day, price.tariff_id][:, slot] = price.import_price, price.export_price
         if len(days) > MAX_DAYS:
-            raise UserError(f"load at most {MAX_DAYS} days at a time")
+            raise UserError(f"load at most {MAX_DAYS} days at a time, counting each tariff's")
     return days
 
 
-def _over(day: int, new: Floats, stored: list[Item]) -> Prices:
+def _over(day: int, tariff_id: str, new: Floats, stored: list[Item]) -> Prices:
     """A day's stored prices, with the new ones laid over them."""
-    block = Prices(day * DAY, pack(new[0]), pack(new[1]), announced=0)
+    block = Prices(day * DAY, pack(new[0]), pack(new[1]), announced=0, tariff_id=tariff_id)
     return block.over(*(decode(item.value, Prices) for item in stored))

@@ -32,7 +32,6 @@ from lowmere.core.protocol.owner.round import Phase, RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.core.protocol.replica_list import Credentials
-from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_guard import LATE_ROUNDS, ClockGuard, ClockReading, is_in_the_future
 from lowmere.replica.coordinator.clock_judge import FarmsVerdict
@@ -315,10 +314,10 @@ class Owner:
     async def _revise(self, machine: RoundMachine) -> None:
         """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
         first, _ = self._outlook_intervals(machine)
-        tariff, caps = await persist(partial(read_prices_and_caps, self._client, self.feeder_id, first))
+        book, caps = await persist(partial(read_prices_and_caps, self._client, self.feeder_id, first))
         feeder = self.roster_sync.register.feeder if self.roster_sync.register else machine.config.feeder
         first, now = self._outlook_intervals(machine)
-        machine.revise(feeder, outlook_at(first, feeder.cap_kw, tariff, caps, known_at=now))
+        machine.revise(feeder, book.outlook(first, feeder, caps, known_at=now))
         self._flush(machine)
 
     def _outlook_intervals(self, machine: RoundMachine) -> tuple[int, int]:
@@ -442,7 +441,7 @@ class Owner:
         if self._guard and not stored.gap.is_restoring and is_in_the_future(machine.round, settings, now_s):
             await self._withdraw_from(first_unused_round(settings, now_s))
         config = self._config_of(stored)
-        outlook = outlook_at(int(now_s // INTERVAL_S), config.feeder.cap_kw, stored.tariff, stored.caps)
+        outlook = stored.tariffs.outlook(int(now_s // INTERVAL_S), config.feeder, stored.caps)
         if (round := stored.settings.round_at(now_s)) > machine.round:
             self.roster_sync.note_roster(round, config.feeder)
         machine.begin(round, outlook, config)

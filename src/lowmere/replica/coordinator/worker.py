@@ -378,7 +378,7 @@ class Worker:
         elif card.site_id not in owner.machine.config.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
             if outlook := owner.machine.outlook:
-                connection.write(frame(NewRoundInputs(outlook)))
+                connection.write(frame(NewRoundInputs(outlook.for_farm(card.site_id))))
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )

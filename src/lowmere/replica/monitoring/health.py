@@ -17,6 +17,7 @@ from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, RoundProgress
 from lowmere.replica.monitoring.draw import LiveDraw, MeasuredMean, export_alarm, means_only
 from lowmere.replica.monitoring.openadr import OpenAdrLink, openadr_alarms
+from lowmere.replica.monitoring.price_coverage import TariffCoverage, price_alarms
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
@@ -155,12 +156,13 @@ class Health(Struct, frozen=True):
     feeders: tuple[FeederHealth, ...] = ()
     round: int = 0  # that `now_s` is in
     round_s: float = 0.0
-    tariff_until_s: float | None = None  # Prices run from now until then with no gap.
+    tariff_until_s: float | None = None  # Every farm's prices run from now until then with no gap.
     is_charging_held: bool = False  # since a replica was stolen, until the operator confirms
     alarms: tuple[Alarm, ...] = ()  # which page someone; the gravest come first
     notices: tuple[Alarm, ...] = ()  # which can wait for office hours
     problems: tuple[str, ...] = ()  # the alarms' texts
     openadr: OpenAdrLink | None = None  # that last reached the network operator; None if none is set up
+    tariffs: tuple[TariffCoverage, ...] = ()
 
 
 def clock_problem(
@@ -242,8 +244,7 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
     for feeder in feeders:
         yield from _about(feeder, _troubles(feeder))
     yield from openadr_alarms(health.openadr, health.now_s)
-    if health.tariff_until_s is None:
-        yield Alarm(AlarmKind.NO_PRICES, "There are no prices for now. Run `lowmere tariff load`.")
+    yield from price_alarms(health.tariffs, health.now_s)
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
         text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
         yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, text)

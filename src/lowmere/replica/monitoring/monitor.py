@@ -11,14 +11,14 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.breakdown import checked_caps_kw
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw
+from lowmere.core.protocol.settings import Settings, TemporaryCap, cap_in_force_kw
 from lowmere.replica.coordinator.clock_guard import would_skip_rounds
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import FailureDetector, timings_for
@@ -43,6 +43,7 @@ from lowmere.replica.monitoring.health import (
     with_alarms,
 )
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link
+from lowmere.replica.monitoring.price_coverage import TariffCoverage, priced_until_s, read_coverage
 from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
 from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -116,7 +117,8 @@ class Monitor:
         self._acks_known_s: dict[str, float] = {}
         self._caps: dict[str, _Caps] = {}
         self._caps_notice = -1  # the operator's last change when they were read
-        self._tariff: tuple[tuple[int, int], float | None] | None = None
+        self._farms_by_tariff: dict[str, dict[str, int]] = {}  # by feeder
+        self._coverage: tuple[tuple[int, int], tuple[TariffCoverage, ...]] | None = None
 
     async def close(self) -> None:
         """Close its connections."""
@@ -219,6 +221,7 @@ class Monitor:
         )
         links = _by_feeder((await client.read(under(layout.OPENADR_LINKS)))[0], OpenAdrLink)
         now_s = self._clock.now_s()
+        tariffs = await self._tariffs(client, sizes, int(now_s // INTERVAL_S), notice)
         health = Health(
             running=not gap.is_restoring and all(each.is_running for each in feeders),
             quorum=True,
@@ -230,7 +233,8 @@ class Monitor:
             round_s=settings.round_s,
             openadr=current_link([links[each.name] for each in replicas if each.name in links], now_s),
             is_charging_held=listed.holds_charging,
-            tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
+            tariff_until_s=priced_until_s(tariffs),
+            tariffs=tariffs,
         )
         return with_alarms(health, find_alarms(health, gap))
 
@@ -317,6 +321,7 @@ class Monitor:
             found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
             for roster in () if found.succeeded else found.items[0]:
                 feeder = decode(roster.value, Feeder)
+                self._farms_by_tariff[feeder_id] = feeder.farms_by_tariff
                 uninstalled = len(feeder.sites) - len(feeder.installed_sites)
                 known = _Caps(
                     roster.revision, feeder.cap_kw, uninstalled, feeder.metered, unseen_room(feeder)
@@ -376,12 +381,15 @@ class Monitor:
         )
         return self._decisions[feeder_id]
 
-    async def _tariff_until_s(self, client: Client, interval: int, notice: int) -> float | None:
-        if not self._tariff or self._tariff[0] != (interval, notice):
-            (days,) = await client.read(Get(layout.tariff(interval // DAY), layout.tariff(layout.LAST)))
-            end = _first_unpriced(interval, [decode(day.value, Prices) for day in days])
-            self._tariff = (interval, notice), end * INTERVAL_S if end > interval else None
-        return self._tariff[1]
+    async def _tariffs(
+        self, client: Client, sizes: dict[str, int], interval: int, notice: int
+    ) -> tuple[TariffCoverage, ...]:
+        if not self._coverage or self._coverage[0] != (interval, notice):
+            farms = Counter[str]()
+            for feeder_id in sizes:
+                farms.update(self._farms_by_tariff.get(feeder_id, {}))
+            self._coverage = (interval, notice), await read_coverage(client, interval, farms)
+        return self._coverage[1]
 
     def _client(self, url: str) -> Client:
         if url not in self._clients:
@@ -461,10 +469,3 @@ def _in_force(orders: Overrides, version: int, decided_round: int) -> OrdersInFo
     until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
     is_held = back is not None and not orders.due_back(version)
     return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round, is_held)
-
-
-def _first_unpriced(interval: int, days: Sequence[Prices]) -> int:
-    for day in days:
-        for number, price in enumerate(unpack(day.import_price).tolist(), day.first):
-            interval += number == interval and math.isfinite(price)
-    return interval

@@ -18,7 +18,7 @@ from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
-from lowmere.core.grid.tariff import RoundInputs, prices
+from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
 from lowmere.core.limits.bids import PRICES, STEPS, Bids, bounded_bids
 from lowmere.core.limits.envelope import (
     ALL_CLOSED,
@@ -123,10 +123,10 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     tariff = prices(active.outlook, now, DAY)
     if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
         envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
+        inputs = _plan_inputs(active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
         plan = farm.model.plan(parameters, site, week, reading, inputs, BID_SPAN)
         plan = plan._replace(inputs=inputs._replace(import_price=tariff[0]))
-        extra_price = np.abs(tariff[0]).mean() * PRICES
+        extra_price = reference_price(active.outlook, tariff[0]) * PRICES
         wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
@@ -197,11 +197,12 @@ def _plan(
         shares_kw = farm.site.share_kw * unpack(active.limit.share_scale)[slots_from(interval)]
         envelope = envelope._replace(planned_limit_kw=np.minimum(envelope.planned_limit_kw, shares_kw))
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
-    inputs = _plan_inputs(tariff, envelope, limit, interval, sold)
+    inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)
     return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
 
 
 def _plan_inputs(
+    outlook: RoundInputs | None,
     tariff: tuple[Floats, Floats],
     envelope: OperatingEnvelope,
     limit: SafetyLimits | None,
@@ -211,7 +212,7 @@ def _plan_inputs(
     """The tariff and envelope from interval `now`. After the first `sold`, congestion adds to the prices."""
     extra_price = np.zeros(DAY)
     if limit and limit.usual_price:
-        usual_price = unpack(limit.usual_price)[slots_from(now)] * np.abs(tariff[0]).mean()
+        usual_price = unpack(limit.usual_price)[slots_from(now)] * reference_price(outlook, tariff[0])
         extra_price[sold:] = PLANNED_PRICE * usual_price[sold:]
     return PlanInputs(
         tariff[0] + extra_price,

@@ -31,6 +31,7 @@ from lowmere.core.protocol.messages import (
     Update,
 )
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.owner.by_tariff import by_tariff
 from lowmere.core.protocol.owner.keeper_committee import KeeperCommittee
 from lowmere.core.protocol.owner.participants import Participants
 from lowmere.core.protocol.owner.publisher import Publisher
@@ -600,7 +601,7 @@ class RoundMachine:
             self._outbox += [Send([keeper], each) for each in session.questions(keeper) if type(each) is kind]
 
     def _send(self, site_ids: Sequence[str], message: ToFarm) -> None:
-        self._outbox.append(Send(site_ids, message))
+        self._outbox += [Send(*each) for each in by_tariff(site_ids, message)]
 
     def _all_in(self, log: RoundLog) -> bool:
         """Whether every farm has uploaded. A count won't do: an earlier owner may have had another roster."""

@@ -1,0 +1,170 @@
+"""All of a co-op's tariffs, and the prices that each has at any time.
+
+An interval's price is the first of these that is known:
+
+    1. a price that was loaded for that interval
+    2. the tariff's repeating rate, plus its multiple of the day-ahead price if it follows a market
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import product
+from typing import Annotated, Literal
+
+import numpy as np
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.plausibility import (
+    COLUMNS,
+    HIGHEST,
+    SPIKE,
+    USUAL_PRICE,
+    Doubt,
+)
+from lowmere.core.grid.repeating_tariff import RepeatingTariff
+from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder, Site, checked_id
+from lowmere.core.grid.tariff import RoundInputs, TariffPrices, prices
+from lowmere.core.protocol.settings import Prices, TemporaryCap, known_prices, outlook_at, round_prices
+
+MARKET = "market:"  # starts the name under which a market's prices are stored
+Factor = Annotated[float, Meta(ge=0, le=1000)]
+
+
+def checked_tariff_id(text: str) -> str:
+    """The text, if it can be a tariff's id; else ValueError."""
+    if text.startswith(MARKET):
+        raise ValueError(f"found {text[:80]!r}; expected an id that doesn't start with {MARKET!r}")
+    return checked_id(text)
+
+
+def checked_currency(code: str) -> str:
+    """The code, if it is empty or has the form of an ISO 4217 currency's; else ValueError."""
+    if code and not (len(code) == 3 and code.isascii() and code.isalpha() and code.isupper()):
+        raise ValueError(f"found {code[:20]!r}; expected a currency's three capital letters, such as EUR")
+    return code
+
+
+class DayAhead(Struct, frozen=True, forbid_unknown_fields=True):
+    """The market that a tariff follows, and how many times its price per kWh is added to the rates."""
+
+    source: Literal["entsoe"]
+    area: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,40}$")]  # the bidding zone, such as IE_SEM
+    import_factor: Factor = 1.0  # which holds any tax, losses and exchange rate
+    export_factor: Factor = 0.0
+
+    @property
+    def market(self) -> str:
+        """The name under which its prices are stored, once for all the tariffs that follow it."""
+        return f"{MARKET}{self.source}/{self.area}"
+
+
+class TariffTerms(RepeatingTariff, frozen=True):
+    """A tariff that needs no loading of prices: repeating rates, to which a market's prices may be added."""
+
+    day_ahead: DayAhead | None = None
+    currency: str = ""  # if stated, it must be the co-op's
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        try:
+            checked_currency(self.currency)
+        except ValueError as error:
+            raise ValueError(f"`currency`: {error}") from None
+
+    @property
+    def repeating(self) -> RepeatingTariff | None:
+        """The whole tariff as a farm can keep it; None if it follows a market."""
+        if self.day_ahead:
+            return None
+        return RepeatingTariff(self.timezone, self.import_price, self.export_price, self.rates)
+
+
+def terms_doubts(terms: TariffTerms, usual_price: float) -> Iterator[Doubt]:
+    """What looks wrong in a tariff's terms: a wrong unit, or import and export swapped."""
+    rates = [("", terms), *((f"rates[{number}].", rate) for number, rate in enumerate(terms.rates))]
+    for (place, rate), key in product(rates, COLUMNS):
+        if abs(price := getattr(rate, key) or 0.0) > SPIKE * usual_price:
+            found = f"found {price:g}; expected at most {SPIKE * usual_price:g}"
+            yield Doubt(place + key, f"{found} where a kWh usually costs {usual_price:g}. Is it in cents?")
+    if not terms.day_ahead and terms.export_price > terms.import_price:
+        found = f"found {terms.export_price:g}; expected at most the import_price"
+        yield Doubt("export_price", f"{found} of {terms.import_price:g}. Are they swapped?")
+    least, most = 1 / HIGHEST, SPIKE * usual_price / USUAL_PRICE
+    for key in "import_factor", "export_factor":
+        if (factor := getattr(terms.day_ahead, key, 0.0)) and not least <= factor <= most:
+            found = f"found {factor:g}; expected 0, or {least:g} to {most:g}"
+            yield Doubt(f"day_ahead.{key}", f"{found}. The market's price is already per kWh.")
+
+
+@dataclass(frozen=True)
+class PriceBook:
+    """The tariffs' terms, the loaded and fetched prices of some days, and the co-op's zone and currency."""
+
+    days: Sequence[Prices] = ()
+    terms: Mapping[str, TariffTerms] = field(default_factory=dict)
+    timezone: str = "UTC"
+    currency: str = ""
+
+    @property
+    def tariff_ids(self) -> set[str]:
+        """The tariffs that have terms, or prices on those days."""
+        return {*self.terms, *(day.tariff_id for day in self.days if not day.tariff_id.startswith(MARKET))}
+
+    def prices(self, tariff_id: str, first: int, count: int, known_at: int) -> Floats:
+        """Import and export prices in two rows, as known at interval `known_at`; NaN where there is none."""
+        rows = known_prices(self._dated(tariff_id), first, count, known_at)
+        repeating = self._repeating(tariff_id)
+        return np.where(np.isnan(rows), repeating.prices(first, count), rows) if repeating else rows
+
+    def outlook(
+        self, now: int, feeder: Feeder, caps: Iterable[TemporaryCap], known_at: int = 0
+    ) -> RoundInputs:
+        """A feeder's `outlook_at` interval `now`, with the tariffs of all its farms."""
+        farms: dict[str, list[Site]] = defaultdict(list)
+        for site in feeder.sites:
+            farms[site.tariff_id].append(site)
+        others = tuple(
+            (frozenset(site.site_id for site in sites), self._for_round(each, now, max(now, known_at)))
+            for each, sites in farms.items()
+            if each != MAIN_TARIFF
+        )
+        outlook = replace(
+            outlook_at(now, feeder.cap_kw, self._dated(MAIN_TARIFF), caps, known_at),
+            timezone=self.timezone,
+            currency=self.currency,
+            repeating=self._repeating(MAIN_TARIFF),
+            other_tariffs=others,
+        )
+        if len(farms) <= 1:
+            return outlook
+        return replace(outlook, reference_price=_mean_import_price(outlook, farms.values()))
+
+    def _for_round(self, tariff_id: str, now: int, known_at: int) -> TariffPrices:
+        dated = round_prices(self._dated(tariff_id), now, known_at)
+        return replace(dated, repeating=self._repeating(tariff_id))
+
+    def _repeating(self, tariff_id: str) -> RepeatingTariff | None:
+        return self.terms[tariff_id].repeating if tariff_id in self.terms else None
+
+    def _dated(self, tariff_id: str) -> list[Prices]:
+        """The prices that a farm can't work out for itself: a market's, and then the loaded ones."""
+        blocks = []
+        if (terms := self.terms.get(tariff_id)) and (day_ahead := terms.day_ahead):
+            for day in (day for day in self.days if day.tariff_id == day_ahead.market):
+                added = day.rows * [[day_ahead.import_factor], [day_ahead.export_factor]]
+                bought, sold = terms.prices(day.first, added.shape[1]) + added
+                blocks.append(Prices(day.first, pack(bought), pack(sold), day.announced))
+        return blocks + [day for day in self.days if day.tariff_id == tariff_id]
+
+
+def _mean_import_price(outlook: RoundInputs, by_tariff: Iterable[Sequence[Site]]) -> float:
+    """The coming day's mean size of import price. Each tariff with prices counts by its batteries' kWh."""
+    total, total_kwh = 0.0, 0.0
+    for sites in by_tariff:
+        if day := prices(outlook.for_farm(sites[0].site_id), outlook.now, DAY):
+            kwh = sum(site.battery.kwh for site in sites if site.installed)
+            total, total_kwh = total + kwh * float(np.abs(day[0]).mean()), total_kwh + kwh
+    return total / total_kwh if total_kwh else 0.0

@@ -1,0 +1,89 @@
+"""How far ahead each tariff has prices, and the alarm for when that is not far enough."""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.plausibility import when
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.price_book import MARKET, PriceBook, TariffTerms
+from lowmere.store import layout
+from lowmere.store.catalogue import read_price_book
+from lowmere.store.client import Client, under
+
+DAYS_BACK = 7  # A tariff with no price since then counts as not yet set up, and pages nobody.
+DAYS_AHEAD = 1000  # that are looked at
+WARNING_S = 6 * 3600  # Europe's auction leaves 11 hours when it is on time, and 9 when it is run again.
+
+
+class TariffCoverage(Struct, frozen=True):
+    """One tariff, and how long its prices last."""
+
+    tariff_id: str
+    farms: int  # that are installed, and on it
+    terms: TariffTerms | None
+    until_s: float | None  # Prices run from now until then with no gap, as far as DAYS_AHEAD is looked.
+    is_set_up: bool  # It has terms, or has lately had prices.
+    awaits_market: bool  # It follows a market that has no price for now, though a loaded one may stand in.
+    fetch_error: str  # why that market's last fetch failed, if it did
+    summary: str = ""  # all that, in words
+
+
+async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> tuple[TariffCoverage, ...]:
+    """Each tariff that has terms, recent prices or `farms`, at interval `now`."""
+    book = await read_price_book(client, range(max(now // DAY - DAYS_BACK, 0), now // DAY + DAYS_AHEAD + 1))
+    (items,) = await client.read(under(layout.FETCH_ERRORS))
+    errors = {
+        item.key.removeprefix(layout.FETCH_ERRORS): item.value.decode(errors="replace") for item in items
+    }
+    set_up, found = book.tariff_ids, []
+    for tariff_id in sorted(set_up | farms.keys()):
+        terms = book.terms.get(tariff_id)
+        market = terms.day_ahead.market if terms and terms.day_ahead else ""
+        count = DAYS_AHEAD * DAY if terms and not market else _priced_intervals(book, tariff_id, now)
+        coverage = TariffCoverage(
+            tariff_id,
+            farms.get(tariff_id, 0),
+            terms,
+            until_s=(now + count) * INTERVAL_S if count else None,
+            is_set_up=tariff_id in set_up,
+            awaits_market=bool(market) and not _priced_intervals(book, market, now),
+            fetch_error=errors.get(market, ""),
+        )
+        found.append(replace(coverage, summary=_in_words(coverage, market.removeprefix(MARKET))))
+    return tuple(found)
+
+
+def priced_until_s(tariffs: Iterable[TariffCoverage]) -> float | None:
+    """When the first farm's prices run out; None if one has none for now."""
+    return min((each.until_s or 0 for each in tariffs if each.farms), default=0) or None
+
+
+def price_alarms(tariffs: Iterable[TariffCoverage], now_s: float) -> Iterator[Alarm]:
+    """An alarm for each tariff whose farms will soon have no prices, or a notice if it never had any."""
+    for each in tariffs:
+        if each.farms and (each.until_s or now_s) < now_s + WARNING_S:
+            kind = AlarmKind.PRICES_RUN_OUT if each.is_set_up else AlarmKind.NO_PRICES
+            state = f"Tariff {each.tariff_id}, of {each.farms} farm(s), has {each.summary}."
+            yield Alarm(kind, f"{state} Run `lowmere tariff load` or `lowmere tariff set`.")
+
+
+def _priced_intervals(book: PriceBook, tariff_id: str, now: int) -> int:
+    bought, _ = book.prices(tariff_id, now, DAYS_AHEAD * DAY, known_at=now + DAYS_AHEAD * DAY)
+    return int(np.append(np.isfinite(bought), False).argmin())
+
+
+def _in_words(found: TariffCoverage, market: str) -> str:
+    if found.terms and not market:
+        return "repeating prices"
+    source, error = market and f" from {market}", found.fetch_error and f": {found.fetch_error}"
+    if not found.until_s:
+        return f"no prices for now{source}{error}"
+    until = f"until {when(int(found.until_s // INTERVAL_S))}"
+    if found.awaits_market:
+        return f"loaded prices {until}, and none{source}{error}"
+    return f"prices{source} {until}{error}"

@@ -1,0 +1,1 @@
+"""Fetching the day-ahead prices that tariffs follow."""

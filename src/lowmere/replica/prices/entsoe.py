@@ -1,0 +1,65 @@
+"""Day-ahead prices from ENTSO-E's Transparency Platform, through entsoe-py.
+
+That library reads the token from ENTSOE_API_KEY, and any other address from ENTSOE_ENDPOINT_URL.
+"""
+
+import os
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+from lowmere.errors import UserError
+
+TIMEOUT_S = 30
+KWH_PER_MWH = 1000
+TWO_AUCTIONS = "DE_LU", "AT"  # These zones also publish a local auction, after the European one.
+
+
+class PricedPeriod(NamedTuple):
+    """A market's price per kWh from `start` until `end`. Of two that overlap, the later in a list counts."""
+
+    start: datetime
+    end: datetime
+    price: float
+
+
+def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPeriod]:
+    """The published prices of a bidding zone, such as IE_SEM, per kWh and in the zone's own currency."""
+    try:
+        import pandas as pd
+        from entsoe import EntsoeRawClient
+        from entsoe.exceptions import NoMatchingDataError
+        from entsoe.mappings import lookup_area
+        from entsoe.parsers import parse_prices
+    except ImportError:
+        raise UserError("entsoe-py is missing: install lowmere[entsoe] on the replicas") from None
+    if not (token := os.environ.get("ENTSOE_API_KEY")):
+        raise UserError("ENTSOE_API_KEY is not set for this replica")
+    try:
+        zone = lookup_area(area)
+    except ValueError:
+        raise UserError(f"`day_ahead.area`: found {area!r}; expected a bidding zone such as IE_SEM") from None
+    client, sequence = (
+        EntsoeRawClient(token, retry_count=1, retry_delay=0, timeout=TIMEOUT_S),
+        1 if zone.name in TWO_AUCTIONS else None,
+    )
+    try:
+        with client.session:
+            document = client.query_day_ahead_prices(
+                zone, pd.Timestamp(start), pd.Timestamp(end), sequence=sequence
+            )
+    except NoMatchingDataError:
+        return []
+    except OSError as error:  # Its text has the URL, and so the token.
+        status = getattr(getattr(error, "response", None), "status_code", None)
+        if status in (401, 403):
+            raise UserError(f"ENTSO-E refused the token in ENTSOE_API_KEY (HTTP {status})") from None
+        what = f"answered with HTTP {status}" if status else f"can't be reached ({type(error).__name__})"
+        raise UserError(f"ENTSO-E {what}") from None
+    if "Publication_MarketDocument" not in document:
+        raise UserError("ENTSO-E's answer is not a document of prices")
+    by_length = parse_prices(document)
+    return [
+        PricedPeriod(time, time + timedelta(minutes=minutes), price / KWH_PER_MWH)
+        for minutes in (60, 30, 15)
+        for time, price in by_length[f"{minutes}min"].items()
+    ]

@@ -1,0 +1,139 @@
+"""Keeping the store's market prices ahead of the clock.
+
+Every replica does it, so one that is dead or cut off from the market delays nothing. All store the same
+figures, and a replica asks only while the store has too few.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Iterable
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.price_book import DayAhead
+from lowmere.core.protocol.settings import Prices
+from lowmere.errors import UserError
+from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.prices.entsoe import PricedPeriod, day_ahead_prices
+from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.store import layout
+from lowmere.store.catalogue import read_price_book, terms_in
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Operation,
+    Put,
+    StoreUnavailable,
+    unchanged,
+    under,
+)
+from lowmere.store.recovery_marker import marker_in
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 5.0  # between looks at the store
+RETRY_S = 300.0  # between one replica's requests to one market
+PATIENCE_S = 120.0  # for a source's answer
+# Europe's auction publishes at about 13:00, when 11 hours of today's prices are left.
+WANTED = 12 * INTERVALS_PER_HOUR
+HIGHEST_PRICE = 1e6
+
+
+async def fetch_prices(config: ReplicaConfig, client: Client, clock: Clock) -> None:
+    """Fetch prices as they are needed, until cancelled."""
+    fetcher = PriceFetcher(client, clock, config.member.name)
+    while True:
+        with contextlib.suppress(StoreUnavailable, Malformed):
+            await fetcher.look()
+        await asyncio.sleep(LOOK_S)
+
+
+class PriceFetcher:
+    """Keeps the store's market prices ahead of the clock, on behalf of one replica."""
+
+    def __init__(self, client: Client, clock: Clock, replica: str) -> None:
+        self._client, self._clock, self._replica = client, clock, replica
+        self._asked_s: dict[str, float] = {}  # by market, on the monotonic clock
+
+    async def look(self) -> None:
+        """Fetch each market that lacks a price in the next WANTED intervals, unless it was just asked."""
+        (stored,) = await self._client.read(under(layout.TARIFF_TERMS))
+        followed = (each.day_ahead for each in terms_in(stored).values())
+        due = {
+            each.market: each
+            for each in followed
+            if each and time.monotonic() >= self._asked_s.get(each.market, -math.inf) + RETRY_S
+        }
+        if not due:
+            return
+        now = int(self._clock.now_s() // INTERVAL_S)
+        days = range(now // DAY - 1, now // DAY + 3)  # Farms train on yesterday's prices.
+        book = await read_price_book(self._client, range(now // DAY, now // DAY + 2))
+        for market, day_ahead in due.items():
+            if np.isnan(book.prices(market, now, WANTED, known_at=now)).any():
+                self._asked_s[market] = time.monotonic()
+                await self._fetch(day_ahead, days)
+
+    async def _fetch(self, day_ahead: DayAhead, days: range) -> None:
+        market = day_ahead.market
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                by_day = await asyncio.to_thread(_ask_source, day_ahead, days)
+            if np.isnan(by_day).all():
+                raise UserError(f"{day_ahead.source} has no recent prices for the area {day_ahead.area}")
+        except Exception as error:  # The library must not take the API down, nor show the token.
+            why = (
+                str(error)
+                if isinstance(error, UserError)
+                else f"its answer can't be read ({type(error).__name__})"
+            )
+            log.warning("the prices of %s can't be fetched: %s", market, why)
+            text = f"replica {self._replica} can't fetch them: {why[:300]}"
+            await self._client.txn((), [Put(layout.FETCH_ERRORS + market, text.encode())])
+            return
+        await self._store(market, days, by_day)
+
+    async def _store(self, market: str, days: range, by_day: Floats) -> None:
+        """Lay the prices over the stored ones. If another replica has just done so, nothing is stored."""
+        keys = [layout.GAP, *(layout.tariff(day, market) for day in days)]
+        found = await self._client.read(*map(Get, keys))
+        if marker_in(found[0]).is_restoring:
+            return
+        puts = []
+        for day, new, key, items in zip(days, by_day, keys[1:], found[1:], strict=True):
+            block = Prices(day * DAY, pack(new), pack(new), announced=0, tariff_id=market)
+            old = [decode(item.value, Prices) for item in items]
+            if np.isfinite(new).any() and (merged := block.over(*old)) not in old:
+                puts.append(Put(key, encode(merged)))
+        notice = [Put(layout.NOTICE, b"")] if puts else []  # at which owners send farms the new prices
+        writes: list[Operation] = [*puts, *notice, Delete(layout.FETCH_ERRORS + market)]
+        if (await self._client.txn(list(map(unchanged, keys, found)), writes)).succeeded and puts:
+            log.info("fetched %d day(s) of prices of %s", len(puts), market)
+
+
+def _ask_source(day_ahead: DayAhead, days: range) -> Floats:
+    return _by_day(
+        day_ahead_prices(day_ahead.area, time_at(days.start * DAY), time_at(days.stop * DAY)), days
+    )
+
+
+def _by_day(periods: Iterable[PricedPeriod], days: range) -> Floats:
+    """Day x slot, with NaN where no period has a price. Raises UserError for a period that can't be right."""
+    row = np.full(len(days) * DAY, np.nan)
+    for start, end, price in periods:
+        first, last = (each.timestamp() / INTERVAL_S - days.start * DAY for each in (start, end))
+        if first % 1 or last % 1 or not (start.tzinfo and end.tzinfo) or abs(price) > HIGHEST_PRICE:
+            raise UserError(
+                f"found {price} from {start} to {end}; expected whole quarter-hours, with a time zone"
+            )
+        if not math.isnan(price):
+            row[max(int(first), 0) : max(int(last), 0)] = price
+    return row.reshape(-1, DAY)
