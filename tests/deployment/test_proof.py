@@ -24,10 +24,13 @@ async def record_an_excess(path):
 def test_a_proof_needs_a_majority_and_shows_any_edit(tmp_path):
     table, signatures = tmp_path / "feeder-2026-03.csv", tmp_path / "feeder-2026-03.csv.sig"
     with running_coop(tmp_path, 3) as coop:
+        assert "`cluster_key` is missing" in coop.run("proof", "feeder", "2026-03").stderr
+        key = read_replica_config(coop.configs[0]).cluster_key
+        coop.operator.write_text(f'{coop.operator.read_text()}cluster_key = "{key}"\n')
         asyncio.run(record_an_excess(coop.configs[0]))
         coop.replicas[0].kill()
         eventually(lambda: coop.run("proof", "feeder", "2026-03").returncode == 0)
-        key = coop.ask("proof", "feeder", "2026-03")["key"]
+        assert coop.ask("proof", "feeder", "2026-03")["key"] == key
         assert "bad month" in coop.run("proof", "feeder", "March").stderr
         coop.stop_all()
 
