@@ -103,18 +103,21 @@ class SunSpecFarm(ModbusServer):
         points = {name: p for name, p in model.points.items() if 0 <= p.offset - offset < len(values)}
         self.writes.append(list(points))
         whole = sum(point.len for point in points.values()) == len(values)
-        if unit != BATTERY or not whole or not all(map(_is_writable, points.values())):
+        if unit == METER or not whole or not all(map(_is_writable, points.values())):
             return False
         for name in points.keys() - self.ignores:
             points[name].set_mb(data[2 * (points[name].offset - offset) :])
+        self._after_writing(points)
+        self.after_write()
+        return True
+
+    def _after_writing(self, points):
         # The strictest reading of the standard: only a write of the enable starts the timer again.
         if self.timer == "own write" and "WSetRvrtTms" in points:
             self._reverts_s = time.monotonic() + self.controls.WSetRvrtTms.value
         if "WSetEna" in points and self.timer in ("works", "cosmetic"):
             seconds = self.controls.WSetEna.value and self.controls.WSetRvrtTms.value
             self._reverts_s = time.monotonic() + (seconds or math.inf)
-        self.after_write()
-        return True
 
     def _run_timer(self):
         controls, left_s = self.controls, self.reverts_in_s
@@ -124,21 +127,107 @@ class SunSpecFarm(ModbusServer):
         if self.timer not in ("missing", "stuck"):
             controls.WSetRvrtRem.value = math.ceil(left_s) if 0 < left_s < math.inf else 0
 
-    def _registers(self, unit):
+    def _measure(self, unit):
         grid_kw = self.demand_kw - self.solar_kw + self.battery_kw
         watts = 1e3 * {BATTERY: -self.battery_kw, METER: grid_kw, SOLAR: self.solar_kw}[unit]
         for model in (model for key, model in self.chains[unit].items() if key != "other"):
             for name, value in {"W": watts, "SoC": self.percent, "ChaState": self.percent}.items():
                 if point := model.points.get(name):
                     _measure(point, value)
+
+    def _registers(self, unit):
+        self._measure(unit)
         data = b"SunS" + b"".join(model.get_mb() for model in self.chains[unit].values()) + self.end_mark
         return list(struct.unpack(f">{len(data) // 2}H", data))
 
 
+class StorageFarm(SunSpecFarm):
+    """The same with model 124, whose two limits bound what the battery's own programme does.
+
+    If `hybrid`, the panels are on the battery's inverter. Model 160 has them as modules 1 and 2, and the
+    battery as 3 (charging) and 4 (discharging).
+    """
+
+    def __init__(self, battery=(103, 124), hybrid=False, **options):
+        super().__init__(battery, **options)
+        self._hybrid, self.controls, self.own_kw = hybrid, self.chains[BATTERY][124], 0.0
+        # As another master might leave them: bringing these into force would charge, for ever.
+        left = {"StorCtl_Mod": 0, "OutWRte": -7000, "InWRte": 10_000, "ChaGriSet": 0, "WChaMax": 10_000}
+        self.controls.set_dict(left if self.timer == "missing" else {**left, "InOutWRte_RvrtTms": 0})
+
+    @property
+    def battery_kw(self):
+        with self._lock:
+            self._run_timer()
+            storage, battery_kw = self.controls, self.own_kw
+            if storage.StorCtl_Mod.value & 1:
+                battery_kw = min(battery_kw, storage.InWRte.cvalue * storage.WChaMax.cvalue / 1e5)
+            if storage.StorCtl_Mod.value & 2:
+                battery_kw = max(battery_kw, -storage.OutWRte.cvalue * storage.WChaMax.cvalue / 1e5)
+            return battery_kw if storage.ChaGriSet.value else min(battery_kw, self.solar_kw)
+
+    def _after_writing(self, points):
+        if "StorCtl_Mod" in points and self.timer == "works":
+            self._reverts_s = time.monotonic() + (self.controls.InOutWRte_RvrtTms.value or math.inf)
+
+    def _run_timer(self):
+        if self.reverts_in_s <= 0:
+            self.controls.StorCtl_Mod.value, self._reverts_s = 0, math.inf
+
+    def _measure(self, unit):
+        super()._measure(unit)
+        if self._hybrid and unit == BATTERY:
+            battery_w, solar_w = 1e3 * self.battery_kw, 1e3 * self.solar_kw
+            _measure(self.chains[unit][103].W, solar_w - battery_w)
+            if inputs := self.chains[unit].get(160):
+                watts = solar_w / 2, solar_w / 2, max(battery_w, 0), max(-battery_w, 0)
+                for module, each in zip(inputs.module, watts, strict=True):
+                    module.DCW.cvalue = each
+
+
+class CurtailedFarm(SunSpecFarm):
+    """The same with a solar inverter of 50 kW, whose output is limited in model 704 or 123."""
+
+    def __init__(self, model, timer="works"):
+        super().__init__(timer=timer)
+        self.limits, rating, self._lapses_s = _model(model), _model(702 if model == 704 else 121), math.inf
+        self.chains[SOLAR] |= {"rating": rating, model: self.limits}
+        rating.WMax.cvalue = 50_000
+        self.limits.set_dict({name: 0 for name in self.limits.points if name.startswith("WMaxLim")})
+        if model == 123:
+            self.limits.WMaxLimPct_RvrtTms.value = 1
+        if timer == "missing":
+            self.limits.WMaxLimPctRvrtRem.value = None
+
+    @property
+    def most_solar_kw(self):
+        with self._lock:
+            self._run_timer()
+            points = self.limits.points
+            is_limited = (points.get("WMaxLimPctEna") or points["WMaxLim_Ena"]).value
+            return self.limits.WMaxLimPct.cvalue / 2 if is_limited else 50
+
+    def _after_writing(self, points):
+        for enable, timeout in ("WMaxLimPctEna", "WMaxLimPctRvrtTms"), ("WMaxLim_Ena", "WMaxLimPct_RvrtTms"):
+            if enable in points and self.timer == "works":
+                self._lapses_s = time.monotonic() + (self.limits.points[timeout].value or math.inf)
+
+    def _run_timer(self):
+        limits, left_s = self.limits, self._lapses_s - time.monotonic()
+        if "WMaxLim_Ena" in limits.points:
+            limits.WMaxLim_Ena.value *= left_s > 0
+        elif self.timer == "works":
+            limits.WMaxLimPctRvrtRem.value = math.ceil(left_s) if 0 < left_s < math.inf else 0
+            if left_s <= 0:
+                limits.WMaxLimPct.value, self._lapses_s = limits.WMaxLimPctRvrt.value, math.inf
+                limits.WMaxLimPctEna.value = limits.WMaxLimPctEnaRvrt.value
+
+
 def _model(number):
     """Every point is "not implemented", but for the scale factors of those that we fill in."""
-    model = Model(number)
+    model = Model(number, data={"N": 4, "module": [{}] * 4}) if number == 160 else Model(number)
     scales = {"W_SF": 1, "WSet_SF": 1, "Pct_SF": -1, "SoC_SF": -2, "ChaState_SF": -2, "MinRsvPct_SF": 0}
+    scales |= {"WChaMax_SF": 1, "InOutWRte_SF": -2, "DCW_SF": 1, "WMax_SF": 1}
     model.set_dict({name: scale for name, scale in scales.items() if name in model.points})
     return model
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import subprocess
 import sys
 import time
@@ -15,6 +16,13 @@ from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.runtime.clock import WallClock
 
 SITE = Site("farm-7", 50.0, Battery(kwh=200.0, kw=100.0, efficiency=0.95, wear_per_kwh=0.02))
+
+
+def blocks(page, language):
+    """The examples in one language on a page of the docs."""
+    return re.findall(
+        rf"```{language}\n(.*?)```", (Path(__file__).parents[2] / "docs" / page).read_text(), re.DOTALL
+    )
 
 
 def driver_for(table, folder=Path(), shadow=False, clock=None):

@@ -6,7 +6,6 @@ import math
 import re
 import sys
 import tomllib
-from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -16,9 +15,8 @@ from pytest import approx
 from lowmere.devices import batteries
 from lowmere.devices.mqtt import BrokerConnection, Setpoint, StoredEnergy
 from lowmere.runtime.config import BadConfig
-from tests.drivers.rig import driver_for, opened
+from tests.drivers.rig import blocks, driver_for, opened
 
-DOCS = Path(__file__).parents[2] / "docs"
 SUNSPEC = {"kind": "sunspec", "host": "inverter.local"}
 MQTT = {
     "kind": "mqtt",
@@ -30,14 +28,10 @@ MQTT = {
 }
 
 
-def blocks(page, language):
-    return re.findall(rf"```{language}\n(.*?)```", (DOCS / page).read_text(), re.DOTALL)
-
-
 @pytest.mark.parametrize(
     ("table", "named"),
     [
-        ({}, "`driver.kind` is None, but must be one of mqtt, sunspec, trace"),
+        ({}, "`driver.kind` is None, but must be one of home_assistant, modbus, mqtt, sunspec, trace"),
         ({"kind": ["mqtt"]}, "`driver.kind`"),
         ({"kind": "sunspec"}, "`host`"),
         ({**SUNSPEC, "host": "10.0.0.5:502"}, "`driver.host`"),

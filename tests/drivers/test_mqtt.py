@@ -278,3 +278,14 @@ async def test_tls_and_a_password(broker, farm, tmp_path):
         async with opened({**farm.driver_table, **login, **change}, folder=tmp_path) as driver:
             with pytest.raises(OSError, match=complaint):
                 await driver.read()
+
+
+async def test_a_solar_limit_says_when_it_lapses_or_else_keeps_to_its_fallback(farm):
+    limit = {"topic": "panels/limit", "unit": "%", "rated_kw": 50}
+    for table in limit, limit | {"payload": "$power", "unit": "W"}:
+        async with opened(farm.driver_table | {"solar_limit": table}) as driver:
+            await driver.limit_solar(math.inf, 10.2, 15)
+    await drained(farm)
+    leased, bare = (json.loads(message.payload) for message in heard_on(farm, "panels/limit"))
+    assert leased == {"power": 100, "fallback": 20, "hold_s": 15, "expires_s": approx(time.time(), abs=60)}
+    assert bare == 10_200

@@ -164,8 +164,8 @@ async def test_a_command_that_fails_does_not_leave_the_last_one_running(farm):
         assert farm.battery_kw == 0
 
 
-async def test_a_battery_without_model_704_is_read_but_not_commanded():
-    with SunSpecFarm(battery=(103, 124)) as farm:
+async def test_a_battery_without_model_704_or_124_is_read_but_not_commanded():
+    with SunSpecFarm(battery=(103, 713)) as farm:
         driver = driver_for(farm.driver_table)
         assert not (await driver.read()).trouble
         for attempt in (driver.command(50, 60), driver.close()):

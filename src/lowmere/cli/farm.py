@@ -53,15 +53,73 @@ def join(
 def run(config: FarmToml) -> None:
     """Run the farm's controller, until it is stopped."""
     from lowmere.farm.config import check_farm, driver_of, read_farm_config
+    from lowmere.farm.going_live import refuse_after_failed_check
     from lowmere.farm.status import claim
     from lowmere.runtime.clock import WallClock
+    from lowmere.runtime.config import naming
 
     settings = read_farm_config(config)
     check_farm(config, settings)
+    if not settings.shadow:
+        with naming(config):
+            refuse_after_failed_check(Path(settings.data_dir))
     driver_of(config, settings, WallClock(), settings.site)
     os.set_inheritable(claim(Path(settings.data_dir)), True)
     # In this process's place, which sheds the memory that the command line's libraries hold.
     os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
+
+
+@farm.command()
+def check(
+    config: FarmToml,
+    go_live: Annotated[bool, typer.Option("--go-live", help="If it passes, set `shadow = false`.")] = False,
+    yes: Annotated[
+        bool, typer.Option("--yes", help="Go live without asking what the battery's display showed.")
+    ] = False,
+    read_only: Annotated[
+        bool, typer.Option("--read-only", help="Show the readings, and command nothing.")
+    ] = False,
+    kw: Annotated[
+        float | None,
+        typer.Option(min=0.1, help="By default a quarter of the battery's, within the farm's share."),
+    ] = None,
+) -> None:
+    """Try the battery's signs, response and timeout, for a minute or two. Exits 1 unless it passes."""
+    import uvloop
+
+    from lowmere.devices.batteries import DriverContext, open_driver
+    from lowmere.farm.commissioning import Failed, Undecided, check_installation
+    from lowmere.farm.going_live import Installation, leave_shadow_mode, record_verdict
+    from lowmere.farm.status import claim, is_claimed
+    from lowmere.runtime.clock import WallClock
+    from lowmere.runtime.config import naming, read_config
+    from lowmere.runtime.files import writing
+
+    if go_live and read_only:
+        raise UserError("--go-live needs the whole check, so leave out --read-only")
+    settings, folder, clock = read_config(config, Installation), config.resolve().parent, WallClock()
+    with naming(config):
+        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, clock))
+    with writing(data_dir := folder / settings.data_dir):
+        if is_claimed(data_dir):
+            raise UserError("the controller is running: stop it first (sudo systemctl stop lowmere-farm)")
+        claim(data_dir)
+    try:
+        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only))
+        if read_only:
+            return
+        question = "Did the battery's own display agree: the same percentage, and charging when told to?"
+        if go_live and settings.site.battery.kwh and not (yes or typer.confirm(question)):
+            raise Failed("the battery's display disagreed: check every sign, and the battery's `kwh`")
+    except (Failed, Undecided) as fault:
+        if isinstance(fault, Failed):
+            record_verdict(data_dir, str(fault))
+        typer.echo(f"{'FAILED' if isinstance(fault, Failed) else 'NOT CHECKED'}: {fault}.")
+        raise typer.Exit(1) from None
+    record_verdict(data_dir, None)
+    if go_live:
+        leave_shadow_mode(config)
+    typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")
 
 
 @farm.command()

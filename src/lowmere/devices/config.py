@@ -14,6 +14,7 @@ Host = Annotated[str, Meta(pattern=r"(?a)^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,6
 Port = Annotated[int, Meta(ge=1, le=65535)]
 ModbusUnit = Annotated[int, Meta(ge=0, le=255)]
 MeterIndex = Annotated[int, Meta(ge=1)]  # which of several meters in one SunSpec chain, counting from 1
+RatedKw = Annotated[float, Meta(gt=0, le=1e6)]
 NoSolar = Literal["none"]  # the installer's word that the farm has no panels
 Sign = Literal[1, -1]  # -1 if the device counts import, or charging, as negative
 

@@ -27,6 +27,10 @@ class NoAnswer(OSError):
     """The connection was made, and a request got no answer."""
 
 
+class NoConnection(OSError):
+    """Nothing accepts a connection at the host and port."""
+
+
 class ModbusClient:
     """A Modbus TCP connection. The devices at one host and port share it, since many accept only one."""
 
@@ -42,7 +46,7 @@ class ModbusClient:
                 self.host, port=self.port, timeout=TIMEOUT_S, retries=0, reconnect_delay=0
             )
             if not await self._client.connect():
-                raise OSError("accepts no connection")
+                raise NoConnection("accepts no connection")
         try:
             response = await request(self._client)
         except Exception:  # After a hang-up as it connected, pymodbus takes a dead transport for a live one.
@@ -64,6 +68,13 @@ class ModbusClient:
         if len(registers := await self.ask(request)) != count:
             raise OSError(f"sent {len(registers)} registers when asked for {count}")
         return registers
+
+    async def write(self, unit: int, address: int, registers: list[int], function: int = 16) -> None:
+        """Write registers from `address` on, with Modbus function 16, or one with 6. Raises OSError."""
+        if function == 6:
+            await self.ask(lambda client: client.write_register(address, registers[0], device_id=unit))
+        else:
+            await self.ask(lambda client: client.write_registers(address, registers, device_id=unit))
 
     def close(self) -> None:
         """Hang up. The next request connects again."""
@@ -114,9 +125,7 @@ class Device:
         address = self._models[model[0]][next(iter(values)).offset]
         registers = [each for point, value in values.items() for each in point.registers(value, model)]
         try:
-            await self._connection.ask(
-                lambda client: client.write_registers(address, registers, device_id=self._unit)
-            )
+            await self._connection.write(self._unit, address, registers)
         except Refused as error:
             raise Refused(f"{error}, to set {', '.join(point.name for point in values)}") from None
 

@@ -18,7 +18,8 @@ from paho.mqtt.enums import MQTTErrorCode
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
-from lowmere.devices.config import Host, Port, Sign
+from lowmere.devices.config import Host, Port, RatedKw, Sign
+from lowmere.devices.units import PER_KILO, stored_kwh
 from lowmere.runtime.config import BadConfig
 
 TIMEOUT_S = 3.0
@@ -28,7 +29,6 @@ Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # n
 POWER_STALE_S = 10.0  # The control step allows for a power figure that is this late, and no later.
 StaleAfter = Annotated[float, Meta(gt=0, le=900)]
 _UNREADABLE = msgspec.DecodeError, ValueError, IndexError, TypeError, RecursionError
-_PER_KILO = {"W": 1000, "kW": 1, "Wh": 1000, "kWh": 1}
 
 
 class _Client(Client):
@@ -230,7 +230,7 @@ class Power(TopicSource, frozen=True):
 
     def kw(self, payload: bytes) -> float:
         """The payload's power in kW, or NaN if it has none."""
-        return self.sign * self._number(payload) / _PER_KILO[self.unit]
+        return self.sign * self._number(payload) / PER_KILO[self.unit]
 
 
 class StoredEnergy(TopicSource, frozen=True):
@@ -240,12 +240,7 @@ class StoredEnergy(TopicSource, frozen=True):
 
     def kwh(self, payload: bytes, battery_kwh: float) -> float:
         """The payload's charge in kWh, or NaN if it has none that a battery of this size could hold."""
-        number = self._number(payload)
-        if self.unit == "%":
-            return battery_kwh * number / 100 if 0 <= number <= 100 else math.nan
-        # A new battery holds a little more than its nameplate. Far more is a wrong unit.
-        kwh = number / _PER_KILO[self.unit]
-        return min(kwh, battery_kwh) if 0 <= kwh <= 1.2 * battery_kwh else math.nan
+        return stored_kwh(self._number(payload), self.unit, battery_kwh)
 
 
 class Reserve(StoredEnergy, frozen=True):
@@ -255,7 +250,7 @@ class Reserve(StoredEnergy, frozen=True):
 
     def whole_units(self, kwh: float, battery_kwh: float) -> int:
         """A reserve as it is sent: rounded up to a whole number of `unit`."""
-        number = min(100 * kwh / battery_kwh, 100) if self.unit == "%" else kwh * _PER_KILO[self.unit]
+        number = min(100 * kwh / battery_kwh, 100) if self.unit == "%" else kwh * PER_KILO[self.unit]
         return math.ceil(round(number, 6))
 
 
@@ -285,3 +280,36 @@ class Setpoint(Struct, frozen=True, forbid_unknown_fields=True):
         watts = int(round(self.sign * battery_kw * 1e3, 6))
         power = watts if self.unit == "W" else watts / 1e3
         return Template(self.payload).substitute(power=power, hold_s=hold_s, expires_s=expires_s)
+
+
+class SolarLimit(Struct, frozen=True, forbid_unknown_fields=True):
+    """The topic that limits the solar inverter's power, and the template of a limit."""
+
+    topic: Topic
+    unit: Literal["W", "kW", "%"]
+    rated_kw: RatedKw
+    payload: str = '{"power": $power, "fallback": $fallback, "hold_s": $hold_s, "expires_s": $expires_s}'
+
+    def __post_init__(self) -> None:
+        template = Template(self.payload)
+        if not (
+            template.is_valid() and {"power"} <= self._names <= {"power", "fallback", "hold_s", "expires_s"}
+        ):
+            raise ValueError("`payload` must hold $power, and besides only $fallback, $hold_s and $expires_s")
+
+    @property
+    def _names(self) -> set[str]:
+        return set(Template(self.payload).get_identifiers())
+
+    def text(self, limit_kw: float, fallback_kw: float, hold_s: int, expires_s: int) -> str:
+        """The payload of a limit. One that can't say when it lapses is never above the fallback."""
+        if not ("fallback" in self._names and self._names & {"hold_s", "expires_s"}):
+            limit_kw = min(limit_kw, fallback_kw)
+        power, fallback = self._value(limit_kw), self._value(fallback_kw)
+        return Template(self.payload).substitute(
+            power=power, fallback=fallback, hold_s=hold_s, expires_s=expires_s
+        )
+
+    def _value(self, kw: float) -> float:
+        watts = int(round(min(kw, self.rated_kw) * 1e3, 6))
+        return {"W": watts, "kW": watts / 1e3, "%": int(round(watts / self.rated_kw / 10, 6))}[self.unit]

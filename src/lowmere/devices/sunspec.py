@@ -73,7 +73,8 @@ INVERTER_W = {  # generation is positive
     **dict.fromkeys((101, 102, 103), Point("W", 14, INT16, 15)),
     **dict.fromkeys((111, 112, 113), Point("W", 22, FLOAT32)),
 }
-BATTERY_W = {**INVERTER_W, 802: Point("W", 47, INT16, 63)}
+BATTERY_DC_W = {802: Point("W", 47, INT16, 63)}  # discharging is positive
+BATTERY_W = INVERTER_W | BATTERY_DC_W
 STORED_PERCENT = {
     713: Point("SoC", 4, UINT16, 8),
     802: Point("SoC", 11, UINT16, 56),
@@ -94,3 +95,33 @@ REVERT_W = Point("WSetRvrt", 26, INT32, 55)
 ENABLED_AFTER_REVERT = Point("WSetEnaRvrt", 30, UINT16)
 REVERT_AFTER_S = Point("WSetRvrtTms", 31, UINT32)
 REVERT_LEFT_S = Point("WSetRvrtRem", 33, UINT32)
+
+STORAGE = 124
+MOST_CHARGING_W = Point("WChaMax", 2, UINT16, 18)
+LIMITS_IN_FORCE = Point("StorCtl_Mod", 5, UINT16)  # 1 for charging, and 2 for discharging, added up
+DISCHARGE_PERCENT = Point("OutWRte", 12, INT16, 25)
+CHARGE_PERCENT = Point("InWRte", 13, INT16, 25)
+LIMITS_TIMEOUT_S = Point("InOutWRte_RvrtTms", 15, UINT16)
+CHARGES_FROM_GRID = Point("ChaGriSet", 17, UINT16)
+
+# A limit on an inverter's output is a percentage of this. It is set in model 704, or the older 123.
+MOST_OUTPUT_W = {
+    702: Point("WMax", 26, UINT16, 45),
+    121: Point("WMax", 2, UINT16, 22),
+    120: Point("WRtg", 3, UINT16, 4),
+}
+OUTPUT_LIMITED = Point("WMaxLimPctEna", 14, UINT16)
+OUTPUT_PERCENT = Point("WMaxLimPct", 15, UINT16, 54)
+OUTPUT_REVERT_PERCENT = Point("WMaxLimPctRvrt", 16, UINT16, 54)
+OUTPUT_LIMITED_AFTER_REVERT = Point("WMaxLimPctEnaRvrt", 17, UINT16)
+OUTPUT_REVERT_AFTER_S = Point("WMaxLimPctRvrtTms", 18, UINT32)
+OUTPUT_REVERT_LEFT_S = Point("WMaxLimPctRvrtRem", 20, UINT32)
+OLD_CONTROLS = 123
+OLD_OUTPUT_PERCENT = Point("WMaxLimPct", 5, UINT16, 23)
+OLD_OUTPUT_TIMEOUT_S = Point("WMaxLimPct_RvrtTms", 7, UINT16)
+OLD_OUTPUT_LIMITED = Point("WMaxLim_Ena", 9, UINT16)
+
+
+def dc_input_w(number: int) -> dict[int, Point]:
+    """The power at one of an inverter's DC inputs, which model 160 calls modules. They count from 1."""
+    return {160: Point(f"DCW of module {number}", 10 + 20 * (number - 1) + 11, UINT16, 4)}

@@ -8,7 +8,7 @@ import math
 from collections.abc import Awaitable
 from importlib.metadata import entry_points
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
 from lowmere.core.grid.site import Site
@@ -19,8 +19,11 @@ __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "Reservin
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
 PATIENCE_S = 10.0
+LONGEST_WATCHDOG_S = 60  # that a battery with a fixed timeout may take to stop by itself
 _BUILT_IN = {
     "sunspec": f"{__name__}.sunspec:KIND [modbus]",
+    "modbus": f"{__name__}.modbus:KIND [modbus]",
+    "home_assistant": f"{__name__}.home_assistant:KIND",
     "mqtt": f"{__name__}.mqtt:KIND [mqtt]",
     "trace": f"{__name__}.trace:KIND",
 }
@@ -42,7 +45,14 @@ class Driver(Protocol):
 
 
 class ReservingDriver(Driver, Protocol):
-    """A `Driver` whose device can keep a reserve. The method is optional: `open_driver` stands in for it."""
+    """A `Driver` with all the optional methods. `open_driver` stands in for those that one lacks."""
+
+    @property
+    def can_curtail(self) -> bool:
+        """Whether it is set up for `limit_solar`."""
+
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
@@ -69,6 +79,7 @@ class _Guarded:
 
     def __init__(self, driver: Driver, shadow: bool) -> None:
         self._driver, self._shadow = driver, shadow
+        self.can_curtail = bool(getattr(driver, "can_curtail", False))
 
     async def read(self) -> DeviceSample:
         sample = await _in_time(self._driver.read())
@@ -86,6 +97,14 @@ class _Guarded:
             return 0.0
         reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
         return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
+
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        if not (limit_kw >= 0 and fallback_kw >= 0 and 0 < hold_s < math.inf):
+            raise ValueError(f"can't limit solar to {limit_kw} kW for {hold_s} s, and then {fallback_kw} kW")
+        if not self.can_curtail:
+            raise OSError("the [driver] table sets up no way to curtail it")
+        if not self._shadow:
+            await _in_time(cast(ReservingDriver, self._driver).limit_solar(limit_kw, fallback_kw, hold_s))
 
     async def close(self) -> None:
         await _in_time(self._driver.close())

@@ -17,7 +17,7 @@ from paho.mqtt.properties import Properties
 
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.devices.batteries import DriverContext, DriverFactory
-from lowmere.devices.batteries.home_assistant import HomeAssistant
+from lowmere.devices.batteries.mqtt_discovery import HomeAssistant
 from lowmere.devices.config import NoSolar
 from lowmere.devices.mqtt import (
     POWER_STALE_S,
@@ -26,6 +26,7 @@ from lowmere.devices.mqtt import (
     Power,
     Reserve,
     Setpoint,
+    SolarLimit,
     StoredEnergy,
     Topic,
     TopicSource,
@@ -49,6 +50,7 @@ class MqttConfig(Broker, frozen=True):
     # of a 200 kWh battery of 50 kW. Off by default, since not every inverter has such a topic. Give it
     # wherever one does and the farm has a backup. See journal/the-inverter-keeps-the-backup.md.
     reserve: Reserve | None = None
+    solar_limit: SolarLimit | None = None  # for a feeder with an export cap
     home_assistant: bool = True
     discovery_prefix: Topic = "homeassistant"
 
@@ -108,6 +110,9 @@ class MqttDriver:
             raise BadConfig("`driver.setpoint.topic` must differ from the topics that are read")
         if config.reserve and config.reserve.set_topic in {*self._topics, config.setpoint.topic}:
             raise BadConfig("`driver.reserve.set_topic` must differ from the other topics")
+        if config.solar_limit and config.solar_limit.topic in {*self._topics, config.setpoint.topic}:
+            raise BadConfig("`driver.solar_limit.topic` must differ from the other topics")
+        self.can_curtail = config.solar_limit is not None
         self._home = None
         if config.home_assistant and not farm.shadow:
             self._home = HomeAssistant(config.discovery_prefix, farm.site.site_id)
@@ -151,6 +156,16 @@ class MqttDriver:
             await asyncio.sleep(_ECHO_S)
         return reported_kwh()
 
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
+        limit, whole_s = self._config.solar_limit, math.ceil(hold_s)
+        assert limit
+        text = limit.text(limit_kw, fallback_kw, whole_s, math.floor(self._farm.clock.now_s()) + whole_s)
+        try:
+            await (await self._connected()).publish(limit.topic, text, qos=1, properties=_expiry(whole_s))
+        except MqttError as error:
+            raise OSError(f"{self._config.name} did not take the solar limit: {error}") from None
+
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""
         await self._connection.close()
@@ -176,10 +191,9 @@ class MqttDriver:
         """Never retained, and dropped by the broker once it has expired: nobody may act on an old one."""
         hold_s = math.ceil(ends_s - self._farm.clock.uptime_s())  # less any wait for a connection
         expires_s = math.floor(self._farm.clock.now_s()) + hold_s
-        setpoint, expiry = self._config.setpoint, Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
-        expiry.MessageExpiryInterval = max(hold_s, 1)
+        setpoint = self._config.setpoint
         text = setpoint.text(battery_kw, hold_s, expires_s) if hold_s > 0 else setpoint.text(0, 0, 0)
-        await client.publish(setpoint.topic, text, qos=1, properties=expiry)
+        await client.publish(setpoint.topic, text, qos=1, properties=_expiry(hold_s))
 
     async def _connected(self) -> Client:
         self._connection.start()
@@ -229,6 +243,12 @@ class MqttDriver:
     async def _announce(self, client: Client) -> None:
         for topic, payload in self._home.discovery().items() if self._home else ():
             await client.publish(topic, payload, retain=True)
+
+
+def _expiry(hold_s: int) -> Properties:
+    properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
+    properties.MessageExpiryInterval = max(hold_s, 1)
+    return properties
 
 
 KIND = DriverFactory(MqttConfig, MqttDriver)

@@ -27,6 +27,15 @@ class ReloadingDriver:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
         return await (await self._current()).set_reserve(backup_kwh)
 
+    @property
+    def can_curtail(self) -> bool:
+        """Whether it is set up for `limit_solar`."""
+        return self._driver.can_curtail
+
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
+        await self._driver.limit_solar(limit_kw, fallback_kw, hold_s)
+
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""
         await self._driver.close()

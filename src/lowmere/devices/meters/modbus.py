@@ -3,22 +3,17 @@
 A reading is dated from before it was asked for, so a slow answer makes it older.
 """
 
-import math
-import struct
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from lowmere.core.grid.samples import FeederSample
 from lowmere.devices.config import DriverFactory, Host, MeterIndex, ModbusUnit, Port, Sign, check_scale
 from lowmere.devices.modbus import Meter, ModbusClient
+from lowmere.devices.registers import Address, NumberType, Table, WordOrder, read_number
 from lowmere.devices.sunspec import METER_W
 from lowmere.runtime.clock import Clock
-
-_FORMATS = {"int16": "h", "uint16": "H", "int32": "i", "uint32": "I", "int64": "q", "uint64": "Q"}
-_FORMATS |= {"float32": "f", "float64": "d"}
 
 
 class _Config(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -69,11 +64,11 @@ class _SunSpecSource(_ModbusSource):
 class RegisterConfig(_Config, frozen=True, kw_only=True):
     """A [source] table of the kind "modbus": one number in a meter's registers."""
 
-    address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire: a manual's 40001 or 30001 is 0
-    type: Literal["int16", "uint16", "int32", "uint32", "int64", "uint64", "float32", "float64"]
+    address: Address
+    type: NumberType
     scale: float  # kW for each 1 in the register
-    table: Literal["holding", "input"] = "holding"
-    word_order: Literal["big", "little"] = "big"  # "big" if the first register is the most significant
+    table: Table = "holding"
+    word_order: WordOrder = "big"
 
 
 class _RegisterSource(_ModbusSource):
@@ -83,19 +78,14 @@ class _RegisterSource(_ModbusSource):
 
     async def _measure(self) -> float:
         register = self._register
-        layout = f">{_FORMATS[register.type]}"
-        count = struct.calcsize(layout) // 2
-        words = await self._connection.read(register.unit, register.address, count, register.table)
-        data = struct.pack(f">{count}H", *(words if register.word_order == "big" else reversed(words)))
-        (number,) = struct.unpack(layout, data)
-        # Meters say "no value" with NaN, or with an end of the integer's range.
-        end = 2 ** (16 * count)
-        markers = {"f": (), "u": (end - 1,), "i": (-end // 2, end // 2 - 1)}[register.type[0]]
-        if not math.isfinite(number) or number in markers:
-            raise OSError(
-                f"holds 0x{data.hex()} at address {register.address}, which means that it has no value"
-            )
-        return float(number)
+        return await read_number(
+            self._connection,
+            register.unit,
+            register.address,
+            register.type,
+            register.table,
+            register.word_order,
+        )
 
 
 SUNSPEC = DriverFactory(_SunSpecConfig, _SunSpecSource)

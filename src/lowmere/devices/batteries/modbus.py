@@ -1,0 +1,259 @@
+"""Any battery on Modbus TCP, from a profile: a TOML file that lists its registers.
+
+docs/adding-a-modbus-device.md describes the file. Lowmere's own profiles are in profiles/.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, DriverFactory
+from lowmere.devices.config import Host, ModbusUnit, NoSolar, Port
+from lowmere.devices.modbus import ModbusClient, NoAnswer, NoConnection, Refused
+from lowmere.devices.registers import Address, NumberType, Table, WordOrder, number_in, size_of, words_for
+from lowmere.devices.units import stored_kwh
+from lowmere.runtime.config import BadConfig, read_config
+
+PROFILES = Path(__file__).with_name("profiles")
+_POWERS = ("power", "charge_power", "discharge_power")
+
+
+class Register(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Where a number is."""
+
+    address: Address
+    type: NumberType
+    unit: ModbusUnit | None = None  # by default the [driver] table's
+
+
+class Reading(Register, frozen=True):
+    """A number that is read. A figure is the sum of one or more."""
+
+    scale: float  # kW, or percent, for each 1 in the register; negative if the device counts the other way
+    table: Table = "holding"
+    exponent_address: Address | None = None  # of a power of ten that it is multiplied by, as in SunSpec
+
+    def __post_init__(self) -> None:
+        _check_scale(self.scale)
+        if (
+            self.exponent_address is not None
+            and not size_of(self.type) <= self.exponent_address - self.address <= 100
+        ):
+            raise ValueError("`exponent_address` must follow the number, by 100 registers at most")
+
+
+class Reserve(Register, frozen=True):
+    """The holding register of the charge below which the device does not discharge."""
+
+    scale: Annotated[float, Meta(ge=1e-6, le=100)]  # percent for each 1 in the register
+    function: Literal[6, 16] = 16
+
+    def __post_init__(self) -> None:
+        _check_function(self.function, self.type)
+
+
+class ByDirection(Struct, frozen=True, forbid_unknown_fields=True):
+    """The values of a register that selects the battery's mode."""
+
+    charge: float
+    discharge: float
+    idle: float
+
+
+class Write(Register, frozen=True):
+    """One step of a command."""
+
+    value: Literal["power", "charge_power", "discharge_power", "hold_s"] | float | ByDirection
+    scale: float | None = None  # kW, or seconds, for each 1 in the register
+    function: Literal[6, 16] = 16  # Modbus's "write single register", or "write multiple registers"
+    is_setting: bool = False  # It may be kept in flash, so it is read first, and written only if it differs.
+
+    def __post_init__(self) -> None:
+        if (self.scale is None) == isinstance(self.value, str):
+            raise ValueError("`scale` must be given for a power or `hold_s`, and only for those")
+        if self.scale is not None:
+            _check_scale(self.scale)
+        _check_function(self.function, self.type)
+
+    def number(self, battery_kw: float, hold_s: int) -> float:
+        """What is written, for a command."""
+        if isinstance(value := self.value, ByDirection):
+            return value.charge if battery_kw > 0 else value.discharge if battery_kw < 0 else value.idle
+        if isinstance(value, str) and self.scale:
+            powers = zip(_POWERS, (battery_kw, max(battery_kw, 0), max(-battery_kw, 0)), strict=True)
+            number = dict(powers, hold_s=hold_s)[value] / self.scale
+            # Rounded down, a short time might be written as 0, which to many devices means for ever.
+            return math.ceil(number) if value == "hold_s" else number
+        return float(value)
+
+
+Figure = Annotated[list[Reading], Meta(min_length=1)]
+
+
+class Profile(Struct, frozen=True, forbid_unknown_fields=True):
+    """A kind of device, described by its registers."""
+
+    name: str
+    tried_on_hardware: bool
+    grid: Figure  # kW; import is positive
+    battery: Figure  # kW; charging is positive
+    stored: Figure  # percent
+    command: list[Write]  # in the order in which they are written
+    solar: list[Reading] = []
+    reserve: Reserve | None = None
+    word_order: WordOrder = "big"
+    # After how long the device stops by itself, if that is fixed and no step writes `hold_s`.
+    watchdog_s: Annotated[float, Meta(gt=0, le=LONGEST_WATCHDOG_S)] | None = None
+
+    def __post_init__(self) -> None:
+        values = [step.value for step in self.command]
+        if not any(power in values for power in _POWERS):
+            raise ValueError(f"no `command` has the `value` {' or '.join(map(repr, _POWERS))}")
+        if "hold_s" not in values and not self.watchdog_s:
+            raise ValueError(
+                "nothing stops the battery if the controller dies: add a `command` with the `value` "
+                "'hold_s', or give the device's own `watchdog_s`"
+            )
+
+
+class ModbusConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """A [driver] table of the kind "modbus"."""
+
+    profile: str  # the name of one that comes with Lowmere, or a path that ends in .toml
+    host: Host
+    port: Port = 502
+    unit: ModbusUnit = 1
+    solar: NoSolar | None = None  # if the farm has no panels, whatever the profile can read
+
+
+class ModbusDriver:
+    """A `Driver` that reads and writes the registers that a `Profile` lists."""
+
+    def __init__(self, config: ModbusConfig, farm: DriverContext) -> None:
+        self._config, self._profile = config, read_profile(config.profile, farm.folder)
+        self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
+        self._commanded = False
+        self._modbus_lock = asyncio.Lock()
+
+    async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
+        profile, troubles = self._profile, []
+        silent_units: set[int] = set()  # Each is waited for, and named, only once.
+
+        async def figure(name: str, readings: list[Reading]) -> float:
+            total = 0.0
+            for reading in readings:
+                if (unit := self._unit(reading)) in silent_units:
+                    return math.nan
+                try:
+                    total += await self._measure(reading)
+                except OSError as error:
+                    troubles.append(f"no {name} reading: {self._explained(reading, error)}")
+                    silent_units.update([unit] if isinstance(error, NoAnswer | NoConnection) else [])
+                    return math.nan
+            return total
+
+        async with self._modbus_lock:
+            solar_kw = 0.0 if self._config.solar else math.nan
+            if profile.solar and not self._config.solar:
+                solar_kw = max(await figure("solar", profile.solar), 0.0)  # At night an inverter draws.
+            grid_kw = await figure("grid", profile.grid)
+            battery_kw = await figure("battery", profile.battery)
+            percent = await figure("stored", profile.stored)
+        kwh = stored_kwh(round(percent, 6), "%", self._battery_kwh)
+        if math.isnan(kwh) and not math.isnan(percent):
+            troubles.append(f"the battery reads {percent:g}% full: check `stored` in the profile")
+        return DeviceSample(grid_kw, solar_kw, battery_kw, kwh, "; ".join(troubles))
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for `hold_s` or the profile's watchdog."""
+        self._commanded = True
+        async with self._modbus_lock:
+            try:
+                await self._run(battery_kw, math.ceil(hold_s))
+            except OSError:
+                with suppress(OSError):
+                    await self._run(0, math.ceil(hold_s))
+                raise
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Set the reserve, rounded up, unless it is right already. Returns the kWh read back, or 0."""
+        if not (reserve := self._profile.reserve):
+            return 0.0
+        wanted = math.ceil(round(min(100 * backup_kwh / self._battery_kwh, 100) / reserve.scale, 6))
+        held = Reading(address=reserve.address, type=reserve.type, unit=reserve.unit, scale=1)
+        async with self._modbus_lock:
+            if await self._measure(held) != wanted:
+                with suppress(Refused):  # It may be read-only, and set high enough by hand.
+                    words = words_for(wanted, reserve.type, self._profile.word_order)
+                    await self._client.write(self._unit(reserve), reserve.address, words, reserve.function)
+            return stored_kwh(round(await self._measure(held) * reserve.scale, 6), "%", self._battery_kwh)
+
+    async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up."""
+        try:
+            if self._commanded:
+                await self.command(0, LONGEST_WATCHDOG_S)
+        finally:
+            self._client.close()
+
+    async def _measure(self, reading: Reading) -> float:
+        """A number and its exponent come in one request, since the exponent may change between two."""
+        address, last = reading.address, reading.exponent_address
+        count = size_of(reading.type) if last is None else last - address + 1
+        words = await self._client.read(self._unit(reading), address, count, reading.table)
+        exponent = 0.0 if last is None else number_in(words[-1:], last, "int16", "big")
+        if abs(exponent) > 10:
+            raise OSError(f"holds {exponent:g} at address {last}, which is no power of ten")
+        return (
+            reading.scale
+            * math.pow(10, exponent)
+            * number_in(words, address, reading.type, self._profile.word_order)
+        )
+
+    async def _run(self, battery_kw: float, hold_s: int) -> None:
+        for step in self._profile.command:
+            try:
+                words = words_for(step.number(battery_kw, hold_s), step.type, self._profile.word_order)
+                unit = self._unit(step)
+                if not (step.is_setting and await self._client.read(unit, step.address, len(words)) == words):
+                    await self._client.write(unit, step.address, words, step.function)
+            except OSError as error:
+                raise self._explained(step, error) from None
+
+    def _unit(self, register: Register) -> int:
+        return self._config.unit if register.unit is None else register.unit
+
+    def _explained(self, register: Register, error: OSError) -> OSError:
+        device = f"the device at {self._config.host}:{self._config.port}, unit {self._unit(register)},"
+        return OSError(f"{device} {error}" + f", for address {register.address}" * isinstance(error, Refused))
+
+
+def read_profile(name: str, folder: Path) -> Profile:
+    """A profile that comes with Lowmere, or the file at a path from `folder`. Raises BadConfig."""
+    included = {path.stem: path for path in PROFILES.glob("*.toml")}
+    if name not in included and not name.endswith(".toml"):
+        choices = ", ".join(sorted(included))
+        raise BadConfig(f"`driver.profile` is {name!r}, but must be a .toml file, or one of {choices}")
+    try:
+        return read_config(included.get(name, folder / name), Profile)
+    except BadConfig as error:
+        raise BadConfig(f"`driver.profile`: {error}") from None
+
+
+def _check_function(function: int, kind: NumberType) -> None:
+    if function == 6 and size_of(kind) > 1:
+        raise ValueError(f"`function` 6 writes one register, which can't hold a {kind}")
+
+
+def _check_scale(scale: float) -> None:
+    if not (scale and math.isfinite(scale)):
+        raise ValueError(f"`scale` is {scale}, but must be a finite number other than 0")
+
+
+KIND = DriverFactory(ModbusConfig, ModbusDriver)

@@ -1,0 +1,284 @@
+"""`lowmere farm check`: runs the battery for a minute or two, to try its signs, response and timeout."""
+
+import math
+from collections.abc import Callable
+from statistics import median
+
+from lowmere.core.control.step import METER_NOISE
+from lowmere.core.grid.site import MAX_RESPONSE_S, Site
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.runtime.clock import Clock
+
+SAMPLE_S = 1.0
+STEADY_SAMPLES = 3
+FIRST_READING_S = 60.0  # Some devices report only now and then.
+METER_LAG_S = 10.0  # by which the controller allows the meter's figure to trail the battery's
+TIMEOUT_SLACK_S = 3.0
+TRIES = 3  # of a step whose effect on the meter the farm's own load may have hidden
+# Parts of the battery's kW: the power that it is tried at, and the least that can be told from noise.
+TEST_POWER, LEAST_POWER = 0.25, 0.05
+TOLERANCE = 0.25  # of the power that it is tried at
+ROOM = 0.05  # of the battery's kWh, that it needs to be able to charge or discharge
+IMPLAUSIBLE = 2.0  # times a rating
+
+
+class Failed(Exception):
+    """The installation is wrong, and must not go live. The message says what to change."""
+
+
+class Undecided(Exception):
+    """The check could not be finished. The message says why."""
+
+
+async def check_installation(
+    driver: Driver,
+    site: Site,
+    clock: Clock,
+    say: Callable[[str], None],
+    power_kw: float | None = None,
+    read_only: bool = False,
+) -> None:
+    """Run the check, and close the driver. Raises Failed or Undecided, unless it passes.
+
+    `say` is given a line for the installer at each step. By default the battery is tried at a power that
+    keeps the farm within its share, since no round has checked this charging.
+    """
+    check = _Check(driver, site, clock, say)
+    try:
+        await (check.readings() if read_only else check.run(power_kw))
+    finally:
+        try:
+            await driver.close()
+        except OSError as error:
+            say(f"           the battery could not be told to stop, so look at it: {error}")
+
+
+class _Check:
+    """The steps of one check, and what they have measured so far."""
+
+    def __init__(self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None]) -> None:
+        self._driver, self._site, self._clock, self._say = driver, site, clock, say
+        self._power_kw = self._response_s = 0.0
+        self._idle: DeviceSample | None = None  # the last readings with the battery idle
+        self._trouble = ""  # the last that was said
+
+    async def readings(self) -> DeviceSample:
+        """Read all the figures, and command nothing."""
+        sample, site = await self._read(FIRST_READING_S), self._site
+        part = sample.stored_kwh / (site.battery.kwh or 1)
+        self._say(
+            f"readings   grid {sample.grid_kw:z.1f} kW (import is positive), solar {sample.solar_kw:z.1f} kW"
+        )
+        self._say(f"           battery {sample.battery_kw:z.1f} kW (charging is positive), {part:.0%} full")
+        if sample.trouble:
+            self._say(f"           {sample.trouble}")
+        connection_kw = max(site.import_kw, site.export_kw if sample.grid_kw < 0 else 0)
+        for name, kw, rated_kw in (
+            ("grid", sample.grid_kw, connection_kw),
+            ("battery", sample.battery_kw, site.battery.kw),
+        ):
+            if abs(kw) > IMPLAUSIBLE * rated_kw:
+                raise Failed(f"{name} reads {kw:,.0f} kW, and is rated at {rated_kw:g}: check its unit")
+        return sample
+
+    async def run(self, power_kw: float | None = None) -> None:
+        """All the steps."""
+        idle = await self.readings()
+        if has_battery := bool(self._site.battery.kwh and self._site.battery.kw):
+            self._power_kw = power_kw or TEST_POWER * self._site.battery.kw
+            idle = await self._settle_at_zero()
+        if idle.demand_kw < -max(TOLERANCE * self._power_kw, 1.0):
+            raise Failed(
+                f"the farm seems to make {-idle.demand_kw:.1f} kW more than its solar does: reverse the "
+                "grid's sign, or if the farm really is exporting, add its solar to the driver"
+            )
+        self._say(f"load       the farm itself uses {idle.demand_kw:z.1f} kW")
+        if not has_battery:
+            return
+        self._power_kw = self._charging_power(idle, power_kw)
+        self._say(f"           charging at {self._power_kw:.1f} kW: watch the battery's own display")
+        await self._step(self._power_kw, "charge")
+        await self._timeout()
+        await self._discharge()
+        self._say(f"response   it answers a command within {math.ceil(self._response_s)} s")
+
+    def _charging_power(self, idle: DeviceSample, asked_kw: float | None) -> float:
+        site = self._site
+        if idle.stored_kwh > (1 - ROOM) * site.battery.kwh:
+            raise Undecided(f"the battery is too full to charge: try again below {1 - ROOM:.0%}")
+        bound, bound_kw = ("share", site.share_kw) if not asked_kw else ("connection", math.inf)
+        room_kw = min(bound_kw, site.import_kw) - idle.grid_kw
+        if room_kw < (asked_kw or LEAST_POWER * site.battery.kw):
+            raise Undecided(
+                f"the farm draws {idle.grid_kw:.1f} kW, which leaves too little of its {bound} to charge in: "
+                "try again when the load is lower" + ", or give --kw" * (not asked_kw)
+            )
+        return min(self._power_kw, room_kw, site.battery.kw)
+
+    async def _discharge(self) -> None:
+        site, idle = self._site, await self._settle_at_zero()
+        power_kw = min(self._power_kw, idle.grid_kw)
+        if idle.stored_kwh < site.backup_kwh + ROOM * site.battery.kwh:
+            self._say("discharge  NOT TRIED: the battery has too little above its backup")
+        elif power_kw < LEAST_POWER * site.battery.kw:
+            self._say("discharge  NOT TRIED: the farm has too little load, and Lowmere never exports")
+        else:
+            self._power_kw = power_kw
+            await self._step(-power_kw, "discharge")
+
+    async def _step(self, setpoint_kw: float, name: str) -> None:
+        """Go from idle to a setpoint. The battery's figure and the meter's must both follow."""
+        for _ in range(TRIES):
+            idle = await self._settle_at_zero()
+            if setpoint_kw > 0:
+                self._keep_within_connection(idle.grid_kw + setpoint_kw)
+            moved = await self._await_move(setpoint_kw)
+            deadline_s = self._clock.uptime_s() + METER_LAG_S
+            while True:
+                rise_kw = moved.grid_kw + moved.solar_kw - idle.grid_kw - idle.solar_kw
+                if self._is_near(abs(rise_kw), abs(moved.battery_kw)) or self._clock.uptime_s() > deadline_s:
+                    break
+                moved = await self._steady(setpoint_kw)
+            if not (fault := self._fault(setpoint_kw, moved.battery_kw, rise_kw)):
+                self._say(
+                    f"{name:<11}told {setpoint_kw:.1f} kW: the battery reads {moved.battery_kw:.1f} kW, "
+                    f"and the meter moved by {rise_kw:+.1f} kW"
+                )
+                return
+        raise Failed(
+            f"told {setpoint_kw:.1f} kW, the battery read {moved.battery_kw:.1f} kW, and the meter moved by "
+            f"{rise_kw:+z.1f} kW: {fault}"
+        )
+
+    def _fault(self, setpoint_kw: float, battery_kw: float, rise_kw: float) -> str:
+        """What is wrong with the signs and scales; empty if nothing is."""
+        if not self._is_near(abs(rise_kw), abs(battery_kw)):
+            return (
+                "the two should be equal. Check their units, that the battery is behind this meter, "
+                "and that no large load was switching"
+            )
+        if not self._is_near(abs(battery_kw), abs(setpoint_kw)):
+            return "check the setpoint's unit and range, and any limit that is set in the battery"
+        return {
+            (True, True): "",
+            (False, True): "reverse the battery's sign",
+            (False, False): "reverse the setpoint's sign",
+            (True, False): "reverse the signs of both the battery and the setpoint; or, if the battery's "
+            "display did show what it was told, the grid's",
+        }[battery_kw * setpoint_kw > 0, rise_kw * setpoint_kw > 0]
+
+    async def _timeout(self) -> None:
+        """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers."""
+        for allowed_s in COMMAND_TIMEOUT_S, LONGEST_WATCHDOG_S:
+            charging = await self._await_move(self._power_kw)
+            silent_s = allowed_s + self._response_s + TIMEOUT_SLACK_S
+            self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
+            await self._sleep(silent_s)
+            after = await self._read(COMMAND_TIMEOUT_S)
+            # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
+            is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
+                after.battery_kw, charging.battery_kw
+            )
+            if after.battery_kw < self._tolerance_kw or is_spare:
+                late = f", though not within the {COMMAND_TIMEOUT_S:g} s that it was given" * (
+                    allowed_s > COMMAND_TIMEOUT_S
+                )
+                self._say(f"timeout    it had stopped by itself{late}")
+                return
+        raise Failed(
+            f"the battery still charged at {after.battery_kw:.1f} kW, {silent_s:.0f} s after its last "
+            "command, so it would go on if the controller died: set up its timeout or watchdog"
+        )
+
+    async def _settle_at_zero(self) -> DeviceSample:
+        """The readings once the battery is idle, and the meter has had time to show that."""
+        started_s, was_running = self._clock.uptime_s(), False
+        while abs((sample := await self._command(0.0)).battery_kw) > self._tolerance_kw:
+            was_running = True
+            if self._clock.uptime_s() - started_s > MAX_RESPONSE_S:
+                raise Failed(
+                    f"told to be idle, the battery still ran at {sample.battery_kw:.1f} kW after "
+                    f"{MAX_RESPONSE_S:g} s: switch on its remote control, and stop whatever else steers it"
+                )
+        until_s = self._clock.uptime_s() + METER_LAG_S * was_running
+        while self._clock.uptime_s() < until_s and not self._meter_is_back(sample):
+            sample = await self._command(0.0)
+        self._idle = await self._steady(0.0)
+        return self._idle
+
+    def _meter_is_back(self, sample: DeviceSample) -> bool:
+        return self._idle is not None and self._is_near(sample.demand_kw, self._idle.demand_kw)
+
+    async def _await_move(self, setpoint_kw: float) -> DeviceSample:
+        """The readings once the battery has reached the setpoint's size, in either direction."""
+        started_s, size_kw = self._clock.uptime_s(), abs(setpoint_kw)
+        while abs((sample := await self._command(setpoint_kw)).battery_kw) < size_kw - self._tolerance_kw:
+            if self._clock.uptime_s() - started_s > MAX_RESPONSE_S:
+                raise Failed(
+                    f"told {setpoint_kw:.1f} kW, the battery read only {sample.battery_kw:z.2f} kW after "
+                    f"{MAX_RESPONSE_S:g} s: check that its remote control is on, that it may charge from the "
+                    "grid, and the units of the setpoint and of the battery's figure"
+                )
+        self._response_s = max(self._response_s, self._clock.uptime_s() - started_s)
+        return await self._steady(setpoint_kw)
+
+    async def _steady(self, setpoint_kw: float) -> DeviceSample:
+        samples = [await self._command(setpoint_kw) for _ in range(STEADY_SAMPLES)]
+        grid_kw, solar_kw, battery_kw, stored_kwh = (
+            median(each) for each in list(zip(*samples, strict=True))[:4]
+        )
+        return DeviceSample(grid_kw, solar_kw, battery_kw, stored_kwh)
+
+    async def _command(self, setpoint_kw: float) -> DeviceSample:
+        """Send a command, and read a moment later."""
+        try:
+            await self._driver.command(setpoint_kw, COMMAND_TIMEOUT_S)
+        except OSError as error:
+            raise Undecided(f"the battery took no command: {error}") from None
+        await self._sleep(SAMPLE_S)
+        sample = await self._read(COMMAND_TIMEOUT_S / 2)
+        if setpoint_kw and abs(sample.battery_kw) > IMPLAUSIBLE * self._power_kw:
+            raise Failed(
+                f"told {setpoint_kw:.1f} kW, the battery read {sample.battery_kw:,.1f} kW: "
+                "check the units of the setpoint and of the battery's figure"
+            )
+        if setpoint_kw > 0:
+            self._keep_within_connection(sample.grid_kw)
+        return sample
+
+    def _keep_within_connection(self, draw_kw: float) -> None:
+        if draw_kw > (1 + METER_NOISE) * self._site.import_kw:
+            raise Undecided(
+                "the farm's load rose, and charging takes it over its connection: try again later"
+            )
+
+    async def _read(self, patience_s: float) -> DeviceSample:
+        """A sample with all its figures. With no battery, only the meter's are needed."""
+        deadline_s = self._clock.uptime_s() + patience_s
+        while True:
+            try:
+                sample = await self._driver.read()
+                if not self._site.battery.kwh:
+                    sample = sample._replace(battery_kw=0.0, stored_kwh=0.0)
+                if all(map(math.isfinite, sample[:4])):
+                    return sample
+                trouble = sample.trouble
+            except OSError as error:
+                trouble = str(error)
+            if self._clock.uptime_s() >= deadline_s:
+                raise Undecided(trouble or "a figure is missing")
+            if trouble != self._trouble:
+                self._say(f"           waiting up to {deadline_s - self._clock.uptime_s():.0f} s: {trouble}")
+            self._trouble = trouble
+            await self._sleep(SAMPLE_S)
+
+    @property
+    def _tolerance_kw(self) -> float:
+        return TOLERANCE * self._power_kw
+
+    def _is_near(self, one_kw: float, other_kw: float) -> bool:
+        return abs(one_kw - other_kw) <= self._tolerance_kw
+
+    async def _sleep(self, seconds: float) -> None:
+        await self._clock.sleep_until(self._clock.now_s() + seconds)

@@ -1,0 +1,253 @@
+"""Devices that are described by a profile, on a pymodbus server. Registers are encoded by pymodbus."""
+
+import math
+import re
+import tomllib
+from functools import partial
+
+import pytest
+from pymodbus.client import ModbusTcpClient
+from pymodbus.constants import ExcCodes
+from pymodbus.simulator import DataType, SimData, SimDevice
+from pytest import approx
+
+from lowmere.devices.batteries.modbus import PROFILES, read_profile
+from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.runtime.config import BadConfig
+from tests.devices.modbus import ModbusServer
+from tests.drivers.rig import blocks, driver_for, opened
+
+ACME, BENCH = blocks("adding-a-modbus-device.md", "toml")
+HOLDING, INPUT, WRITE_ONE, WRITE_MANY = 3, 4, 6, 16
+
+
+def words(value, kind, word_order="big"):
+    return ModbusTcpClient.convert_to_registers(value, ModbusTcpClient.DATATYPE[kind], word_order)
+
+
+class Registers(ModbusServer):
+    """Serves `values`, by unit, function and address. It takes any write but those to `read_only`."""
+
+    def __init__(self, values):
+        self.values, self.writes, self.read_only = values, [], set()
+
+    def devices(self):
+        return [
+            SimDevice(
+                unit,
+                SimData(0, count=0xFFFF, values=0, datatype=DataType.REGISTERS),
+                action=partial(self._answer, unit),
+            )
+            for unit in {unit for unit, _, _ in self.values}
+        ]
+
+    async def _answer(self, unit, function, start, address, count, registers, values):
+        if values and address not in self.read_only:
+            self.writes.append((unit, function, address, list(values)))
+            self.values[unit, HOLDING, address] = list(values)
+        elif not values and len(held := self.values.get((unit, function, address), ())) == count:
+            registers[address : address + count] = held
+        elif values or function != WRITE_ONE:  # pymodbus reads back what it has written.
+            return ExcCodes.ILLEGAL_ADDRESS
+        return None
+
+
+@pytest.fixture
+def acme():
+    """The inverter of the how-to's manual: importing 41 kW, charging at 30, and with 9 kW of sun."""
+    readings = {
+        100: words(-41_000, "INT32", "little"),
+        102: words(-3000, "INT16"),
+        103: [375],
+        104: [4000],
+        105: [5000],
+    }
+    with Registers({(1, INPUT, address): held for address, held in readings.items()}) as device:
+        yield device
+
+
+def table_for(device, folder, profile=ACME):
+    (folder / "acme.toml").write_text(profile)
+    return tomllib.loads(BENCH)["driver"] | {"host": LOOPBACK, "port": device.port}
+
+
+async def test_the_how_tos_profile_does_what_its_manual_says(acme, tmp_path):
+    def command(hold_s, charge_w, discharge_w, mode):
+        values = (
+            [hold_s],
+            [1],
+            words(charge_w, "UINT32", "little"),
+            words(discharge_w, "UINT32", "little"),
+            [mode],
+        )
+        return [(1, WRITE_MANY, *each) for each in zip((201, 200, 202, 204, 206), values, strict=True)]
+
+    async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
+        assert await driver.read() == approx((41, 9, 30, 75, ""))
+        await driver.command(70.0009, 15)
+        await driver.command(-12.5, 4.2)
+    assert acme.writes == command(15, 70_000, 0, 1) + command(5, 0, 12_500, 2) + command(60, 0, 0, 0)
+
+
+async def test_a_register_that_is_refused_or_empty_is_named_and_the_rest_are_read(acme, tmp_path):
+    del acme.values[1, INPUT, 100]
+    acme.values[1, INPUT, 103] = [0xFFFF]
+    async with opened(table_for(acme, tmp_path), folder=tmp_path, shadow=True) as driver:
+        sample = await driver.read()
+        await driver.command(10, 15)
+    assert math.isnan(sample.grid_kw) and math.isnan(sample.stored_kwh) and sample.battery_kw == 30
+    assert re.search(
+        r"no grid reading: .* exception 2, for address 100; no stored .* address 103", sample.trouble
+    )
+    assert not acme.writes
+
+
+async def test_a_battery_that_refuses_its_timeout_is_given_no_power(acme, tmp_path):
+    acme.read_only = {201}
+    driver = driver_for(table_for(acme, tmp_path), tmp_path)
+    for attempt in driver.command(50, 15), driver.close():
+        with pytest.raises(OSError, match="for address 201"):
+            await attempt
+    assert not acme.writes
+
+
+async def test_a_command_that_fails_part_way_is_followed_by_a_zero(acme, tmp_path):
+    profile = ACME.replace('202, type = "uint32"', '202, function = 6, type = "uint16"')
+    async with opened(table_for(acme, tmp_path, profile), folder=tmp_path) as driver:
+        await driver.command(60, 15)
+        with pytest.raises(OSError, match="can't hold 70000 in a uint16"):
+            await driver.command(70, 15)
+        assert [(kind, *held) for _, kind, address, held in acme.writes if address == 202] == [
+            (WRITE_ONE, 60_000),
+            (WRITE_ONE, 0),
+        ]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "named"),
+    [
+        ('value = "hold_s", scale = 1', "value = 0", "nothing stops the battery"),
+        ("word_order =", "watchdog_s = 300\nword_order =", "`watchdog_s`"),
+        ('"int32"', '"s32"', "grid[0].type"),
+        ("address = 105", "adress = 105", "`adress` - at `solar[1]`"),
+        ("scale = -0.01", "scale = 0", "`battery[0]`"),
+        ('"charge_power", scale = 0.001', '"charge_power"', "`command[2]`"),
+        ("address = 204,", "address = 204, function = 6,", "`command[3]`"),
+        ("stored = ", "# stored = ", "`stored`"),
+        ("command = [", "command [", "line 16"),
+    ],
+)
+def test_a_bad_profile_is_refused_naming_the_file_and_the_key(tmp_path, old, new, named):
+    (tmp_path / "acme.toml").write_text(ACME.replace(old, new))
+    with pytest.raises(BadConfig, match=rf"acme\.toml: .*{re.escape(named)}"):
+        read_profile("acme.toml", tmp_path)
+
+
+def test_every_included_profile_loads_and_says_if_it_is_untried(tmp_path):
+    for path in PROFILES.iterdir():
+        assert (
+            read_profile(path.stem, tmp_path).tried_on_hardware or "UNTRIED ON HARDWARE" in path.read_text()
+        )
+
+
+async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_among_them():
+    system = {820: 9000, 821: -500, 822: 3000, 811: 1000, 812: 1000, 813: 1500, 843: 40}
+    values = {(100, HOLDING, address): words(each, "INT16") for address, each in system.items()}
+    values |= {(227, HOLDING, address): words(-200, "INT16") for address in (12, 13, 14)}
+    with Registers(values) as device:
+        table = {
+            "kind": "modbus",
+            "profile": "victron-ess",
+            "host": LOOPBACK,
+            "port": device.port,
+            "unit": 227,
+        }
+        async with opened(table) as driver:
+            assert await driver.read() == approx((11.5, 3.5, -6, 80, ""))
+            await driver.command(-10, 15)
+            assert device.writes == [(227, WRITE_MANY, each, words(-3333, "INT16")) for each in (37, 40, 41)]
+
+
+async def test_a_device_that_is_away_is_named_once_and_read_again_when_it_is_back(acme, tmp_path):
+    async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
+        acme.stop()
+        sample = await driver.read()
+        assert math.isnan(sample.grid_kw) and sample.trouble.count("accepts no connection") == 1
+        acme.start()
+        assert not (await driver.read()).trouble
+
+
+async def test_the_reserve_is_rounded_up_written_once_and_read_back(acme, tmp_path):
+    acme.values[1, HOLDING, 210] = [5]
+    async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
+        assert [await driver.set_reserve(41) for _ in range(2)] == [42, 42]
+        acme.read_only = {210}
+        assert await driver.set_reserve(100) == 42
+    assert acme.writes == [(1, WRITE_MANY, 210, [21])]
+
+
+def int32(value):
+    return words(value, "INT32")
+
+
+def float32(value):
+    return words(value, "FLOAT32", "little")
+
+
+@pytest.mark.parametrize(
+    ("profile", "held", "solar_kw", "told"),
+    [
+        (
+            "sma-storage",
+            {30865: int32(9000), 30867: int32(0), 30775: int32(-2000), 30845: int32(40)},
+            0,
+            {41195: int32(15), 40151: int32(802), 40149: int32(4000)},
+        ),
+        (
+            "solaredge-storedge",
+            {
+                40206: [*words(-900, "INT16"), 0, 0, 0, 1],
+                40083: [10_000, 0xFFFF],
+                0xE174: float32(2000),
+                0xE184: float32(40),
+            },
+            3,
+            {
+                0xE004: [4],
+                0xE00A: [0],
+                0xE005: [1],
+                0xE00B: [15, 0],
+                0xE00E: float32(0),
+                0xE010: float32(4000),
+                0xE00D: [4],
+                0xE008: float32(20),
+            },
+        ),
+        (
+            "huawei-luna",
+            {37113: int32(-9000), 37765: int32(2000), 37760: [400], 32064: int32(3000)},
+            3,
+            {
+                47246: [0],
+                47087: [1],
+                47083: [1],
+                47247: int32(0),
+                47249: int32(4000),
+                47100: [2],
+                47102: [200],
+            },
+        ),
+    ],
+)
+async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(profile, held, solar_kw, told):
+    held = held | {address: [7] * len(each) for address, each in told.items()}
+    with Registers({(1, HOLDING, address): each for address, each in held.items()}) as device:
+        async with opened(
+            {"kind": "modbus", "profile": profile, "host": LOOPBACK, "port": device.port}
+        ) as driver:
+            assert tuple(await driver.read()) == approx((9, solar_kw, 2, 80, ""))
+            for _ in range(2):
+                await driver.set_reserve(40)
+                await driver.command(-4, 15)
+            assert {address: each for _, _, address, each in device.writes} == told
+            assert [address for _, _, address, _ in device.writes].count(next(iter(told))) == 1

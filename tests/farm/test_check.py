@@ -1,0 +1,192 @@
+"""`lowmere farm check`, on installations with every wrong sign, wrong units and no timeout."""
+
+import itertools
+import math
+import random
+from collections import deque
+
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from lowmere.cli.farm import farm
+from lowmere.core.grid.site import Battery, Site
+from lowmere.devices.batteries import DeviceSample
+from lowmere.errors import UserError
+from lowmere.farm.commissioning import Failed, Undecided, check_installation
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.status import claim
+from lowmere.runtime.config import BadConfig
+from tests.farm.rig import farm_toml
+
+SITE = Site("dairy", 50.0, Battery(200.0, 50.0, 0.95, 0.03), import_kw=69.0, backup_kwh=40.0)
+
+
+class Installation:
+    """A driver and a clock. `grid`, `battery` and `setpoint` multiply the true figures."""
+
+    def __init__(self, **changes):
+        self.grid = self.battery = self.setpoint = 1.0
+        self.load_kw, self.solar_kw, self.stored_kwh = lambda _: 20.0, 0.0, 100.0
+        self.delay_s = self.meter_lag_s = self.own_kw = 0.0
+        self.timeout_s, self.reading_restarts_timer, self.is_behind_meter = None, False, True
+        vars(self).update(changes)
+        self.time_s, self.commands, self.is_closed = 0.0, deque(), False
+
+    def now_s(self):
+        return self.time_s
+
+    uptime_s = now_s
+
+    async def sleep_until(self, unix_s):
+        self.time_s = unix_s
+
+    def true_kw(self, ago_s=0.0):
+        now_s = self.time_s - ago_s - self.delay_s
+        since_s, kw, hold_s = next((each for each in self.commands if each[0] <= now_s), (0, 0, 0))
+        return min(max(kw, -50), 50) if now_s < since_s + (self.timeout_s or hold_s) else self.own_kw
+
+    async def read(self):
+        if self.reading_restarts_timer and self.commands and self.true_kw():
+            self.commands.appendleft((self.time_s, *self.commands[0][1:]))
+        grid_kw = (
+            self.load_kw(self.time_s) - self.solar_kw + self.true_kw(self.meter_lag_s) * self.is_behind_meter
+        )
+        return DeviceSample(
+            self.grid * grid_kw, self.solar_kw, self.battery * self.true_kw(), self.stored_kwh
+        )
+
+    async def command(self, battery_kw, hold_s):
+        self.commands.appendleft((self.time_s, self.setpoint * battery_kw, hold_s))
+
+    async def close(self):
+        self.is_closed = True
+
+
+async def checked(installation, site=SITE, **options):
+    said = []
+    try:
+        await check_installation(installation, site, installation, said.append, **options)
+    finally:
+        assert installation.is_closed
+    return "\n".join(said)
+
+
+@pytest.mark.parametrize(
+    ("changes", "text"),
+    [
+        ({}, "discharge  told -12.5 kW: the battery reads -12.5 kW, and the meter moved by -12.5 kW"),
+        ({"delay_s": 35}, "it answers a command within 35 s"),
+        ({"meter_lag_s": 10}, "charge     told 12.5 kW"),
+        ({"reading_restarts_timer": True}, "it had stopped by itself\n"),
+        ({"timeout_s": 60}, "it had stopped by itself, though not within the 15 s"),
+        ({"own_kw": -20}, "it had stopped by itself\n"),
+        ({"own_kw": 25, "solar_kw": 45}, "discharge  NOT TRIED: the farm has too little load"),
+        ({"stored_kwh": 45}, "discharge  NOT TRIED: the battery has too little above its backup"),
+        ({"load_kw": lambda _: 3.0}, "discharge  told -3.0 kW"),
+        ({"load_kw": lambda _: 45.0}, "charge     told 5.0 kW"),
+        ({"load_kw": lambda t: 20 + 15 * (t > 8)}, "charge     told 12.5 kW"),
+    ],
+)
+async def test_a_sound_installation_passes(changes, text):
+    assert text in await checked(Installation(**changes))
+
+
+@pytest.mark.parametrize(
+    ("changes", "advice"),
+    [
+        ({"grid": -1}, "reverse the grid's sign"),
+        ({"battery": -1}, "reverse the battery's sign"),
+        ({"setpoint": -1}, "reverse the setpoint's sign"),
+        ({"battery": -1, "setpoint": -1}, "both the battery and the setpoint"),
+        ({"grid": -1, "solar_kw": 30}, "the grid's"),
+        ({"grid": 1000}, "grid reads 20,000 kW"),
+        ({"grid": 0.001}, "Check their units"),
+        ({"battery": 1000}, "check the units"),
+        ({"battery": 0.001}, "the units of the setpoint and of the battery's figure"),
+        ({"setpoint": 1000}, "check the units"),
+        ({"setpoint": 0}, "remote control"),
+        ({"setpoint": 1.5}, "check the setpoint's unit"),
+        ({"is_behind_meter": False}, "behind this meter"),
+        ({"delay_s": 90}, "after 60 s"),
+        ({"timeout_s": -1, "own_kw": 10}, "told to be idle"),
+        ({"timeout_s": math.inf}, "would go on if the controller died"),
+        ({"timeout_s": math.inf, "solar_kw": 45}, "would go on if the controller died"),
+        ({"timeout_s": 75}, "would go on if the controller died"),
+        ({"own_kw": 30}, "would go on if the controller died"),
+    ],
+)
+async def test_a_fault_is_found_and_named(changes, advice):
+    with pytest.raises(Failed, match=advice):
+        await checked(Installation(**changes))
+
+
+@pytest.mark.parametrize("signs", list(itertools.product((1, -1), repeat=3))[1:])
+async def test_no_wrong_signs_pass_while_the_load_switches(signs):
+    for seed in range(20):
+        steps = [random.Random(f"{seed} {step}").choice((10, 14, 22)) for step in range(100)]
+        changes = dict(zip(("grid", "battery", "setpoint"), signs, strict=True))
+        with pytest.raises(Failed):
+            await checked(Installation(load_kw=lambda t, steps=steps: steps[int(t // 15)], **changes))
+
+
+@pytest.mark.parametrize(
+    ("changes", "options", "why"),
+    [
+        ({"stored_kwh": 195}, {}, "too full"),
+        ({"stored_kwh": math.nan}, {}, "missing"),
+        ({"load_kw": lambda _: 49.0}, {}, "too little of its share"),
+        ({"load_kw": lambda _: 60.0}, {"power_kw": 10}, "too little of its connection"),
+    ],
+)
+async def test_it_never_charges_a_full_battery_or_beyond_the_share_or_connection(changes, options, why):
+    with pytest.raises(Undecided, match=why):
+        await checked(installation := Installation(**changes), **options)
+    assert not any(kw for _, kw, _ in installation.commands)
+
+
+@pytest.mark.parametrize(("jump_s", "charging"), [(6, 0), (10, 2)])
+async def test_it_backs_off_when_the_load_takes_the_farm_over_its_connection(jump_s, charging):
+    with pytest.raises(Undecided, match="over its connection"):
+        await checked(installation := Installation(load_kw=lambda t: 20 if t < jump_s else 65))
+    assert sum(kw > 0 for _, kw, _ in installation.commands) == charging
+
+
+async def test_nothing_is_commanded_when_only_reading_or_with_no_battery():
+    await checked(reading := Installation(), read_only=True)
+    await checked(bare := Installation(stored_kwh=math.nan), replace(SITE, battery=Battery(0, 0, 1, 0)))
+    assert not reading.commands and not bare.commands
+
+
+def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_path, monkeypatch):
+    def run(*words, answer="", **changes):
+        installation = Installation(**changes)
+        monkeypatch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)
+        monkeypatch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
+        return CliRunner().invoke(farm, [words[0], str(config), *words[1:]], answer, catch_exceptions=False)
+
+    monkeypatch.setattr("os.execv", lambda *_: None)
+    monkeypatch.setattr("lowmere.farm.status.claim", lambda folder: folder.mkdir(exist_ok=True) or 0)
+    config = farm_toml(tmp_path)
+    (config.parent / "meter.csv").write_text("time,demand_kw,solar_kw")
+    live = config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"  # a comment\n'
+    config.write_text(live)
+    assert run("run").exit_code == 0, "a config file alone puts a farm live"
+
+    failed = run("check", timeout_s=math.inf)
+    assert failed.exit_code == 1 and "FAILED: the battery still charged" in failed.stdout
+    assert "NOT CHECKED" in run("check", stored_kwh=200).stdout and run("check", "--read-only").exit_code == 0
+    with pytest.raises(BadConfig, match=r"farm\.toml: `shadow` is false, but the last .* still charged"):
+        run("run")
+
+    config.write_text(live.replace("shadow = false", "shadow = true"))
+    assert run("run").exit_code == 0
+    assert run("check", "--go-live", "--yes", timeout_s=math.inf).exit_code == 1
+    assert run("check", "--go-live", answer="n\n").exit_code == 1
+    assert run("check").exit_code == 0 and read_farm_config(config).shadow
+    assert run("check", "--go-live", answer="y\n").exit_code == 0
+    assert config.read_text() == live and run("run").exit_code == 0
+
+    claim(config.parent / "data")
+    with pytest.raises(UserError, match="stop it first"):
+        run("check")
