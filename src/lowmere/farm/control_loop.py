@@ -107,7 +107,7 @@ class ControlLoop:
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
-        troubles = await self._send(command) | command.troubles
+        troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         is_ignored = self.battery.response.trouble and not self.backup.hides_a_full_battery(self.battery.site)
         if is_ignored and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
@@ -148,7 +148,7 @@ class ControlLoop:
         """Send the setpoint to the battery. Returns the trouble by part; empty if it was taken."""
         if self._is_commanding:
             now_s = self._clock.uptime_s()
-            hold_s = max(math.floor(min(COMMAND_TIMEOUT_S, command.ends_s - now_s)), 1)
+            hold_s = _hold_s(command, now_s)
             site = self.battery.site
             self.backup.commanded(now_s, command.setpoint_kw, hold_s + PATIENCE_S, site, is_taken=False)
             try:
@@ -158,3 +158,20 @@ class ControlLoop:
             self.backup.commanded(self._clock.uptime_s(), command.setpoint_kw, hold_s, site, is_taken=True)
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
         return {}
+
+    async def _limit_solar(self, command: BatteryCommand) -> dict[str, str]:
+        """Send the limit to the solar inverter; or with no export cap, lift any that it was left with."""
+        limit_kw, fallback_kw = command.solar_limit_kw, command.solar_fallback_kw
+        if self._shadow or (limit_kw is None and not self._driver.can_curtail):
+            return {}
+        if limit_kw is None:
+            limit_kw = fallback_kw = math.inf
+        try:
+            await self._driver.limit_solar(limit_kw, fallback_kw, _hold_s(command, self._clock.uptime_s()))
+        except Exception as error:
+            return {"solar": f"it took no limit: {str(error) or repr(error)}"}
+        return {}
+
+
+def _hold_s(command: BatteryCommand, now_s: float) -> int:
+    return max(math.floor(min(COMMAND_TIMEOUT_S, command.ends_s - now_s)), 1)

@@ -30,7 +30,7 @@ class ReloadingDriver:
     @property
     def can_curtail(self) -> bool:
         """Whether it is set up for `limit_solar`."""
-        return self._driver.can_curtail
+        return getattr(self._driver, "can_curtail", False)
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""

@@ -38,6 +38,8 @@ class BatteryCommand(NamedTuple):
     ends_s: float = math.inf  # the uptime by which it must have run out, since the signal behind it lapses
     bounds: Bounds | None = None  # None if it could not plan
     is_tracked: bool = False  # whether the sample was believed, and counts in the interval's means
+    solar_limit_kw: float | None = None  # the most that the panels may give; None with no export cap
+    solar_fallback_kw: float = 0.0  # the same, once this command has run out
 
 
 class BatteryController:
@@ -53,6 +55,7 @@ class BatteryController:
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
+        self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -99,7 +102,15 @@ class BatteryController:
             if refusal:  # The check that its limits rest on was made without this farm.
                 closed = self._inputs.bounds._replace(allowance_kw=-math.inf, award_kw=-math.inf)
                 self._inputs = self._inputs._replace(bounds=closed)
-        return self._inputs
+        return self.inputs
+
+    @property
+    def inputs(self) -> StepInputs:
+        """The last plan, with a full battery as its target if the farmer wants that."""
+        if not self.keeps_full:
+            return self._inputs
+        full = self._inputs.targets._replace(keep_kwh=math.inf, from_grid_kwh=self._inputs.battery.kwh)
+        return self._inputs._replace(targets=full)
 
     def fresh_signal(self, uptime_s: float) -> HeardSignal | None:
         """The live signal that it holds, unless that has lapsed."""
