@@ -13,7 +13,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | A price shares out scarce power | [bids](bids.md) |
 | A round is a fenced log in etcd: store first, then speak | [round log](round-log.md), [failover](failover.md), [ownership and connections](ownership-and-connections.md) |
 | A replica votes only on a disk that is known to be current | [start gate](start-gate.md), [resuming on a proved disk](resuming-on-a-proved-disk.md), [damaged disks](damaged-disks.md), [an outside copy](an-outside-copy.md) |
-| A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
+| A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
 | A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
 | Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |

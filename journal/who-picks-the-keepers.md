@@ -24,3 +24,17 @@ Today any eight farms make a sum.
 
 **Not built.** It gives small feeders next to nothing, costs every feeder its sums in a wide outage, and takes both cheating replicas and several farms' keys, which are outside the fault model.
 The second option is the one to build for a feeder of hundreds that is fully rolled out.
+
+## A second look: no fix is left
+
+A farm hears only from replicas. So it can't tell a feeder on which the better-ranked farms are really away from one on which they are said to be, and any rule that refuses the second refuses the first.
+These were argued, and not built:
+
+| option | why not |
+|---|---|
+| Refuse a group of one, which no honest owner draws | It would make the test pass and fix nothing. Any one member can open its group's seed, so the replicas pad each group with honest farms |
+| Sortition: a keeper's hash for the day must be under a threshold, so no roster is needed | It is the pool again, with the table's odds. The threshold needs the number of running farms, which only replicas know |
+| Share each seed two of three within its group | It takes six farms' keys in place of three, and the replicas still pick them |
+| More groups | One more key for each, and a third more work for every farm |
+
+None would protect a farm from this attacker anyway. An owner that cheats needs no accomplice to read a draw: it deals the other farms ranges of no width.

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import zlib
 
 import pytest
 from msgspec.structs import replace
@@ -51,6 +52,7 @@ class GrowingWorld(World):
 
     def _store(self, decided: Decided) -> Decided:
         self.store.put(KEYS.head, encode(decided.head))
+        self.store.put(KEYS.evidence(decided.round), zlib.compress(encode(decided.evidence)))
         self.store.put(KEYS.digest, encode(Digest.of(decided.head)))
         return replace(decided, head=self._counted())
 

@@ -3,15 +3,19 @@
 import asyncio
 import dataclasses
 import random
+import zlib
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.scales import OPEN
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Ack, SignedOutcome
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of
-from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.records import Decided, Evidence, Head
 from lowmere.core.protocol.replica_list import LoneHistory, sign_list
 from lowmere.core.protocol.signer import Digest, Vote, signed_by
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -19,6 +23,7 @@ from lowmere.replica.coordinator.signing import Signer, SigningRecord
 from lowmere.store.client import Delete, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in
+from tests.open_bugs import still_open
 from tests.protocol.replicas import credentials
 from tests.protocol.world import SETTINGS, SIGNING, World
 from tests.schedules.etcd import Etcd
@@ -29,31 +34,35 @@ A, B, THIEF = REPLICAS = credentials(SIGNING, "abc")
 
 
 @pytest.fixture(scope="module")
-def first() -> Outcome:
-    world = World()
-    world.play(1)
-    return world.farms["farm-00"].outcome
+def first() -> Decided:
+    return World().run(1)
 
 
 class Cluster(Etcd):
     """Each look is by a signer that has just started, so it knows only its disk and the store."""
 
-    def __init__(self, first: Outcome) -> None:
+    def __init__(self, first: Decided) -> None:
         super().__init__()
         self.first, self.clock, self.recovery_epoch = first, SimulatedClock(SETTINGS.epoch_s), 0
         self.disks = {own.public_key: Disk() for own in REPLICAS}
         self.ever = []  # every vote, as the thief saw it
 
     def outcome(self, round: int, variant: int = 0, version: int | None = None) -> Outcome:
-        policy, limit = self.first.policy, self.first.limit
+        policy, limit = self.first.evidence.policy, self.first.evidence.limit
         policy = replace(policy, parameters=pack(0 * unpack(policy.parameters) + variant / 100))
         limit = replace(limit, issued=limit.issued + 4 * (round - 1))
         version = round if version is None else version
         return Outcome("feeder", round, SETTINGS.start_of(round), 3600, version, policy, limit)
 
     def write(self, outcome: Outcome, basis: SignedOutcome | None = None) -> None:
-        self.put(KEYS.head, encode(head := Head(sign(outcome), b"", basis=basis)))
+        self.put(KEYS.head, encode(head := Head(sign(outcome), self.first.head.merge_state, basis=basis)))
+        self.put(KEYS.evidence(outcome.round), zlib.compress(encode(self.evidence(outcome))))
         self.put(KEYS.digest, encode(Digest.of(head)))
+
+    def evidence(self, outcome: Outcome) -> Evidence:
+        """The first round's check, as if it had been made for this outcome."""
+        policy = outcome.policy if outcome.published else None
+        return replace(self.first.evidence, start_s=outcome.start_s, policy=policy, limit=outcome.limit)
 
     def look(self, *replicas) -> None:
         for own in replicas:
@@ -174,7 +183,9 @@ def test_a_replica_that_was_away_and_lost_its_disk_signs_at_once_in_place_of_ano
 
 def test_an_outcome_that_the_digest_does_not_name_is_not_signed(cluster):
     cluster.play(2, A)
-    cluster.put(KEYS.head, encode(Head(sign(other := cluster.outcome(2, 1)), b"")))
+    other = cluster.outcome(2, 1)
+    cluster.put(KEYS.head, encode(Head(sign(other), b"")))
+    cluster.put(KEYS.evidence(2), zlib.compress(encode(cluster.evidence(other))))
     cluster.look(B)
     assert not cluster.signers(other)
     cluster.write(other)
@@ -333,3 +344,68 @@ def test_a_founder_that_is_stolen_later_gets_nothing_signed_but_what_the_coop_vo
     cluster.write(refusal := cluster.outcome(2, 1, version=1), basis)
     cluster.look(newcomer)
     assert not cluster.signers(false) and not cluster.signers(refusal)
+
+
+WIDE_OPEN, OVER = pack(np.full(DAY, OPEN)), {"summed_kw": pack(np.full(DAY, 601.0))}
+
+
+def refusal(cluster: Cluster, outcome: Outcome, stored: Evidence | bytes | None) -> str:
+    """Why the honest replicas don't sign an outcome with this as its evidence; empty if they do."""
+    cluster.clock.set(outcome.start_s + 60)
+    cluster.write(outcome, basis=cluster.signed(cluster.outcome(1)))
+    cluster.erase(key := KEYS.evidence(outcome.round))
+    if stored:
+        cluster.put(key, stored if isinstance(stored, bytes) else zlib.compress(encode(stored)))
+    cluster.look(A, B)
+    (vote,) = votes_in([cluster.items[KEYS.vote(A.public_key)]])
+    assert cluster.signers(outcome) == (set() if vote.refusal else keys_of(A, B))
+    return vote.refusal
+
+
+@pytest.mark.parametrize("stored", [None, b"junk", zlib.compress(b"junk")])
+def test_an_outcome_with_no_evidence_is_not_signed_and_the_next_round_is(cluster, stored):
+    assert "no evidence of round 2" in refusal(cluster, cluster.outcome(2), stored)
+    assert cluster.signers(cluster.play(3, A, B)) == keys_of(A, B)
+
+
+@pytest.mark.parametrize("version", [1, 2], ids=["refused", "published"])
+def test_limits_that_are_wider_than_their_evidence_are_not_signed(cluster, version):
+    checked = replace(cluster.outcome(2), version=version)
+    wide = replace(checked, limit=replace(checked.limit, fallback_allowance=WIDE_OPEN))
+    assert "not the one that its evidence" in refusal(cluster, wide, cluster.evidence(checked))
+
+
+@pytest.mark.parametrize(
+    ("limits", "verdict", "why"),
+    [
+        ({}, {"terms": OVER}, "fallback terms come to 601 of 600 kW"),
+        ({}, {"award_terms": OVER}, "award terms come to 601 of 600 kW"),
+        ({}, {"terms": {"rise_kw": pack(np.full(DAY, np.nan))}}, "come to nan"),
+        ({}, {"terms": {"rise_kw": pack(np.full(DAY, np.inf))}}, "come to inf"),
+        ({}, {"terms": {"rise_kw": b"short"}}, "can't be read"),
+        ({}, {"summed_kw": b""}, "no secure sum"),
+        ({"fallback_allowance": WIDE_OPEN}, {}, "more than its terms count"),
+    ],
+)
+def test_a_version_whose_evidence_fails_the_inequality_is_not_signed(cluster, limits, verdict, why):
+    outcome = cluster.outcome(2)
+    outcome = replace(outcome, limit=replace(outcome.limit, **limits))
+    evidence = cluster.evidence(outcome)
+    assert why in refusal(cluster, outcome, replace(evidence, verdict=replace(evidence.verdict, **verdict)))
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_refusal_over_the_cap_is_signed_only_if_it_allows_no_charging(cluster, is_closed):
+    outcome = cluster.outcome(2, version=1)
+    outcome = replace(outcome, limit=outcome.limit.closed() if is_closed else outcome.limit)
+    evidence = cluster.evidence(outcome)
+    evidence = replace(evidence, verdict=replace(evidence.verdict, terms=OVER, award_terms=OVER))
+    assert bool(refusal(cluster, outcome, evidence)) != is_closed
+
+
+@still_open("only the owner holds the masked sum")
+def test_a_version_whose_sum_was_invented_is_not_signed(cluster):
+    outcome = cluster.outcome(2)
+    outcome = replace(outcome, limit=replace(outcome.limit, fallback_allowance=WIDE_OPEN))
+    evidence, no_load = cluster.evidence(outcome), {"summed_kw": pack(np.full(DAY, 600.0))}
+    assert refusal(cluster, outcome, replace(evidence, verdict=replace(evidence.verdict, terms=no_load)))

@@ -18,6 +18,7 @@ from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.records import Accepted, Attempted, Entry, Head, Proposed
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Settings
+from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.protocol.signer import Digest
 from lowmere.core.protocol.validation import validate_outcome
 from lowmere.core.secagg.mask_keys import public_key
@@ -112,3 +113,10 @@ def test_the_backup_opens_with_every_round_that_was_listed():
     values = unpack_backup(kept("backup")).values
     rounds = {evidence_in(value).round for key, value in values.items() if key.startswith(layout.EVIDENCE)}
     assert rounds >= {each["round"] for each in json.loads(kept("said.json"))["rounds"]}
+
+
+def test_a_round_that_was_stored_but_not_yet_signed_passes_the_signers_inequality():
+    rounds = [evidence_in(value) for value in under(layout.EVIDENCE).values()]
+    assert any(each.version for each in rounds)
+    for each in rounds:
+        assert why_it_fails(each.limit, each.verdict, load_state(b""), bool(each.version)) == ""

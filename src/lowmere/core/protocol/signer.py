@@ -13,6 +13,8 @@ this rests on the replica's disk, which may be old or empty.
 For a newcomer, a majority of the list before it will do, if one of them is still listed. It also signs what
 such a majority has signed, so an outcome keeps its majority while replicas are replaced. A cluster of one has
 no such history to give a second replica, so the co-op vouches for it in the list.
+
+Before it signs a new outcome, a replica also repeats the cap check's last inequality (P3).
 """
 
 import contextlib
@@ -21,15 +23,17 @@ import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S, Timetable
+from lowmere.core.limits.recheck import why_it_fails
+from lowmere.core.limits.state import load_state
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Signature, SignedOutcome, SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, signature_of, signers, verify_earlier
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.records import Evidence, Head
 from lowmere.core.protocol.replica_list import Credentials, LoneHistory, ReplicaList, is_signed, verify_list
 from lowmere.core.protocol.validation import ROUNDING_S
 
@@ -103,6 +107,7 @@ class DigestRead(NamedTuple):
     before_s: float
     after_s: float
     revision: int  # of this write
+    evidence: Evidence | None  # of the head's round
 
 
 def vote_on(
@@ -183,7 +188,22 @@ def _doubt(outcome: Outcome, seen: DigestRead, earlier: Attestation, own: Creden
         return "it can't tell what the store held earlier in this round"
     if not outcome.published and not _was_published(outcome, seen.head.basis if seen.head else None, own):
         return f"nothing shows that this policy was signed as version {outcome.version}"
-    return ""
+    return _unchecked(outcome, seen)
+
+
+def _unchecked(outcome: Outcome, seen: DigestRead) -> str:
+    """Why the stored evidence doesn't show that the outcome passed the cap check; empty if it does."""
+    assert seen.head
+    if not (evidence := seen.evidence):
+        return f"the store holds no evidence of round {outcome.round}'s check"
+    policy = outcome.policy if outcome.published else None
+    if (evidence.start_s, evidence.policy, evidence.limit) != (outcome.start_s, policy, outcome.limit):
+        return "the outcome is not the one that its evidence was checked for"
+    try:
+        state = load_state(seen.head.merge_state)
+        return why_it_fails(outcome.limit, evidence.verdict, state, outcome.published)
+    except (DecodeError, IndexError, OverflowError, ValueError) as error:
+        return f"its evidence can't be read: {error}"
 
 
 def _was_signed_before_us(seen: DigestRead, own: Credentials) -> bool:

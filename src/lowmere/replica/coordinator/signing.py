@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn, Protocol
@@ -14,7 +15,8 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.messages import SignedReplicaList
-from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.records import Evidence, Head
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signer import NOTHING_TO_SIGN, Digest, DigestRead, LastSigned, Position, vote_on
 from lowmere.replica.coordinator.config import ReplicaConfig
@@ -22,8 +24,9 @@ from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, unchanged, under, value_of
 from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.feeder_log import evidence_in
 from lowmere.store.votes import votes_in
 
 log = logging.getLogger(__name__)
@@ -176,15 +179,18 @@ class Signer:
     async def _vote(self, feeder_id: str) -> None:
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
-        gets = [Get(keys.digest), Get(keys.head), under(keys.votes)]
-        digests, heads, items = (await self._client.txn((), gets, (), self._deadline_s)).items
+        last = self._record.feeders.get(feeder_id)
+        expected = keys.evidence(last.round + 1 if last else 1)
+        gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(expected)]
+        digests, heads, items, early = (await self._client.txn((), gets, (), self._deadline_s)).items
         if not digests or recovery_epoch != self._recovery_epoch():
             return
-        (digest,), last = digests, self._record.feeders.get(feeder_id)
+        (digest,), after_s = digests, self._clock.now_s()
         position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
         named, head = decode(digest.value, Digest), value_of(heads, Head, None)
+        evidence = await self._evidence_of(head, keys, early) if head else None
         seen = DigestRead(
-            position, named, head, votes_in(items), before_s, self._clock.now_s(), digest.revision
+            position, named, head, votes_in(items), before_s, after_s, digest.revision, evidence
         )
         vote, signed = vote_on(seen, own, last, self._record.is_complete and not last)
         if signed:
@@ -210,6 +216,15 @@ class Signer:
                 log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
         if vote.signature or vote.refusal:
             self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
+
+    async def _evidence_of(self, head: Head, keys: layout.FeederKeys, read: list[Item]) -> Evidence | None:
+        """The evidence of the head's round, if it can be decoded. It is usually among what was `read`."""
+        key = keys.evidence(decode(head.outcome.body, Outcome).round)
+        if not read or read[0].key != key:
+            (read,) = (await self._client.txn((), [Get(key)], (), self._deadline_s)).items
+        with contextlib.suppress(Malformed, zlib.error):
+            return evidence_in(read[0].value) if read else None
+        return None
 
     async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
         """Save what has been signed, and wait for the disk. Feeders that wait together share one write."""
