@@ -14,9 +14,9 @@ from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.api.routes import Transaction
 from lowmere.replica.coordinator.config import OpenAdrConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link, openadr_alarms
-from lowmere.replica.openadr.events import caps_of
+from lowmere.replica.openadr.events import ServerFailure, caps_of
 from lowmere.replica.openadr.follower import _Overtaken, first_lowered, store_event_caps
-from lowmere.replica.openadr.ven import ServerFailure, _answer, _listed
+from lowmere.replica.openadr.ven2 import _answer, _listed
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
@@ -37,7 +37,7 @@ def read(values, feeders=ONE, config=CONFIG, start=START, **how):
     xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
     validate_xml_schema(xml)
     (listed,) = _listed(parse_message(xml)[1]).events
-    found = caps_of(listed, feeders, config)
+    found = caps_of(listed, feeders, config, START.timestamp())
     caps = [(f, c.start - FIRST, c.end - FIRST, c.cap_kw) for f, caps in found.caps.items() for c in caps]
     return caps, found.problem
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.envelope import ALL_CLOSED
+from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.limits.state import load_state
@@ -18,7 +19,6 @@ from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.records import Accepted, Attempted, Entry, Head, Proposed
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Settings
-from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.protocol.signer import Digest
 from lowmere.core.protocol.validation import validate_outcome
 from lowmere.core.secagg.mask_keys import public_key

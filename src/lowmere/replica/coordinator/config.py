@@ -50,9 +50,9 @@ XmlText = Annotated[str, Meta(pattern="^[^<>&]+$")]
 
 
 class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The network operator's OpenADR 2.0b server, whose events become temporary caps."""
+    """The network operator's OpenADR server, whose events become temporary caps."""
 
-    url: str  # up to and including /OpenADR2/Simple/2.0b
+    url: str  # up to and including /OpenADR2/Simple/2.0b; for OpenADR 3, what comes before /events
     ven_name: XmlText  # the co-op's name at that server
     ven_id: XmlText | None = None  # only if the network operator gave one
     certificate: str | None = None  # path of this client's
@@ -64,12 +64,19 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     resources: dict[str, str] = {}  # the feeder behind each resourceID that is not a feeder's own name
     simple_levels: tuple[Fraction, Fraction, Fraction] | None = None  # of the cap, at levels 1, 2 and 3
     alarm_after_s: Annotated[float, Meta(gt=0, le=86400)] = 120.0  # how long the server may go unheard
+    program_id: str | None = None  # With this, the server is one of OpenADR 3, and these may be given too:
+    client_id: str | None = None
+    client_secret: str | None = None  # path of a file that holds it
+    token_url: str | None = None  # if it is not the server's own /auth/token
 
     def __post_init__(self) -> None:
-        url = urlsplit(self.url)
-        is_local = url.scheme == "http" and url.hostname in ("127.0.0.1", "::1", "localhost")
-        if not (is_local or (url.scheme == "https" and url.hostname)):
-            raise ValueError(f"`url`: found {self.url!r}; expected https://, or http:// on this machine")
+        for key, text in ("url", self.url), ("token_url", self.token_url or self.url):
+            url = urlsplit(text)
+            is_local = url.scheme == "http" and url.hostname in ("127.0.0.1", "::1", "localhost")
+            if not (is_local or (url.scheme == "https" and url.hostname)):
+                raise ValueError(f"`{key}`: found {text!r}; expected https://, or http:// on this machine")
+        if bool(self.client_id) != bool(self.client_secret) or (self.client_id and not self.program_id):
+            raise ValueError("`client_id` and `client_secret` go together, and need `program_id`")
         if bool(self.certificate) != bool(self.key):
             raise ValueError("`certificate` and `key` go together")
         if self.xml_signatures and not self.key:
@@ -77,7 +84,7 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     def within(self, folder: Path) -> "OpenAdrConfig":
         """The same, with paths that start from `folder`."""
-        paths = {name: getattr(self, name) for name in ("certificate", "key", "trusted")}
+        paths = {name: getattr(self, name) for name in ("certificate", "key", "trusted", "client_secret")}
         return replace(self, **{name: str(folder / path) for name, path in paths.items() if path})
 
     def tls(self) -> ssl.SSLContext:

@@ -49,10 +49,11 @@ def check_replica(config: ReplicaConfig) -> None:
 
 def _check_openadr(openadr: OpenAdrConfig) -> None:
     try:
-        importlib.import_module("lowmere.replica.openadr.ven")
+        for client in "ven2", "ven3":
+            importlib.import_module(f"lowmere.replica.openadr.{client}")
     except ImportError as error:
         raise BadConfig(f"`openadr` needs more installed ({error}): add the extra `openadr`") from None
-    for key in "certificate", "key", "trusted":
+    for key in "certificate", "key", "trusted", "client_secret":
         if path := getattr(openadr, key):
             check_file(f"openadr.{key}", path)
     try:

@@ -26,7 +26,7 @@ from lowmere.replica.api.routes import Transaction, update
 from lowmere.replica.coordinator.config import OpenAdrConfig, ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import check_clock
 from lowmere.replica.monitoring.openadr import OpenAdrLink
-from lowmere.replica.openadr.events import caps_of
+from lowmere.replica.openadr.events import EventList, ServerFailure, caps_of
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
@@ -44,7 +44,8 @@ from lowmere.store.client import (
 from lowmere.store.etcd.member_list import current_peers
 
 if TYPE_CHECKING:
-    from lowmere.replica.openadr.ven import EventList
+    from lowmere.replica.openadr.ven2 import Ven2
+    from lowmere.replica.openadr.ven3 import Ven3
 
 log = logging.getLogger(__name__)
 
@@ -78,12 +79,17 @@ async def follow_network_operator(config: ReplicaConfig, client: Client, clock: 
         await asyncio.sleep(GRACE_S)
 
 
+def _connect(config: OpenAdrConfig) -> "Ven2 | Ven3":
+    from lowmere.replica.openadr.ven2 import Ven2  # These need the `openadr` extra.
+    from lowmere.replica.openadr.ven3 import Ven3
+
+    return Ven3(config) if config.program_id else Ven2(config)
+
+
 class _Follower:
     def __init__(self, config: ReplicaConfig, openadr: OpenAdrConfig, client: Client, clock: Clock) -> None:
-        from lowmere.replica.openadr.ven import Ven  # It needs the `openadr` extra.
-
         self._config, self._openadr, self._client, self._clock = config, openadr, client, clock
-        self._name, self._ven = config.member.name, Ven(openadr)
+        self._name, self._ven = config.member.name, _connect(openadr)
         self._seen_revision, self._seen_s = 0, time.monotonic()  # of the turn, and when it changed
         self._usual_kw: tuple[int, dict[str, float]] = -1, {}  # as of that revision of the notice
 
@@ -116,8 +122,6 @@ class _Follower:
 
     async def _try(self, link: OpenAdrLink) -> OpenAdrLink:
         """The link after one poll."""
-        from lowmere.replica.openadr.ven import ServerFailure
-
         try:
             problems = await self._sync()
         except _Overtaken:
@@ -151,8 +155,9 @@ class _Follower:
         )
         return misnamed + (await self._apply(listed, usual_kw, taken.revision) if listed else ())
 
-    async def _apply(self, listed: "EventList", usual_kw: dict[str, float], fence: int) -> tuple[str, ...]:
-        read = {event.event_id: caps_of(event, usual_kw, self._openadr) for event in listed.events}
+    async def _apply(self, listed: EventList, usual_kw: dict[str, float], fence: int) -> tuple[str, ...]:
+        now_s = self._clock.now_s()
+        read = {event.event_id: caps_of(event, usual_kw, self._openadr, now_s) for event in listed.events}
         doubted = {event_id: each.problem for event_id, each in read.items() if each.problem}
         wanted: dict[str, list[TemporaryCap]] = defaultdict(list)
         for each in read.values():
@@ -163,7 +168,7 @@ class _Follower:
         for feeder_id in sorted({*wanted, *(layout.feeder_of(item.key) for item in items)}):
             await store_event_caps(call, feeder_id, wanted[feeder_id], doubted, fence)
         await self._ven.answer(listed, {event_id: event_id not in doubted for event_id in read})
-        return tuple(f"Opted out of OpenADR event {each[:64]}: {why[:300]}" for each, why in doubted.items())
+        return tuple(f"Not keeping OpenADR event {each[:64]}: {why[:300]}" for each, why in doubted.items())
 
     async def _read_usual_caps(self) -> dict[str, float]:
         """Each feeder's own cap. Rosters are large, so they are read again only after a change."""

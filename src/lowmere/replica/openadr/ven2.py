@@ -1,4 +1,4 @@
-"""The OpenADR client (the VEN), which pulls events from the network operator's server (the VTN).
+"""The OpenADR 2.0b client (the VEN), which pulls events from the network operator's server (the VTN).
 
 OpenLEADR makes, checks and parses the messages. Its own loop is not used: that keeps events in one process's
 memory, answers before they are stored, and hides failures.
@@ -6,28 +6,18 @@ memory, answers before they are stored, and hides failures.
 
 import logging
 from collections.abc import Awaitable, Mapping
-from typing import Any, NamedTuple
+from functools import partial
+from typing import Any
 
 import aiohttp
 from openleadr import OpenADRClient
 
 from lowmere.replica.coordinator.config import OpenAdrConfig
-from lowmere.replica.openadr.events import Event
+from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
+from lowmere.replica.openadr.events2 import read_event
 
-DEADLINE_S = 10.0
-USUAL_POLL_S, LEAST_POLL_S = 10.0, 1.0
+LEAST_POLL_S = 1.0
 MOST_CHARACTERS = 300  # of the library's reason for a failure
-
-
-class ServerFailure(Exception):
-    """The server could not be reached, or its answer could not be used."""
-
-
-class EventList(NamedTuple):
-    """All the events that the server has for this client. Any other is cancelled."""
-
-    request_id: str
-    events: list[Event]
 
 
 class _LastWarning(logging.Handler):
@@ -44,7 +34,7 @@ logging.getLogger("openleadr").addHandler(_warning)
 logging.getLogger("openleadr").propagate = False
 
 
-class Ven:
+class Ven2:
     """One connection to the server. Create it inside a running event loop. Raises ServerFailure."""
 
     def __init__(self, config: OpenAdrConfig) -> None:
@@ -114,7 +104,10 @@ async def _answer(request: Awaitable[Any]) -> tuple[str, dict[str, Any]]:
 def _listed(body: Mapping[str, Any]) -> EventList:
     events = [
         Event(
-            str(about["event_id"]), about["modification_number"], each["response_required"] == "always", each
+            str(about["event_id"]),
+            partial(read_event, each),
+            about["modification_number"],
+            each["response_required"] == "always",
         )
         for each in body.get("events", ())
         for about in [each["event_descriptor"]]

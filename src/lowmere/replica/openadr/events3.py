@@ -1,0 +1,126 @@
+"""Reading an OpenADR 3.0 or 3.1 event."""
+
+import math
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+from isodate import parse_duration
+from msgspec import Struct
+
+from lowmere.replica.openadr.events import MOST_LIMITS, Kind, Limit, Request, Unusable
+
+KINDS: dict[str, Kind] = {"IMPORT_CAPACITY_LIMIT": "power", "SIMPLE": "level"}
+NOT_PLACES = "PROGRAM_NAME", "EVENT_NAME"  # types of target
+AT_ONCE = "0001-01-01", "0000-00-00"  # starts that mean now, or just after the interval before
+DAY_S = 86_400
+REPEATED_DAYS = 7  # ahead, for which the caps of an event that repeats are stored
+
+
+class _Values(Struct):
+    type: str
+    values: list[Any]
+
+
+class _Period(Struct):
+    start: str | None = None
+    duration: str | None = None
+
+
+class _Interval(Struct, rename="camel"):
+    payloads: list[_Values]
+    interval_period: _Period | None = None
+
+
+class _Descriptor(Struct, rename="camel"):
+    payload_type: str
+    units: str | None = None
+
+
+class _Body(Struct, rename="camel"):
+    created_date_time: str | None = None
+    duration: str | None = None  # Its intervals are cut short or repeated to fill this.
+    targets: list[str | _Values] | None = None
+    payload_descriptors: list[_Descriptor] | None = None
+    interval_period: _Period | None = None
+    intervals: list[_Interval] | None = None
+
+
+def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
+    """What an event asks of the client with this name. Raises Unusable or a ValidationError."""
+    body = msgspec.convert(parsed, _Body)
+    if not (spans := list(_spans(body))):
+        return Request()
+    limits = [limit for span in spans for limit in _limits(body, *span)]
+    if not limits:
+        found = ", ".join(sorted({each.type for _, _, payloads in spans for each in payloads}))
+        raise Unusable(f"`payloads`: found {found or 'none'}; expected values of {' or '.join(KINDS)}")
+    if body.duration:
+        first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
+        limits = _repeated(limits, first_s, last_s - first_s, _end_s(first_s, body.duration), now_s)
+    targets = [_Values("", [each]) if isinstance(each, str) else each for each in body.targets or ()]
+    names = [str(name) for each in targets if each.type not in NOT_PLACES for name in each.values]
+    return Request([name for name in names if name != ven_name], limits, "targets", "values")
+
+
+def _spans(body: _Body) -> Iterator[tuple[float, float, list[_Values]]]:
+    """The start, end and payloads of each interval that lasts at all. One with no start follows the last."""
+    usual = body.interval_period or _Period()
+    end_s = _time_s(usual.start) or _time_s(body.created_date_time)
+    for interval in body.intervals or ():
+        own = interval.interval_period or _Period()
+        start_s, duration = _time_s(own.start) or end_s, own.duration or usual.duration
+        if not (start_s and duration):
+            raise Unusable("`intervalPeriod`: an interval has no start, or no duration")
+        if (end_s := _end_s(start_s, duration)) > start_s:
+            yield start_s, end_s, interval.payloads
+
+
+def _limits(body: _Body, start_s: float, end_s: float, payloads: list[_Values]) -> Iterator[Limit]:
+    """An interval's limits. Several values divide it evenly."""
+    units = {each.payload_type: each.units for each in body.payload_descriptors or ()}
+    for payload in (each for each in payloads if each.type in KINDS):
+        kind, unit = KINDS[payload.type], units.get(payload.type)
+        if kind == "power" and unit and unit.upper() != "KW":
+            raise Unusable(f"`units`: found {unit}; expected KW")
+        values = msgspec.convert(payload.values, list[float])
+        starts_s = [
+            start_s + (part and (end_s - start_s) * part / len(values)) for part in range(len(values))
+        ]
+        for value, from_s, to_s in zip(values, starts_s, [*starts_s[1:], end_s], strict=False):
+            yield Limit(kind, from_s, to_s, value, has_unit=bool(unit))
+
+
+def _repeated(limits: list[Limit], first_s: float, cycle_s: float, end_s: float, now_s: float) -> list[Limit]:
+    """The limits again in each cycle until `end_s`, but for cycles that are over or far ahead."""
+    until_s = min(end_s, (now_s // DAY_S + 1 + REPEATED_DAYS) * DAY_S)
+    cycles = range(
+        max(int((now_s - first_s) // cycle_s), 0), max(math.ceil((until_s - first_s) / cycle_s), 1)
+    )
+    shifts_s = [cycle and cycle * cycle_s for cycle in cycles[: MOST_LIMITS // len(limits) + 1]]
+    return [
+        each._replace(start_s=each.start_s + shift_s, end_s=min(each.end_s + shift_s, end_s))
+        for shift_s in shifts_s
+        for each in limits
+    ]
+
+
+def _time_s(text: str | None) -> float | None:
+    if not text or text.startswith(AT_ONCE):
+        return None
+    if not (time := msgspec.convert(text, datetime)).tzinfo:
+        raise Unusable(f"`start`: found {text}; expected a time with its offset")
+    return time.timestamp()
+
+
+def _end_s(start_s: float, duration: str) -> float:
+    try:
+        if start_s == math.inf or getattr(length := parse_duration(duration), "years", 0) >= 1000:
+            return math.inf  # The standard writes it as P9999Y.
+        end_s: float = (datetime.fromtimestamp(start_s, UTC) + length).timestamp()
+    except (ValueError, OverflowError):
+        end_s = -math.inf
+    if end_s < start_s:
+        raise Unusable(f"`duration`: found {duration}; expected a length of time, such as PT15M")
+    return end_s

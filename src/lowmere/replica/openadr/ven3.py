@@ -1,0 +1,90 @@
+"""The OpenADR 3 client (the VEN): it logs in by OAuth 2, and lists one programme's events."""
+
+from collections.abc import Mapping
+from functools import partial
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
+from lowmere.replica.openadr.events3 import read_event
+
+PAGE = 50  # the most events that the standard lets one request ask for
+MOST_EVENTS = 5000
+
+
+class Ven3:
+    """One connection to the server. Create it inside a running event loop. Raises ServerFailure."""
+
+    poll_s = USUAL_POLL_S
+
+    def __init__(self, config: OpenAdrConfig) -> None:
+        self._config, self._url, self._token = config, config.url.rstrip("/"), ""
+        connector, timeout = aiohttp.TCPConnector(ssl=config.tls()), aiohttp.ClientTimeout(DEADLINE_S)
+        self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
+
+    async def close(self) -> None:
+        """Close the connection."""
+        await self._session.close()
+
+    def forget_registration(self) -> None:
+        """Log in again before the next request."""
+        self._token = ""
+
+    async def events(self) -> EventList:
+        """The programme's whole list of events."""
+        try:
+            found = await self._all_pages()
+            # One that is deleted between two pages hides another, whose caps would then be cancelled.
+            if len(found) >= PAGE and found != await self._all_pages():
+                raise ServerFailure("its list of events changed while it was read")
+        except (aiohttp.ClientError, OSError) as error:
+            raise ServerFailure(str(error) or "it did not answer in time") from None
+        name = self._config.ven_name
+        return EventList("", [Event(str(each["id"]), partial(read_event, each, name)) for each in found])
+
+    async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
+        """OpenADR 3 has no answer to an event."""
+
+    async def _all_pages(self) -> list[Any]:
+        found: list[Any] = []
+        while len(found) <= MOST_EVENTS:
+            page = await self._page(len(found))
+            if not isinstance(page, list):
+                raise ServerFailure("it answered a request for events with no list")
+            found += page
+            if len(page) < PAGE:
+                return found
+        raise ServerFailure(f"it lists more than {MOST_EVENTS} events")
+
+    async def _page(self, skip: int) -> Any:
+        had_token = bool(self._token)
+        if self._config.client_secret and not had_token:
+            await self._log_in(Path(self._config.client_secret).read_text().strip())
+        query = {"programID": self._config.program_id or "", "skip": str(skip), "limit": str(PAGE)}
+        headers = {"Authorization": f"Bearer {self._token}"} if self._token else {}
+        asked = self._session.get(f"{self._url}/events", params=query, headers=headers, allow_redirects=False)
+        async with asked as response:
+            if not had_token or response.status not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
+                return await _json(response, "a request for events")
+        self.forget_registration()  # Tokens expire.
+        return await self._page(skip)
+
+    async def _log_in(self, secret: str) -> None:
+        url = self._config.token_url or f"{self._url}/auth/token"
+        form = {
+            "grant_type": "client_credentials",
+            "client_id": self._config.client_id,
+            "client_secret": secret,
+        }
+        async with self._session.post(url, data=form, allow_redirects=False) as response:
+            self._token = (await _json(response, "`openadr.client_id` and its secret"))["access_token"]
+
+
+async def _json(response: aiohttp.ClientResponse, what: str) -> Any:
+    if response.status != HTTPStatus.OK:
+        raise ServerFailure(f"it answered {what} with {response.status} {response.reason}")
+    return await response.json()

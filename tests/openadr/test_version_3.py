@@ -1,0 +1,136 @@
+"""OpenADR 3 events become the right caps, and the client lists all of them or none."""
+
+import random
+from functools import partial
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+
+from lowmere.replica.api.caps import NO_END
+from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.openadr.events import Event, ServerFailure, caps_of
+from lowmere.replica.openadr.events3 import read_event
+from lowmere.replica.openadr.ven3 import Ven3
+from tests.openadr.test_events import CONFIG, FIRST, START, TWO
+
+LIMIT = "IMPORT_CAPACITY_LIMIT"
+
+
+def event(*values, kind=LIMIT, units="KW", start="2040-01-01T01:00:00+01:00", each="PT1H", **more):
+    return {
+        "id": "e",
+        "createdDateTime": "2040-01-01T00:20:00Z",
+        "targets": ["co-op", "12"],
+        "payloadDescriptors": [{"payloadType": kind, "units": units}],
+        "intervalPeriod": {"start": start, "duration": each},
+        "intervals": [{"id": 0, "payloads": [{"type": kind, "values": part}]} for part in values],
+    } | more
+
+
+def read(body, days_later=0):
+    found = caps_of(
+        Event("e", partial(read_event, body, "co-op")), TWO, CONFIG, START.timestamp() + 86_400 * days_later
+    )
+    assert set(found.caps) <= {"north"}
+    return [
+        (cap.start - FIRST, cap.end - FIRST, cap.cap_kw) for cap in found.caps.get("north", ())
+    ], found.problem
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        (event([300], [1000], [500]), [(0, 4, 300), (8, 12, 500)]),
+        (event([300, 400]), [(0, 2, 300), (2, 4, 400)]),
+        (event([300], each="P0Y0M0DT0H30M0S"), [(0, 2, 300)]),
+        (event([300], each="P9999Y"), [(0, NO_END - FIRST, 300)]),
+        (event([300], [200], each="P9999Y", duration="PT1H"), [(0, 4, 300)]),
+        (event([300], start="0001-01-01T00:00:00"), [(1, 6, 300)]),
+        (event([300], start="0001-01-01", each="PT0S"), []),
+        (event([300], [400], duration="PT30M"), [(0, 2, 300)]),
+        (event([300], [1000], duration="PT2H30M"), [(0, 4, 300), (8, 10, 300)]),
+        (event([300], targets=[{"type": "RESOURCE_NAME", "values": ["north"]}]), [(0, 4, 300)]),
+        (event([0], [2], kind="SIMPLE", units=None), [(4, 8, 750)]),
+    ],
+)
+def test_an_event_becomes_caps(body, expected):
+    assert read(body) == (expected, "")
+
+
+def test_a_day_that_repeats_for_ever_is_stored_a_week_ahead():
+    caps, _ = read(event([300], [1000], each="PT12H", duration="P9999Y"), days_later=400)
+    assert caps == [(96 * day, 96 * day + 48, 300) for day in range(400, 408)]
+
+
+@pytest.mark.parametrize(
+    ("body", "words"),
+    [
+        (event([0.2], kind="PRICE"), "`payloads`: found PRICE"),
+        (event([300], units="AMPS"), "`units`: found AMPS"),
+        (event([300_000], units=None), "`values` has no unit"),
+        (event(["low"]), "Expected `float`"),
+        (event([300], targets=["west"]), "`targets`: found west"),
+        (event([300], targets=None), "`targets` is missing"),
+        (event([300], start="2040-01-01T00:00:00"), "with its offset"),
+        (event([300], each="-PT1H"), "`duration`"),
+        (event([300], each=None), "no duration"),
+        (event([300], [400], each="PT1S", duration="P9999Y"), "more than 2000"),
+    ],
+)
+def test_an_event_that_is_not_understood_says_why(body, words):
+    caps, problem = read(body)
+    assert not caps and words in problem
+
+
+def test_every_moment_of_a_repeating_limit_is_under_a_cap_as_low():
+    rng = random.Random(0)
+    for _ in range(100):
+        minutes, values = (
+            rng.randrange(7, 300),
+            [rng.randrange(100, 1000) for _ in range(rng.randrange(1, 6))],
+        )
+        days = rng.uniform(0, 50)
+        caps, _ = read(event(*([each] for each in values), each=f"PT{minutes}M", duration="P9999Y"), days)
+        minute = 1440 * (days + rng.uniform(0, 7))
+        asked_kw = values[int(minute // minutes) % len(values)]
+        assert min(kw for start, end, kw in caps if start <= minute / 15 < end) <= asked_kw
+
+
+async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure_for_an_empty_list(tmp_path):
+    events, tokens, on_page = [event([300], id=str(number)) for number in range(120)], [], []
+
+    async def log_in(request):
+        if (await request.post())["client_secret"] != "right":
+            raise web.HTTPBadRequest
+        tokens.append(f"token-{len(events)}")
+        return web.json_response({"access_token": tokens[-1]})
+
+    async def list_events(request):
+        if request.headers["Authorization"].removeprefix("Bearer ") not in tokens:
+            raise web.HTTPUnauthorized
+        assert request.query["programID"] == "7"
+        if (skip := int(request.query["skip"])) and on_page:
+            on_page.pop()()
+        return web.json_response(events[skip : skip + int(request.query["limit"])])
+
+    app, secret = web.Application(), tmp_path / "secret"
+    app.add_routes([web.post("/auth/token", log_in), web.get("/events", list_events)])
+    secret.write_text("right\n")
+    async with Server(app) as server:
+        ven = Ven3(
+            OpenAdrConfig(
+                str(server.make_url("/")), "co-op", program_id="7", client_id="c", client_secret=str(secret)
+            )
+        )
+        for _ in range(2):
+            assert len({each.event_id for each in (await ven.events()).events}) == 120
+            tokens.clear()
+        on_page.append(lambda: events.pop(0))
+        with pytest.raises(ServerFailure, match="changed while"):
+            await ven.events()
+        tokens.clear()
+        secret.write_text("wrong")
+        with pytest.raises(ServerFailure, match="its secret with 400"):
+            await ven.events()
+        await ven.close()
