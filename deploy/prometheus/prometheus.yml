@@ -3,6 +3,9 @@ global:
   scrape_interval: 30s
   evaluation_interval: 30s
 
+alerting:
+  alertmanagers: [{static_configs: [{targets: ["localhost:9093"]}]}]
+
 rule_files:
   - alerts.yml
 

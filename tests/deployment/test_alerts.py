@@ -22,6 +22,15 @@ def test_promtool_passes(tmp_path, command):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.tools
+@pytest.mark.parametrize(
+    ("severity", "receiver"), [("page", "on-call"), ("ticket", "office"), ("new", "on-call")]
+)
+def test_alertmanager_wakes_someone_for_all_but_tickets(severity, receiver):
+    command = ["amtool", "config", "routes", "test", "--config.file=alertmanager.yml", f"severity={severity}"]
+    assert subprocess.run(command, cwd=FOLDER, capture_output=True, text=True).stdout.split() == [receiver]
+
+
 def test_every_alert_is_seen_to_fire_and_is_documented():
     alerts = set(re.findall(r"alert: (\w+)", (FOLDER / "alerts.yml").read_text()))
     assert alerts == set(re.findall(r'alertname="(\w+)"', (FOLDER / "alerts_test.yml").read_text()))
@@ -31,7 +40,9 @@ def test_every_alert_is_seen_to_fire_and_is_documented():
 
 
 def test_prometheus_scrapes_the_port_that_init_gives_the_api():
-    targets = re.findall(r"targets: \[(.*?)\]", (FOLDER / "prometheus.yml").read_text())
+    targets = re.findall(
+        r"targets: \[(.*?)\]", (FOLDER / "prometheus.yml").read_text().split("scrape_configs")[1]
+    )
     assert len(targets) == 3
     for target in targets:
         assert f"https://{target}" == Server.parse(f"a={target.partition(':')[0]}", workers=1).api_url

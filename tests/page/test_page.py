@@ -4,6 +4,8 @@ import contextlib
 import json
 import re
 import time
+from datetime import datetime
+from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec.structs import replace
@@ -99,7 +101,7 @@ def test_the_page_says_when_its_replica_is_silent_or_has_no_quorum(page, tmp_pat
         expect(replicas).to_contain_text("3 of 3 voting")
         expect(page.locator("#heading")).to_contain_text("feeder")
 
-        with paused(coop.replicas[:1]):
+        with paused(coop.replicas):
             expect(banner).to_contain_text("does not answer")
             expect(page.locator("#masthead")).to_contain_text("Stale")
         expect(banner).to_be_hidden()
@@ -112,6 +114,64 @@ def test_the_page_says_when_its_replica_is_silent_or_has_no_quorum(page, tmp_pat
             expect(replicas.get_by_text("silent")).to_have_count(2)
         expect(banner).to_be_hidden()
         expect(page.locator("#safety")).to_be_visible()
+
+
+def test_the_page_moves_to_a_ready_replica_when_its_own_hangs(page, tmp_path):
+    with running_coop(tmp_path, replicas=3) as coop:
+        eventually(lambda: len(coop.status()[1].get("pages", ())) == 3)
+        log_in(page, coop, coop.token)
+        page.locator("#feeders a").click()
+        with paused(coop.replicas[:1]):
+            expect(page.locator("#banner")).to_contain_text(re.compile("does not answer.*Open replica-1"))
+            expect(page.locator("#login-moved")).to_be_visible()
+            assert "feeder=feeder" in page.url and coop.token not in page.url
+            page.get_by_label("Operator's token").fill(coop.token)
+            page.get_by_role("button", name="Log in").click()
+            expect(page.locator("#masthead")).to_contain_text(re.compile("Live · replica-[12]"))
+
+
+@pytest.mark.parametrize("width", [1280, 360])
+def test_an_operator_sets_and_cancels_a_cap_and_a_viewer_cannot(page, tmp_path, width):
+    def set_cap(kw: int) -> None:
+        page.get_by_label("Cap, in kW").fill(str(kw))
+        page.get_by_role("button", name="Set the cap").click()
+
+    with running_coop(tmp_path) as coop:
+        page.set_viewport_size({"width": width, "height": 740})
+        log_in(page, coop, coop.token)
+        answer = page.locator("#cap-answer")
+        page.get_by_role("button", name="Emergency cap").click()
+        page.get_by_label("From now").select_option("for 4 hours")
+        set_cap(300)
+        expect(answer).to_contain_text("is capped at 300 kW")
+        (cap,) = coop.ask("caps", "list", "feeder")
+        assert datetime.fromisoformat(cap["end"]).timestamp() - time.time() == pytest.approx(14_850, abs=600)
+        set_cap(3)
+        expect(answer).to_contain_text("Nothing was changed")
+        page.get_by_role("button", name="It is meant").click()
+        expect(page.locator("#cap-list li")).to_have_count(2)
+
+        page.reload()
+        page.get_by_role("button", name="Emergency cap").click()
+        viewer = coop.ask("operators", "add", "onlooker", "--viewer")["token"]
+        for token, words in (viewer, "may only look"), (coop.token, "is cancelled"):
+            page.get_by_label("Your token, again").fill(token)
+            page.locator("#cap-list li", has_text="300 kW").get_by_role("button").click()
+            expect(answer).to_contain_text(words)
+        assert [cap["cap_kw"] for cap in coop.ask("caps", "list", "feeder")] == [3]
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_a_notice_says_since_when_in_local_time_and_what_to_do(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        coop.ask("tariff", "locale", "--timezone", "Asia/Kathmandu")
+        log_in(page, coop, coop.token)
+        since_s = eventually(lambda: coop.status()[1]["since_s"].get("no_prices "))
+        since = datetime.fromtimestamp(since_s, ZoneInfo("Asia/Kathmandu"))
+        notice = page.locator("#notices li", has_text="no_prices").locator("p")
+        expect(notice).to_contain_text(re.compile(f"Since {since:%H:%M}, .* ago. .*lowmere tariff"))
+        expect(page.locator("#masthead")).to_contain_text("Asia/Kathmandu")
+        expect(page.locator("#farms")).to_contain_text("farm-0 (never heard)")
 
 
 @contextlib.contextmanager

@@ -29,6 +29,8 @@ report-counts/F       those as counts; likewise
 live/F                a metered feeder's real draw and signal, each second; likewise
 openadr/turn          which replica polls the network operator's server; likewise
 openadr/links/R       each replica's link to that server; likewise
+notes/pages/R         the address of each replica's page; likewise
+notes/alarms          when each present alarm began; likewise
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -65,6 +67,9 @@ REPORT_COUNTS = ROOT + "report-counts/"
 LIVE = ROOT + "live/"
 OPENADR_TURN = ROOT + "openadr/turn"
 OPENADR_LINKS = ROOT + "openadr/links/"
+NOTES = ROOT + "notes/"
+PAGES = NOTES + "pages/"
+ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
 DIGESTS = ROOT + "digest/"

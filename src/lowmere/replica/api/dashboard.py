@@ -1,21 +1,33 @@
 """The dashboard's files and its login. The files hold no data: the page asks the API like any client."""
 
+import asyncio
+import contextlib
 from importlib.resources import files
 
 from aiohttp import web
 from msgspec import Struct
 
+from lowmere.core.protocol.codec import Malformed
 from lowmere.replica.api.login import COOKIE, cookie_for, shown_digest
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.replica.api.status import MONITOR
 
 routes = Routes()
 
+LOOK_S = 1.0
 _FILES = {each.name: each for each in (files("lowmere.replica") / "page").iterdir()}
-_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+_TYPES = {
+    "html": "text/html",
+    "css": "text/css",
+    "js": "text/javascript",
+    "svg": "image/svg+xml",
+    "md": "text/plain",
+}
 _HEADERS = {
     "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; "
+        "connect-src 'self'"
     ),
     "Cache-Control": "no-cache",
     "X-Content-Type-Options": "nosniff",
@@ -31,7 +43,12 @@ class LoginSession(Struct, frozen=True):
 @routes.get("/", role=None)
 async def page(call: RequestContext) -> web.Response:
     """The operator's page."""
-    return await page_file(call, "index.html")
+    response, monitor = await page_file(call, "index.html"), call.request.app[MONITOR]
+    with contextlib.suppress(TimeoutError, Malformed):
+        await asyncio.wait_for(asyncio.shield(monitor.health()), LOOK_S)
+    # It may ask the other replicas whether they are ready, so as to move to one.
+    response.headers["Content-Security-Policy"] += "".join(f" {url}/readyz" for url in monitor.pages.values())
+    return response
 
 
 @routes.get("/page/{name}", role=None)

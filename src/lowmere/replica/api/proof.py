@@ -11,6 +11,7 @@ from msgspec import Meta
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import COVERED
 from lowmere.core.protocol.proof import SignedProof, sign_proof
+from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.runtime.tables.times import zone_named
@@ -29,13 +30,16 @@ RECORDED_WITHIN_S = 60  # of an interval's end
 
 @routes.get("/api/v1/feeders/{feeder_id}/proof", role="operator")
 async def get_proof(
-    call: RequestContext, feeder_id: str, month: Month, timezone: str = "UTC", until_s: int | None = None
+    call: RequestContext, feeder_id: str, month: Month, timezone: str = "", until_s: int | None = None
 ) -> SignedProof:
     """A month's draws and caps as CSV, with this replica's signature.
 
     For the present month, pass one replica's `until_s` to the others, so that all sign the same table.
     """
-    zone, (year, number) = zone_named(timezone or "UTC"), map(int, month.split("-"))
+    zone, (year, number) = (
+        zone_named(timezone or (await read_settings(call)).timezone),
+        map(int, month.split("-")),
+    )
     start_s = datetime(year, number, 1, tzinfo=zone).timestamp()
     end_s = datetime(year + number // 12, number % 12 + 1, 1, tzinfo=zone).timestamp()
     now_s = call.clock.now_s()

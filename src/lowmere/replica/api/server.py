@@ -39,6 +39,7 @@ from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, Req
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import WrongClock, check_clock
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
+from lowmere.replica.monitoring.notes import keep_notes
 from lowmere.replica.outside_copy import OutsideCopy
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.pki.authority import load_key
@@ -113,6 +114,7 @@ class Api:
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
+                tasks.create_task(keep_notes(self._config, self._monitor))
                 for chore in chores:
                     tasks.create_task(chore(self._config, self._client, self._clock))
                 if self._copy:

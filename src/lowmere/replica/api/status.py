@@ -80,4 +80,5 @@ def _is_viewer(call: RequestContext) -> bool:
 
 def _probe(fault: str | None) -> web.Response:
     """A health probe's answer. Anyone may ask, so its text names no replica or feeder."""
-    return web.Response(status=503 if fault else 200, text=f"{fault or 'ok'}\n")
+    anyone = {"Access-Control-Allow-Origin": "*"}  # such as another replica's page
+    return web.Response(status=503 if fault else 200, text=f"{fault or 'ok'}\n", headers=anyone)

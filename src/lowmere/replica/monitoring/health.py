@@ -143,6 +143,7 @@ class FeederDetail(Struct, frozen=True):
     faults: dict[str, tuple[str, ...]]  # by farm, for those that report any
     other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
     measured: tuple[MeasuredMean, ...] = ()  # the last two hours' draw, with this interval so far
+    silent_since_s: tuple[float | None, ...] = ()  # the start of the last round that each `silent` farm had
 
 
 class Health(Struct, frozen=True):
@@ -162,6 +163,9 @@ class Health(Struct, frozen=True):
     notices: tuple[Alarm, ...] = ()  # which can wait for office hours
     problems: tuple[str, ...] = ()  # the alarms' texts
     openadr: OpenAdrLink | None = None  # that last reached the network operator; None if none is set up
+    since_s: dict[str, float] = {}  # when each alarm and notice began, by `since_key`; a new one has none yet
+    timezone: str = "UTC"  # the co-op's
+    pages: dict[str, str] = {}  # the address of each replica's API and page
     tariffs: tuple[TariffCoverage, ...] = ()
 
 
@@ -216,6 +220,11 @@ def excuse_those_without_farms(
 def for_viewers(feeder: FeederHealth) -> FeederHealth:
     """The feeder with means in place of its live draw."""
     return replace(feeder, live=feeder.live and means_only(feeder.live))
+
+
+def since_key(alarm: Alarm) -> str:
+    """What names an alarm for as long as it lasts, though its figures change."""
+    return f"{alarm.kind} {alarm.feeder_id}"
 
 
 def with_alarms(health: Health, found: Iterable[Alarm]) -> Health:

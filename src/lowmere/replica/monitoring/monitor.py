@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -59,6 +60,7 @@ T = TypeVar("T")
 
 DEADLINE_S = 3.0
 FRESH_S = 1.0  # for how long one look serves those who need no login
+PAGE = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)  # Nothing else may go into a link or a header.
 MOST_NAMED = 20
 MOST_ROUNDS_BEHIND = (
     2  # that a progress record may be, and still be taken for one that is about to be replaced
@@ -110,6 +112,7 @@ class Monitor:
         self._kept, self._cluster_key = config.replica_list_cache(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
+        self.pages: dict[str, str] = {}  # as of the last look that had a quorum
         self._looked_s = self._patient_until_s = -math.inf
         self._source = self._member.local_client_url  # the member that last answered
         self._decisions: dict[str, _LastDecision] = {}
@@ -137,6 +140,7 @@ class Monitor:
             if not self._health or self._looked_s <= since_s:
                 began_s = time.monotonic()
                 self._health, self._looked_s = await self._look(), began_s
+                self.pages = self._health.pages or self.pages
             return self._health
 
     async def voter(self) -> Client:
@@ -178,8 +182,10 @@ class Monitor:
         software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
         record = self._draws.get(feeder.feeder_id) if feeder.live else None
         measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
+        rounds = (missing.behind.get(site_id, missing.round) for site_id in missing.silent)
+        since_s = tuple(settings.start_of(round) if round else None for round in rounds)
         return FeederDetail(
-            feeder, missing.late, missing.silent, tuple(fallen), faults, software, tuple(measured)
+            feeder, missing.late, missing.silent, tuple(fallen), faults, software, tuple(measured), since_s
         )
 
     async def _look(self) -> Health:
@@ -219,7 +225,8 @@ class Monitor:
             replace(each, lacks_signers=_lacks_signers(each.last, unvoted[each.feeder_id] > spare))
             for each in await self._feeders(client, settings, sizes, live, replicas, gap)
         )
-        links = _by_feeder((await client.read(under(layout.OPENADR_LINKS)))[0], OpenAdrLink)
+        notes = await client.read(under(layout.OPENADR_LINKS), under(layout.PAGES), Get(layout.ALARMS_SINCE))
+        links, pages = _by_feeder(notes[0], OpenAdrLink), _by_feeder(notes[1], str)
         now_s = self._clock.now_s()
         tariffs = await self._tariffs(client, sizes, int(now_s // INTERVAL_S), notice)
         health = Health(
@@ -232,6 +239,9 @@ class Monitor:
             round=settings.round_at(now_s),
             round_s=settings.round_s,
             openadr=current_link([links[each.name] for each in replicas if each.name in links], now_s),
+            timezone=settings.timezone,
+            since_s=value_of(notes[2], dict[str, float], {}),
+            pages={each.name: url for each in replicas if PAGE.fullmatch(url := pages.get(each.name, ""))},
             is_charging_held=listed.holds_charging,
             tariff_until_s=priced_until_s(tariffs),
             tariffs=tariffs,

@@ -5,9 +5,10 @@ const ROUNDS_SHOWN = 48;
 const CHANGES_SHOWN = 6;
 
 export class Refusal extends Error {
-  constructor(status, { error, outage }) {
+  constructor(status, { error, outage, is_unchanged }) {
     super(error);
     this.status = status;
+    this.is_unchanged = status < 500 || is_unchanged;
     this.outage = outage; // the replicas' states, if none has a quorum
   }
 }
@@ -20,8 +21,30 @@ async function send(path, options) {
 }
 
 export const ask = async (path) => (await send(path)).json();
-export const logIn = (token) =>
-  send("session", { method: "POST", headers: { Authorization: `Bearer ${encodeURIComponent(token)}` } });
+
+// The cookie can only read. A change needs the token, which is kept only until the page is next loaded.
+let token = "";
+const bearing = (secret) => ({ Authorization: `Bearer ${encodeURIComponent(secret)}` });
+export const hasToken = () => Boolean(token);
+export const useToken = (secret) => (token = secret);
+
+export async function logIn(secret) {
+  await send("session", { method: "POST", headers: bearing(secret) });
+  token = secret;
+}
+
+/** With the store's revision, a change that is held up on its way can undo no later one. */
+export async function change(method, path, body) {
+  try {
+    const revision = await (await send("revision", { headers: bearing(token) })).text();
+    const headers = { ...bearing(token), "Lowmere-Since": revision };
+    return await (await send(path, { method, headers, body: JSON.stringify(body) })).json();
+  } catch (error) {
+    if ([401, 403].includes(error.status)) token = "";
+    throw error;
+  }
+}
+
 export const logOut = () => send("session", { method: "DELETE" });
 export const readChanges = () => ask(`changes?limit=${CHANGES_SHOWN}`);
 

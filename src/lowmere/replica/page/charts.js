@@ -1,7 +1,7 @@
 // Charts as SVG, drawn at the width that they are shown at, so that their text keeps its size on a phone.
 
 import { svg } from "./dom.js";
-import { SLOT_S, clock, kw, whole } from "./format.js";
+import { SLOT_S, clock, kw, utcClock, whole } from "./format.js";
 
 const scale = (from, to, start, end) => (value) =>
   start + ((value - from) / (to - from || 1)) * (end - start);
@@ -60,7 +60,7 @@ export function dayChart(slots, now_s, width, linkAt) {
       bar("reserve", slot, slot.draw_kw, expected_kw),
       bar("margin", slot, expected_kw, slot.total_kw),
       slot.total_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.total_kw),
-      svg("a", { href: linkAt(clock(slot.start_s)), tabindex: -1 }, pointer),
+      svg("a", { href: linkAt(utcClock(slot.start_s)), tabindex: -1 }, pointer),
     ];
   };
   const cap = slots.map(

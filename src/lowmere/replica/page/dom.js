@@ -8,6 +8,9 @@ export const byId = (id) => document.getElementById(id);
 export const h = builder("http://www.w3.org/1999/xhtml");
 export const svg = builder("http://www.w3.org/2000/svg");
 
+/** The API puts commands between backticks. */
+export const withCode = (words) => words.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
+
 function builder(namespace) {
   return (selector, ...children) => {
     const [tag, ...classes] = selector.split(".");

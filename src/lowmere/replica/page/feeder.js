@@ -1,8 +1,9 @@
 // The panels about one feeder: its safety, its round, its farms and its outcomes.
 
+import { capInWords } from "./caps.js";
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, count, dayAndClock, duration, kw, sentence, unixOf, whole } from "./format.js";
+import { SLOT_S, ago, clock, count, duration, kw, markUtc, sentence, since, unixOf, whole } from "./format.js";
 import { drawInWords, standing } from "./standing.js";
 
 const DAY = 96; // slots
@@ -20,7 +21,7 @@ export function showFeeder(view, health) {
   showSafety(view);
   showProgress(view.feeder, health);
   showDay(view, health);
-  showFarms(view);
+  showFarms(view, health);
   showRounds(view);
 }
 
@@ -29,16 +30,12 @@ const link = (feeder, round, at) =>
 
 function showHeading({ feeder, caps }, { now_s }) {
   const { paused, to_share, going_back, holds_go_back, shares_until_round } = feeder.orders;
-  const capInWords = ({ cap_kw, start, end }) =>
-    `Cap of ${kw(cap_kw)}` +
-    (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
-    ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
   const orders = [
     paused && "Publishing paused",
     to_share && "Farms sent to their shares",
     shares_until_round && `Farms on their shares until round ${shares_until_round}`,
     going_back !== null && `Going back to version ${going_back}${holds_go_back ? " after the pause" : ""}`,
-    ...caps.map(capInWords),
+    ...caps.map((cap) => capInWords(cap, now_s)),
   ];
   show(
     "heading",
@@ -55,7 +52,7 @@ function showHeading({ feeder, caps }, { now_s }) {
 function alarmsAndNotices({ alarms, notices }) {
   return [
     ...alarms.map(({ text }) => h("p.bad", sentence(text))),
-    ...notices.map(({ text }) => h("p.note", `Notice: ${text}.`)),
+    ...notices.map(({ text }) => h("p.note", `Notice: ${markUtc(text)}.`)),
   ];
 }
 
@@ -79,7 +76,6 @@ function showSafety({ feeder, latest, caps }) {
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
     draw !== `${words}.` && h("p", draw.startsWith(words) ? sentence(draw.slice(words.length + 1)) : draw),
-    last && alarmsAndNotices(last),
     last && h("p", checkInWords(feeder)),
     last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
     last &&
@@ -107,7 +103,7 @@ function showProgress(feeder, { round_s }) {
   const left_s = progress.deadline_s - Date.now() / 1000;
   show(
     "progress",
-    h("h2", "Round in progress"),
+    h("h2", isOver ? "Latest round" : "Round in progress"),
     h("p.verdict", `Round ${progress.round}: ${progress.step}`),
     h("ol.steps", Object.values(STEPS).map(step)),
     h(
@@ -175,7 +171,7 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
       "This is no meter reading: it is what the checked farms would take if all charged as far as allowed ",
       "with no grant. The live signal may release more. ",
       "The reserve is for load that is not in the sum, and the margin for error. ",
-      "Click a quarter-hour for its terms. Times are UTC.",
+      "Click a quarter-hour for its terms.",
     ),
   );
 }
@@ -187,7 +183,8 @@ function softwareInWords({ farms, reports }) {
   return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
 }
 
-function showFarms({ feeder, why, latest, late, silent, in_fallback, faults, other_software }) {
+function showFarms({ feeder, why, latest, late, silent, silent_since_s, in_fallback, faults, other_software }, { now_s }) {
+  const heard = (round_s) => (round_s === null ? "never heard" : `last in the round of ${since(round_s, now_s)}`);
   const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
   const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
   const troubled = [late, silent, in_fallback, Object.keys(faults), Object.keys(latest?.named ?? {})];
@@ -222,9 +219,13 @@ function showFarms({ feeder, why, latest, late, silent, in_fallback, faults, oth
     h(
       "ul.entries",
       reasons.map((reason) => group(namedFor(reason), `Named in round ${why.round}`, reason)),
-      group(faulty, "Faulty", "by what they last reported"),
+      group(faulty, "Faulty", "by what they last reported; the farm's own status says more"),
       group(late, "Late", "in touch, but missed the last uploads"),
-      group(silent, "Silent", "not heard from"),
+      group(
+        silent.map((farm, index) => `${farm} (${heard(silent_since_s[index])})`),
+        "Silent",
+        "ask the farmer to check the controller's power and line",
+      ),
       group(in_fallback, "In fallback", "by what they last acknowledged"),
       outdated.length > 0 && group(outdated, "Other software", "than the replicas'"),
       h("li", h("h3", "Software"), h("p.note", softwareInWords(feeder) || "None.")),

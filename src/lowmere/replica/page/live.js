@@ -86,7 +86,7 @@ function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_k
     h(
       "p.note",
       isSummed && "This is the sum of the farms' own meters, with noise. It lacks absent farms and other load. ",
-      "The cap applies to each quarter-hour's mean. Export is below zero. A gap had too few readings. Times are UTC.",
+      "The cap applies to each quarter-hour's mean. Export is below zero. A gap had too few readings.",
     ),
   );
 }

@@ -1,23 +1,28 @@
 // Logging in, asking again and again, and saying so whenever what is shown can't be trusted.
 
+import { offerAllAlarms, readAdvice, showAlarms } from "./alarms.js";
 import { Refusal, ask, logIn, logOut, readChanges, readFeeder } from "./api.js";
+import { offerCaps, showCaps } from "./caps.js";
 import { showChanges, showCluster, showFeeders } from "./cluster.js";
 import { byId, h, show } from "./dom.js";
 import { showFeeder } from "./feeder.js";
-import { dayAndClock, duration, sentence } from "./format.js";
+import { dayAndClock, duration, sentence, useZone, zone } from "./format.js";
 import { showLearning } from "./learning.js";
 import { aged, showLive } from "./live.js";
+import { moveOn, notePages, otherPages } from "./moving.js";
 import { worstFirst } from "./standing.js";
 import { offerSlots, showTerms } from "./terms.js";
 
 const POLL_MS = 2000;
 const STALE_MS = 10_000; // A paused replica neither answers nor hangs up.
+const MOVE_MS = 15_000; // without a whole answer: longer than an election takes
 
 let who = null; // while logged in
 let health = null; // the latest, with or without a quorum
 let picture = null; // the latest that was whole: {health, view, changes, time_ms}
 let failure = null; // of the latest try
 let answered_ms = 0;
+const opened_ms = Date.now();
 let turn = 0; // Only the newest refresh may show what it finds.
 
 const wanted = () => new URLSearchParams(location.hash.slice(1));
@@ -30,6 +35,8 @@ async function refresh() {
   failure = found.failure;
   who = found.who ?? who;
   if (found.health) [health, answered_ms] = [found.health, Date.now()];
+  if (health?.quorum) useZone(health.timezone);
+  if (health) notePages(health);
   if (found.changes) picture = found;
   setTimeout(() => mine === turn && refresh(), POLL_MS);
   render();
@@ -61,6 +68,7 @@ function render() {
   byId("room").classList.toggle("blank", !picture);
   showFreshness();
   if (health) showCluster(health);
+  if (health) showAlarms(health);
   if (!picture) return;
   const held_s = (Date.now() - picture.time_ms) / 1000;
   const view = { ...picture.view, feeder: aged(picture.view.feeder, held_s) };
@@ -69,6 +77,7 @@ function render() {
   showFeeder(view, picture.health);
   showTerms(view, wanted().get("at"));
   showLive(view, picture.health);
+  showCaps(view, { now_s: picture.health.now_s + held_s });
   showLearning(view);
   showChanges(picture.changes);
 }
@@ -77,27 +86,32 @@ function showFreshness() {
   const isSilent = failure ? !(failure instanceof Refusal) : Date.now() - answered_ms > STALE_MS;
   const [state, warning] = doubt(isSilent) ?? ["Live"];
   const age = picture && ` What is greyed out is ${duration((Date.now() - picture.time_ms) / 1000)} old.`;
-  show("banner", warning && [warning, age]);
+  const links = otherPages().map(([name, url]) => [" ", h("a.link", { href: url + location.hash }, `Open ${name}.`)]);
+  show("banner", warning && [warning, age, links]);
+  // A hidden tab is seldom woken, so its silence says nothing of the replica.
+  const hasFailed = failure || health?.quorum === false;
+  if (hasFailed && Date.now() - (picture?.time_ms ?? opened_ms) > MOVE_MS) moveOn(health?.answered_by);
   byId("room").classList.toggle("stale", Boolean(warning));
   byId("room").classList.toggle("silent", isSilent);
   document.title = warning ? `${state} · Lowmere` : "Lowmere";
   show(
     "masthead",
-    health && h("span", `${dayAndClock(health.now_s)} UTC`),
+    health && h("span", `${dayAndClock(health.now_s)} ${zone}`),
     h(warning ? "span.state.bad" : "span.state.good", state, health && ` · ${health.answered_by}`),
     who && h("span.unknown.roomy", who),
   );
 }
 
 function doubt(isSilent) {
-  if (isSilent) return ["Stale", "This replica does not answer. Open the page on another."];
-  if (failure) return ["Stale", `${sentence(failure.message)} Open the page on another.`];
+  if (isSilent) return ["Stale", "This replica does not answer."];
+  if (failure) return ["Stale", sentence(failure.message)];
   if (!health.quorum) return ["No quorum", health.problems.join(" ")];
 }
 
 function showLogin() {
   byId("room").hidden = true;
   byId("login").hidden = false;
+  byId("login-moved").hidden = !wanted().has("from");
   byId("token").focus();
 }
 
@@ -139,6 +153,15 @@ offerSlots((at) => {
   location.hash = address;
   render();
 });
+offerCaps(refresh);
+offerAllAlarms(render);
+// On a narrow screen, the panel that a tap changes is out of sight.
+for (const [tapped, changed] of Object.entries({ day: "terms", rounds: "day" })) {
+  byId(tapped).addEventListener("click", ({ target }) => {
+    if (target.closest("a") && matchMedia("(max-width: 1150px)").matches) byId(changed).scrollIntoView();
+  });
+}
+readAdvice();
 byId("filter").addEventListener("input", render);
 addEventListener("resize", () => health && render());
 addEventListener("hashchange", followAddress);

@@ -68,6 +68,7 @@ export function standing(feeder) {
   if (!last.is_signed) return is("warn", "Last round unsigned");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
+  if (feeder.silent > MANY_IN_FALLBACK * farms) return is("warn", `${count(feeder.silent, "farm")} silent`);
   if (last.named_farms) return is("warn", `${count(last.named_farms, "farm")} named`);
   return measured(live?.now);
 }

@@ -1,16 +1,15 @@
 // The panel that breaks a round's allowances down, in one quarter-hour, into the terms that the API names.
 
 import { byId, h, show } from "./dom.js";
-import { SLOT_S, clock } from "./format.js";
+import { SLOT_S, clock, unixOf, utcClock } from "./format.js";
 
-const TIMES = Array.from({ length: 96 }, (_, slot) => clock(slot * SLOT_S));
+const TIMES = Array.from({ length: 96 }, (_, slot) => utcClock(slot * SLOT_S)); // as in the address
 
 const places = (value, digits) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits }).replace("-", "−");
 
-/** Fills the list of quarter-hours. `pick` is given a time of day, or "" for the tightest. */
+/** `pick` is given a time of day in UTC, or "" for the tightest. */
 export function offerSlots(pick) {
-  byId("slot").append(h("option", { value: "" }, "Tightest"), ...TIMES.map((time) => h("option", time)));
   byId("slot").addEventListener("change", (event) => pick(event.target.value));
 }
 
@@ -18,9 +17,14 @@ export function offerSlots(pick) {
 export function showTerms({ why }, at) {
   byId("terms").hidden = !why?.firm;
   if (!why?.firm) return;
+  const first = Math.floor(unixOf(why.start) / SLOT_S);
+  const intervals = TIMES.map((_, index) => first + index);
+  const option = (interval) => h("option", { value: TIMES[interval % TIMES.length] }, clock(interval * SLOT_S));
+  show("slot", h("option", { value: "" }, "Tightest"), intervals.map(option));
   const picked = TIMES.includes(at) ? at : "";
   if (byId("slot").value !== picked) byId("slot").value = picked;
   const slot = picked ? TIMES.indexOf(picked) : why.tightest_slot;
+  const time = clock(intervals.find((interval) => interval % TIMES.length === slot) * SLOT_S);
   const columns = [why.firm, why.bold].filter(Boolean);
 
   const row = (kind, label, meaning, cell) =>
@@ -41,7 +45,7 @@ export function showTerms({ why }, at) {
   const price = ({ price }) => h("td", price[slot] === null ? "" : places(price[slot], 3));
   const titles = columns.map(({ title }) => h("th", title[0].toUpperCase() + title.slice(1)));
 
-  show("terms-heading", h("h2", "Why this allowance?", h("small", `round ${why.round}, at ${TIMES[slot]} UTC`)));
+  show("terms-heading", h("h2", "Why this allowance?", h("small", `round ${why.round}, at ${time}`)));
   show(
     "terms-body",
     h(

@@ -1,0 +1,66 @@
+// The dialog in which an operator sets or cancels an emergency cap.
+
+import { Refusal, change, hasToken, useToken } from "./api.js";
+import { byId, h, show } from "./dom.js";
+import { dayAndClock, kw, sentence, unixOf } from "./format.js";
+
+const DOUBTED = " Nothing was changed. If it is meant"; // how the API ends the refusal of a likely mistake
+
+let latest = null; // {view, now_s}
+let feederId = null; // that the dialog was opened for, whatever the page has shown since
+
+export const capInWords = ({ cap_kw, start, end, event_id }, now_s) =>
+  `${event_id ? "Network operator's cap" : "Cap"} of ${kw(cap_kw)}` +
+  (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
+  ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
+
+export function showCaps(view, { now_s }) {
+  latest = { view, now_s };
+  const entry = (cap) =>
+    h("li.row", h("span", capInWords(cap, now_s)), h("button", { type: "button", value: cap.id }, "Cancel it"));
+  show("cap-list", view.feeder.feeder_id === feederId && view.caps.map(entry));
+}
+
+/** `refresh` is called after each change. */
+export function offerCaps(refresh) {
+  async function ask(method, path, body) {
+    if (byId("cap-token").value) useToken(byId("cap-token").value.trim());
+    byId("cap-fields").disabled = byId("cap-insist").hidden = true;
+    try {
+      const { message } = await change(method, `feeders/${encodeURIComponent(feederId)}/caps${path}`, body);
+      show("cap-answer", h("span", message));
+      byId("cap-form").reset();
+    } catch (error) {
+      const [words, doubted] = error.message.replace(/^`\w+`: /, "").split(DOUBTED);
+      const isUnchanged = error instanceof Refusal && error.is_unchanged;
+      const fate = isUnchanged ? "Nothing was changed." : "It may or may not have been done: see the list.";
+      show("cap-answer", h("span.bad", `${sentence(words)} ${fate}`));
+      byId("cap-insist").hidden = doubted === undefined;
+    }
+    byId("cap-fields").disabled = false;
+    byId("cap-login").hidden = hasToken();
+    refresh();
+  }
+
+  byId("cap-open").addEventListener("click", () => {
+    const { feeder } = latest.view;
+    feederId = feeder.feeder_id;
+    show("cap-title", `Emergency cap on ${feederId}`, h("small", `usually ${kw(feeder.nominal_cap_kw)}`));
+    show("cap-answer");
+    showCaps(latest.view, latest);
+    [byId("cap-login").hidden, byId("cap-insist").hidden] = [hasToken(), true];
+    byId("caps").showModal();
+  });
+  byId("cap-close").addEventListener("click", () => byId("caps").close());
+  byId("cap-kw").addEventListener("input", () => (byId("cap-insist").hidden = true));
+  byId("cap-list").addEventListener("click", ({ target }) => {
+    if (target.matches("button")) ask("DELETE", `/${target.value}`);
+  });
+  byId("cap-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const hours = Number(byId("cap-hours").value);
+    const end = hours ? new Date((latest.now_s + 3600 * hours) * 1000).toISOString() : null;
+    const insist = event.submitter === byId("cap-insist");
+    ask("POST", `?insist=${insist}`, { cap_kw: byId("cap-kw").valueAsNumber, end });
+  });
+}
