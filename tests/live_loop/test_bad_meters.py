@@ -8,7 +8,6 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
-from tests.open_bugs import still_open
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
 MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
@@ -316,7 +315,7 @@ def behind_late_gateways(names, response_s=5.0):
 
 @pytest.mark.parametrize(
     ("names", "response_s"),
-    [(BOTH[:1], 5), (BOTH, 60), pytest.param(BOTH, 5, marks=still_open("no date shows it"))],
+    [(BOTH[:1], 5), (BOTH, 60), (BOTH, 5)],
     ids=["one", "both, and the operator allows for it", "both"],
 )
 def test_gateways_that_hide_their_delay_do_not_make_the_feeder_swing(names, response_s):
@@ -325,3 +324,11 @@ def test_gateways_that_hide_their_delay_do_not_make_the_feeder_swing(names, resp
 
 def test_two_gateways_that_hide_their_delay_cause_no_breach():
     assert behind_late_gateways(BOTH)[0].worst_mean < 1
+
+
+def test_a_hidden_delay_is_told_and_costs_no_room_and_is_forgotten_once_mended():
+    feeder, draws = behind_late_gateways(BOTH)
+    assert "are 60 s older than they say" in feeder.alarm_text and draws.mean() > 0.97
+    feeder.meters = dict.fromkeys(BOTH, sound)
+    feeder.run(2 * 3600)
+    assert not feeder.alarm_text

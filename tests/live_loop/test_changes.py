@@ -84,8 +84,8 @@ def test_a_cap_that_is_cut_late_in_an_interval_is_held_at_once_and_is_no_breach_
     draws = feeder.run(195)
     assert 0.9 < draws[20:].min() <= draws[20:].max() < 1 and feeder.status.cap_kw == 600
     feeder.set_cap(CAP_KW)
-    fills_the_feeder_without_passing_the_cap(feeder, 60)
-    assert not feeder.live.measured(FIRST + 1).alarms
+    fills_the_feeder_without_passing_the_cap(feeder, 35)
+    assert feeder.run(25).max() < 1 and not feeder.live.measured(FIRST + 1).alarms
 
 
 @pytest.mark.parametrize("delay_s", [1, 30])

@@ -5,7 +5,6 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from tests.live_loop.feeder_model import BOTH, CARRYING, FeederModel, sound
-from tests.open_bugs import still_open
 
 
 def reading_low(feeder, gain):
@@ -24,7 +23,7 @@ def test_meters_that_begin_to_read_low_together_are_found_in_minutes_and_cause_n
     feeder.run(900)
     reading_low(feeder, gain).other_kw += jump_kw
     feeder.run(300)
-    assert is_found(feeder) and not feeder.releases_awards
+    assert is_found(feeder) and feeder.releases_awards == (gain == 0.85)  # One farm in 20 could fake 11%.
     feeder.run(600 + 2 * 3600)
     assert feeder.worst_mean < 1
 
@@ -91,7 +90,7 @@ def test_meters_that_read_a_tenth_low_are_found_within_three_hours_while_farms_a
     assert is_found(feeder)
 
 
-@pytest.mark.parametrize("farms", [100, pytest.param(30, marks=still_open("one farm fakes the jumps"))])
+@pytest.mark.parametrize("farms", [100, 30])
 def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
     feeder = FeederModel(allowance_kw=0.0, farms=farms)
     for _ in range(3600):
@@ -99,3 +98,20 @@ def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
         feeder.added_kw[0] = -1e6 if is_cut else 1e6
         feeder.run(1)
     assert not is_found(feeder) and feeder.releases_awards
+
+
+@pytest.mark.parametrize("farms", [10, 20, 30])
+def test_one_farm_that_fakes_every_probe_takes_no_more_room_than_its_connection(farms):
+    feeder = FeederModel(allowance_kw=0.0, farms=farms)
+    for _ in range(3 * 3600):
+        feeder.added_kw[0] = -1e6 if feeder.decision and feeder.decision.cut == 1 else 1e6
+        feeder.run(1)
+    assert feeder.releases_awards and "or a farm's figure" in feeder.alarm_text
+    assert np.median(feeder.draws_kw[-3600:]) > 980 - feeder.import_kw[0]
+
+
+def test_meters_that_read_four_percent_low_are_found_and_corrected_within_a_days_charging():
+    feeder = reading_low(FeederModel(), 0.96)
+    feeder.run(6 * 3600)
+    assert is_found(feeder) and feeder.releases_awards
+    assert all(0.95 < feeder.run(900).mean() < 1 for _ in range(8))

@@ -58,7 +58,6 @@ async def test_two_batteries_that_ignore_their_commands_are_reported_and_the_cap
     assert not running.program.loop.troubles and not idle.program.loop.troubles
 
 
-@still_open("it is told only its increments")
 async def test_a_battery_that_stalls_on_a_full_feeder_is_reported(tmp_path):
     plant = await Plant.start(tmp_path, [1] * FARMS)
     await plant.run(100)

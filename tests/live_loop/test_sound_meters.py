@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.live.gain_check import GainCheck, Pair
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 
 CAP_KW, LOAD_KW, CHARGING_KW, NOISE_KW = 13_450.0, 6_800.0, 5_500.0, 200.0  # as on 269 homes in autumn
 
 
-def convicted_after_h(gain: float, hours: int, seed: int = 0) -> float | None:
+def convicted_after_h(gain: float, hours: int, seed: int = 0, cuts: list[bool] | None = None) -> float | None:
     """When two meters with this gain and 1% of noise are first found to read low, if they ever are."""
     check, rng, ticks = GainCheck(), np.random.default_rng(seed), int(hours * 3600 / TICK_S)
     errors_kw, gains = NOISE_KW * rng.normal(size=ticks), gain + 0.01 * rng.normal(size=(2, ticks)).max(0)
@@ -17,10 +17,12 @@ def convicted_after_h(gain: float, hours: int, seed: int = 0) -> float | None:
     for tick, (error_kw, read) in enumerate(zip(errors_kw.tolist(), gains.tolist(), strict=True)):
         now_s, kw = tick * TICK_S, charging_kw.pop(0)
         summed = SumReading(Quantity.BATTERY, tick, now_s, kw + error_kw, NOISE_KW, ages, zeros, zeros)
-        check.note(now_s, summed, read * (LOAD_KW + kw), battery_kw, CAP_KW)
+        check.note(now_s, Pair(summed, read * (LOAD_KW + kw), now_s), battery_kw, CAP_KW)
         if check.gain < 1:
             return now_s / 3600
-        charging_kw.append(0.0 if check.wants_a_cut(now_s, CAP_KW, TICK_S) else CHARGING_KW)
+        charging_kw.append(0.0 if check.wants_a_cut(now_s, 2 * TICK_S) else CHARGING_KW)
+        if cuts is not None:
+            cuts.append(not charging_kw[-1])
     return None
 
 
@@ -33,3 +35,8 @@ def test_a_thousand_hours_of_charging_convict_no_sound_meters(seed):
 def test_meters_that_read_15_percent_low_are_convicted_within_three_tests():
     found_h = [convicted_after_h(0.85, hours=2, seed=seed) for seed in range(20)]
     assert None not in found_h and max(found_h) < 1.75 and np.median(found_h) < 0.75
+
+
+def test_tests_of_sound_meters_never_stop_charging_for_a_tenth_of_a_quarter_hour():
+    convicted_after_h(1.0, hours=300, cuts=(cuts := []))
+    assert 0 < np.reshape(cuts, (-1, 90)).mean(1).max() < 0.1

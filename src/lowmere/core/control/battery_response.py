@@ -17,7 +17,38 @@ FADE = 0.9  # of earlier evidence, at each move
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
+IDLE = 0.005  # of the battery's kW: no more than its standby draw
+FORGET_S = 900.0  # with no charging asked of it, after which a stall is no longer reported
 TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a trickle of charging
+
+
+class _Stall:
+    """Finds a battery that has stopped charging on a full feeder.
+
+    Its grant builds on its measured power, so it is soon told only trickles, which alone would prove nothing.
+    So a plain command that it left unanswered counts against it until it moves.
+    """
+
+    def __init__(self) -> None:
+        self.told_kw = 0.0  # the most that it has left unanswered
+        self._since_s = self._asked_s = math.inf  # that first command, and the last of any size
+        self._asked_for_s = 0.0
+
+    def note(self, now_s: float, elapsed_s: float, told_kw: float, sample: DeviceSample, site: Site) -> None:
+        """Take a sample, and the lowest setpoint in the `elapsed_s` since the last."""
+        is_idle = abs(sample.battery_kw) <= IDLE * site.battery.kw
+        if not is_idle or _is_full(sample, site) or now_s > self._asked_s + FORGET_S:
+            self.told_kw, self._since_s, self._asked_s, self._asked_for_s = 0.0, math.inf, math.inf, 0.0
+        elif told_kw > (0.0 if self.told_kw else _tolerance_kw(site) / DERATED):
+            self.told_kw, self._since_s = max(self.told_kw, told_kw), min(self._since_s, now_s)
+            self._asked_s, self._asked_for_s = now_s, self._asked_for_s + elapsed_s
+
+    def is_found(self, now_s: float) -> bool:
+        """Whether even the slowest battery would have answered by now."""
+        return (
+            min(self._asked_for_s, now_s - self._since_s - MAX_RESPONSE_S - RESPONSE_STEP_S)
+            >= IGNORED_AFTER_S
+        )
 
 
 class BatteryResponse:
@@ -45,6 +76,7 @@ class BatteryResponse:
         self._withheld_kw = 0.0  # from the next command
         self._command_ends_s = -math.inf
         self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
+        self._stall = _Stall()
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -93,8 +125,16 @@ class BatteryResponse:
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
         self._time_still_figures(now_s, sample, site)
+        if self._last:
+            told_kw = self._range_kw(self._last[0], now_s)[0]
+            self._stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
+        if not self.trouble and self._stall.is_found(now_s):
+            self.trouble = (
+                "the battery ignores its commands: "
+                f"it has been idle since it was told to charge at {self._stall.told_kw:.1f} kW"
+            )
 
     def _time_still_figures(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
@@ -149,7 +189,7 @@ class BatteryResponse:
         battery, battery_kw = site.battery, sample.battery_kw
         tolerance_kw, end_kwh = _tolerance_kw(site), NEAR_AN_END * battery.kwh
         least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
-        is_full = sample.stored_kwh > battery.kwh - end_kwh
+        is_full = _is_full(sample, site)
         is_empty = sample.stored_kwh < site.backup_kwh + end_kwh and not self._is_unseen(is_charging=False)
         self._was_asked |= (most_kw > tolerance_kw and not is_full) or (
             least_kw < -tolerance_kw and not is_empty
@@ -170,6 +210,10 @@ class BatteryResponse:
             )
             if self._is_unseen(is_charging=direction > 0):
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
+
+
+def _is_full(sample: DeviceSample, site: Site) -> bool:
+    return sample.stored_kwh > (1 - NEAR_AN_END) * site.battery.kwh
 
 
 def _tolerance_kw(site: Site) -> float:

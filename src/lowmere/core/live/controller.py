@@ -58,7 +58,7 @@ class FeederController:
         self._feeder: Feeder | None = None
         self._merge_state = b""
         self._cap_kw = self._sold_kw = self._allowance_kw = [0.0] * DAY  # by slot
-        self._battery_kw = np.zeros(0)
+        self._battery_kw, self._connection_kw = np.zeros(0), 0.0  # by farm; and the largest
         self._ranges: dict[Quantity, Ranges] = {}
         self._meters, self._means, self._regulator = FeederMeters(), IntervalMeans(), Regulator()
         self._sums: FarmsSum | None = None
@@ -85,7 +85,7 @@ class FeederController:
             if tuple(bounds.site_ids) != self.site_ids or (bounds.battery_kw != self._battery_kw).any():
                 self.site_ids, self._battery_kw = tuple(bounds.site_ids), bounds.battery_kw
                 self._ledger = self._sum = None
-            self._sums = FarmsSum(feeder, bounds)
+            self._sums, self._connection_kw = FarmsSum(feeder, bounds), float(bounds.import_kw.max(initial=0))
             self._sold_kw, self._allowance_kw = sold_kw.tolist(), allowance_kw.tolist()
             self._ranges = {
                 Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw),
@@ -125,10 +125,11 @@ class FeederController:
         self._sum = reading
         if not self.is_metered:
             self._note_draw(now_s, *self._sums.draw_kw(reading))
-        elif (meters := self._meters.reading) and reading.taken_s - meters.oldest_s <= TICK_S:
-            self._meters.gain_check.note(
-                now_s, reading, meters.kw, self._battery_kw, self._cap_kw[_slot(now_s)]
-            )
+        else:
+            check, cap_kw = self._meters.gain_check, self._cap_kw[_slot(now_s)]
+            was_kw = check.corrected_kw(cap_kw, self._connection_kw)
+            self._meters.compare(now_s, reading, self._battery_kw, cap_kw)
+            self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
 
     def read_excess(self, now_s: float, kw: float) -> None:
         """Take a lone meter's word that it reads this much more than the last sum. It only lowers grants."""
@@ -197,6 +198,7 @@ class FeederController:
         slot, summed = _slot(now_s), self._fresh_sum(now_s)
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
+            reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.hidden_s)
             unseen_kw = ledger.unseen_kw(reading.oldest_s, response_s)
             seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
         elif not self.is_metered and self._sums and summed:
@@ -225,17 +227,17 @@ class FeederController:
         sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
         is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
         sure_kw += is_alone * ALONE_MARGIN * cap_kw
-        draw_kw = max(sure_kw, sure_kw / check.steering_gain)
+        draw_kw = check.corrected_kw(sure_kw, self._connection_kw)
         battery_kw = float(self._battery_kw @ self.recipients)
         figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
         seen = Measurement(reading.oldest_s, *figures)
         # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
         sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
         cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
-        if check.wants_a_cut(now_s, cap_kw, response_s):
+        if check.wants_a_cut(now_s, response_s + self._meters.lag.hidden_s):
             cut, increment = 1.0, 0.0
         pause_s = self._pause_s(seen, slot, cap_kw)
-        releases_awards = reading.meters >= METERS_NEEDED and check.steering_gain == 1
+        releases_awards = reading.meters >= METERS_NEEDED and not check.withholds_awards
         age_s = now_s - reading.oldest_s
         return seen, Decision(cut, increment, discharge, age_s, response_s, pause_s, releases_awards)
 

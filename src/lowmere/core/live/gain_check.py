@@ -1,141 +1,278 @@
-"""Finds feeder meters that read low together, by comparing their jumps with those of the batteries' live sum.
+"""Finds feeder meters that read low together, by comparing them with the live sum of batteries' charging.
 
-When batteries' summed power jumps from one steady level to another, the feeder's draw jumps with it. A jump
-of which the meters show too little proves nothing, since load may have changed with it: meters that begin
-to read low look just like a fall in load. So it starts a test: the loop cuts all charging and lets it return,
-at moments of its own choosing, until the median of those jumps clears the meters or convicts them. A feeder
-that has been full for long with no telling jump is tested too.
+A jump in charging of which the meters show too little proves nothing, since load may have changed with it.
+So it starts a test, as does half an hour of heavy charging. In each probe of a test the loop cuts all
+charging and lets it return, at a moment of its own choosing:
 
-It checks the meters' gain, and can't see an offset, such as load that bypasses both. journal/gain-check.md
-has the trials.
+    dip  = (before + after) / 2 - during,        in the meters and in the sum
+    gain = the meters' dips / the sum's dips,    weighted, over the latest probes
+
+Three probes show a gross error, and a few dozen a small one. One farm can deepen the sum's dip by its
+battery's kW, so the part of an error that this could explain never costs more room than one connection (P7).
+
+It can't see an offset, such as load that bypasses both meters. journal/gain-check.md has the trials.
 """
 
 import math
-import statistics
+from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
-SOUND_GAIN = 0.93  # or more
+SOUND_GAIN = 0.99  # or more: the regulator's margin covers the rest
+GROSS_GAIN = 0.93  # Meters that surely show less release no awards.
 LEAST_GAIN = 0.3  # by which a reading is corrected
 FIRST_DRIFT, LEAST_DRIFT = 0.03, 0.01  # of the cap: by how much load moves during a jump, until measured
 DRIFT_TICKS, DRIFT_MEMORY = 3, 30  # that a jump spans, and over which that movement is measured
-# Of the drift and the sum's noise together: a steady level, what the meters missed of a suspicious jump, a
-# jump that counts in a test, and what they missed of all those.
-STEADY_SIGMAS, SUSPECT_SIGMAS, JUMP_SIGMAS, FOUND_SIGMAS = 2.0, 3.0, 5.0, 4.0
-TELLING_SIGMAS = 10.0  # A jump of this size can show an error of 15%.
+# In standard deviations: a steady level, what the meters missed of a suspicious jump, the least charging that
+# is worth a probe, and a jump that can show an error of 15%.
+STEADY_SIGMAS, SUSPECT_SIGMAS, PROBE_SIGMAS, TELLING_SIGMAS = 2.0, 3.0, 5.0, 10.0
+SURPRISE_SIGMAS, FOUND_SIGMAS = 2.0, 4.0  # of a gain: to probe again, and to raise the alarm
 FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
 LONGEST_JUMP_S = 8 * TICK_S
-LEAST_JUMPS, MOST_PROBES = 4, 8  # to convict the meters; and the cuts in one test, each of which makes two
+MOST_PROBES = 5  # in one test
+POOLS = 3, 4, 5, 8, 12, 16, 24, 32, 48, 64, 96  # the numbers of latest probes that are judged together
 REST_S = 900.0  # after a test, before a suspicion may start another
 UNTOLD_S = 1800.0  # for which a feeder may be full with no telling jump
-RETEST_S = 3600.0  # after a conviction
+DOUBT_S = 300.0  # the same, while the probes so far hint at an error
+RETEST_S = 3600.0  # while awards are withheld, or the meters are late
 
 
-class _Pair(NamedTuple):
-    """A sum of battery power, and the meters' reading when it came."""
+class Pair(NamedTuple):
+    """A sum of charging, and the meters' reading of about the same moment."""
 
     batteries: SumReading
     meter_kw: float
+    oldest_s: float  # when the older of the two was taken
+
+
+class _Probe(NamedTuple):
+    """The dips that one cut made, in kW."""
+
+    meter_kw: float
+    sum_kw: float
+    sigma_kw: float  # the standard deviation of their difference
+    weight: float  # It is fixed before the cut, so that it shares no error with them.
+
+
+class _Estimate(NamedTuple):
+    """What some probes say together."""
+
+    gain: float
+    error: float  # its standard deviation
+    dip_kw: float  # the sum's mean dip
+
+    @classmethod
+    def of(cls, probes: Sequence[_Probe]) -> "_Estimate":
+        """Probes that disagree widen the error, so a step in load during one of them convicts nobody."""
+        meter_kw, sum_kw, sigma_kw, weight = np.transpose(probes)
+        total = weight @ sum_kw
+        gain, count = weight @ meter_kw / total, len(probes)
+        scatter = np.linalg.norm(weight * (meter_kw - gain * sum_kw)) * math.sqrt(count / max(count - 1, 1))
+        error = max(scatter, np.linalg.norm(weight * sigma_kw)) / total
+        return cls(float(gain), float(error), float(total / weight.sum()))
+
+    def sigmas_under(self, gain: float) -> float:
+        return (gain - self.gain) / self.error
 
 
 class _Test:
-    """The cuts of one test, and the jumps that they have made."""
+    """The probes of one test, and the one that is under way."""
 
     def __init__(self) -> None:
-        self.jumps: list[tuple[float, float]] = []  # each one's gain, and its size in sigmas
-        self.probes, self.is_cutting = 0, False
-        self.changed_s = -math.inf  # when the last cut began or ended; -inf once its jump has been seen
+        self.probes: list[_Probe] = []
+        self.cuts, self.is_cutting = 0, False
+        self.expected_kw = 0.0  # the charging that the next cut should stop; 0 until there is enough
+        self.pairs: list[Pair] = []  # from before the cut, and then from during it
+        self.shown_s = math.inf  # from when readings show the cut, or its end
 
 
 class GainCheck:
-    """The gain that a feeder's meters are taken to have, and the test that finds it."""
+    """The gain that a feeder's meters are taken to have, and the tests that find it."""
 
     def __init__(self) -> None:
-        self.gain = 1.0  # the part of the draw that the meters show
-        self._last: _Pair | None = None
-        self._level: _Pair | None = None  # the last that the next one found steady
+        self._found: _Estimate | None = None  # while they are taken to read low
+        self.sure_gain = 1.0  # the part that they show even if one farm has lied all that it can
+        self._patience_s = UNTOLD_S
+        self._probes: deque[_Probe] = deque(maxlen=POOLS[-1])
+        self._battery_kw: Floats = np.zeros(1)  # by farm
+        self._last: Pair | None = None
+        self._level: Pair | None = None  # the last that the next one found steady
         self._drift = FIRST_DRIFT  # the standard deviation of the meters less the sum, over DRIFT_TICKS
         self._test: _Test | None = None
         self._tested_s = -math.inf
         self._untold_s = 0.0  # for which the feeder has been full since the last telling jump
 
     @property
-    def steering_gain(self) -> float:
-        """The gain to steer by. A test needs charging to cut, so it takes the meters at their word."""
-        return 1.0 if self._test else self.gain
+    def gain(self) -> float:
+        """The least part of the draw that the meters are likely to show."""
+        return max(self._found.gain - 2 * self._found.error, LEAST_GAIN) if self._found else 1.0
 
-    def wants_a_cut(self, now_s: float, cap_kw: float, response_s: float) -> bool:
-        """Whether this signal must cut all charging, for a test."""
-        if not (test := self._test) or 0 <= now_s - test.changed_s < LONGEST_JUMP_S + response_s:
-            return bool(test and test.is_cutting)
-        last = self._last and self._last.batteries
-        if test.is_cutting:
-            test.is_cutting, test.changed_s = False, now_s
-        elif test.probes == MOST_PROBES:
-            self._end_test(now_s, self.gain)
-        elif (
-            last
-            and now_s - last.taken_s < 2 * TICK_S
-            and last.total_kw > JUMP_SIGMAS * self._sigma_kw(last, cap_kw)
-        ):
-            test.is_cutting, test.changed_s, test.probes = True, now_s, test.probes + 1
+    @property
+    def is_gross(self) -> bool:
+        """Whether the meters are too far out to release awards, whatever one farm has sent."""
+        return self.sure_gain < GROSS_GAIN
+
+    @property
+    def withholds_awards(self) -> bool:
+        """A test needs charging to cut, so it takes even such meters at their word."""
+        return self.is_gross and not self._test
+
+    def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
+        """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
+        if not self._found or meter_kw < 0 or (self.is_gross and self._test):
+            return meter_kw
+        return min(
+            meter_kw / self.gain, math.inf if self.is_gross else meter_kw / self.sure_gain + connection_kw
+        )
+
+    def wants_a_cut(self, now_s: float, response_s: float) -> bool:
+        """Whether this signal must cut all charging, for a probe."""
+        if not (test := self._test):
+            return False
+        if test.shown_s < math.inf and abs(now_s - test.shown_s) > LONGEST_JUMP_S + response_s:
+            self._end_test(now_s)  # The sums have stopped, or charging never settled.
+            return False
+        if test.is_cutting != (len(test.pairs) == 1):
+            test.is_cutting, test.shown_s = not test.is_cutting, now_s + response_s
         return test.is_cutting
 
-    def note(
-        self, now_s: float, reading: SumReading, meter_kw: float, battery_kw: Floats, cap_kw: float
-    ) -> None:
-        """Take a sum of battery power, and the meters' latest reading. `battery_kw` is by farm."""
-        cap_kw = max(cap_kw, 1.0)
-        last, self._last, sigma_kw = self._last, _Pair(reading, meter_kw), self._sigma_kw(reading, cap_kw)
-        if abs(meter_kw) > FULL * cap_kw and reading.total_kw > TELLING_SIGMAS * sigma_kw:
-            self._untold_s += TICK_S
-        is_retest = self.gain < 1 and not 0 <= now_s - self._tested_s < RETEST_S
-        if is_retest or (self.gain == 1 and self._untold_s > UNTOLD_S):
+    def retest_hourly(self, now_s: float) -> None:
+        """Start a test, unless one has ended within RETEST_S."""
+        if not 0 <= now_s - self._tested_s < RETEST_S:
             self._test = self._test or _Test()
-        if not last or abs(reading.total_kw - last.batteries.total_kw) > STEADY_SIGMAS * sigma_kw:
+
+    def restart_test(self) -> None:
+        """Forget the probes of the test that is under way, whose pairs were not of one moment."""
+        if self._test:
+            for _ in self._test.probes[-len(self._probes) :]:
+                self._probes.pop()
+            self._test = _Test()
+
+    def note(self, now_s: float, pair: Pair, battery_kw: Floats, cap_kw: float) -> None:
+        """Take a tick's figures. `battery_kw` is by farm."""
+        if len(battery_kw) != len(self._battery_kw):
+            self._last = self._level = self._test = None
+        last, self._last, self._battery_kw, reading = self._last, pair, battery_kw, pair.batteries
+        sigma_kw = math.hypot(math.sqrt(2) * reading.noise_kw, self._drift * cap_kw)  # of a jump
+        is_full = abs(pair.meter_kw) > FULL * cap_kw
+        if is_full and reading.total_kw > TELLING_SIGMAS * sigma_kw:
+            self._untold_s += TICK_S
+        if self.is_gross:
+            self.retest_hourly(now_s)
+        elif self._untold_s > self._patience_s:
+            self._test = self._test or _Test()
+        if not last:
             return
-        moved_kw = meter_kw - last.meter_kw - (reading.total_kw - last.batteries.total_kw)
+        charged_kw = reading.total_kw - last.batteries.total_kw
+        is_steady = abs(charged_kw) <= STEADY_SIGMAS * sigma_kw
+        can_probe = reading.total_kw > PROBE_SIGMAS * sigma_kw
+        if self._test:
+            self._go_on(now_s, self._test, pair, cap_kw, is_steady, can_probe)
+        if not is_steady:
+            return
         # The sum's noise is not added up over the ticks. One step must not hide the jump that it starts.
-        variance = DRIFT_TICKS * (min(abs(moved_kw), 2 * sigma_kw) ** 2 - 2 * reading.noise_kw**2) / cap_kw**2
+        moved_kw = min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw)
+        variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / cap_kw**2
         self._drift = math.sqrt(
             max(self._drift**2 + (variance - self._drift**2) / DRIFT_MEMORY, LEAST_DRIFT**2)
         )
         # From a tick before the jump to a tick after it, since meters and farms are not read at one instant.
         level, self._level = self._level, last
-        if not level or not 0 < reading.taken_s - level.batteries.taken_s <= LONGEST_JUMP_S:
+        if level and not (self._test or self.is_gross):
+            is_rested = not 0 <= now_s - self._tested_s < REST_S
+            if self._is_suspect(level, pair, sigma_kw) and is_full and can_probe and is_rested:
+                self._test = _Test()
+
+    def _is_suspect(self, before: Pair, after: Pair, sigma_kw: float) -> bool:
+        """Whether a jump that no test made calls for one. A large one that the meters show puts it off."""
+        jump_kw = after.batteries.total_kw - before.batteries.total_kw
+        if abs(jump_kw) < SUSPECT_SIGMAS * sigma_kw or not self._has_same_farms(before, after, jump_kw):
+            return False
+        if not 0 < after.oldest_s - before.oldest_s <= LONGEST_JUMP_S:
+            return False
+        missed = self._believed - (after.meter_kw - before.meter_kw) / jump_kw
+        if abs(missed) <= 1 - GROSS_GAIN:
+            self._untold_s *= abs(jump_kw) < TELLING_SIGMAS * sigma_kw
+            return False
+        # Discharge that ends with the jump can hide an error, so meters that were never tested are now.
+        return (missed if self._probes else abs(missed)) * jump_kw > SUSPECT_SIGMAS * sigma_kw
+
+    def _go_on(
+        self, now_s: float, test: _Test, pair: Pair, cap_kw: float, is_steady: bool, can_probe: bool
+    ) -> None:
+        """Take the next of a probe's three pairs, if this is it."""
+        if not test.pairs:
+            if test.expected_kw and is_steady:
+                test.pairs.append(pair)
+            else:
+                test.expected_kw = can_probe * pair.batteries.total_kw
+        elif len(test.pairs) == 1 and not test.is_cutting:  # The cut has yet to be sent.
+            test.pairs = [pair]
+        elif pair.oldest_s < test.shown_s:
             return
-        before, jump_kw = level.batteries, reading.total_kw - level.batteries.total_kw
-        least_kw = (JUMP_SIGMAS if self._test else SUSPECT_SIGMAS) * sigma_kw
-        if abs(jump_kw) < least_kw or len(before.age) != len(battery_kw):
-            return
-        # A farm that has come or gone moves the sum, and not the feeder.
-        if battery_kw @ (reading.absent != before.absent) < abs(jump_kw) / 10:
-            is_full = reading.total_kw > JUMP_SIGMAS * sigma_kw and abs(meter_kw) > FULL * cap_kw
-            self._note_jump(now_s, (meter_kw - level.meter_kw) / jump_kw, jump_kw / sigma_kw, is_full)
+        elif len(test.pairs) == 1:
+            test.pairs.append(pair)
+        elif is_steady and not test.is_cutting:
+            was = bool(self._found), self.is_gross
+            if probe := self._probe(test.pairs[0], test.pairs[1], pair, test.expected_kw, cap_kw):
+                test.probes.append(probe)
+                self._judge(probe)
+            test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, math.inf
+            surprise = _Estimate.of(test.probes).sigmas_under(self._believed) if test.probes else math.inf
+            is_settled = (abs(surprise) if self._found else surprise) < SURPRISE_SIGMAS
+            if is_settled or was < (bool(self._found), self.is_gross) or test.cuts == MOST_PROBES:
+                self._end_test(now_s)
 
-    def _note_jump(self, now_s: float, gain: float, sigmas: float, is_full: bool) -> None:
-        if not (test := self._test):
-            is_short = sigmas > 0 and gain < SOUND_GAIN and (1 - gain) * sigmas > SUSPECT_SIGMAS
-            if gain >= SOUND_GAIN and abs(sigmas) >= TELLING_SIGMAS:
-                self._untold_s = 0.0
-            elif is_short and is_full and self.gain == 1:
-                self._test = None if 0 <= now_s - self._tested_s < REST_S else _Test()
-        elif test.changed_s > -math.inf and test.is_cutting == (sigmas < 0):
-            test.jumps.append((gain, sigmas))
-            test.changed_s = -math.inf
-            gain = statistics.median(each for each, _ in test.jumps)
-            size, is_enough = math.hypot(*(each for _, each in test.jumps)), len(test.jumps) >= LEAST_JUMPS
-            if gain >= SOUND_GAIN and (self.gain == 1 or is_enough):
-                self._end_test(now_s, 1.0)
-            # Each jump begins where the last one ended, so they share their errors, and count for half.
-            elif is_enough and (1 - gain) * size / math.sqrt(2) > FOUND_SIGMAS:
-                self._end_test(now_s, max(gain - 2 / size, LEAST_GAIN))  # the least that it is likely to be
+    def _probe(
+        self, before: Pair, during: Pair, after: Pair, expected_kw: float, cap_kw: float
+    ) -> _Probe | None:
+        """The dips; None if there was too little to cut after all, or farms came or went."""
+        cut = during.batteries
+        sum_kw = (before.batteries.total_kw + after.batteries.total_kw) / 2 - cut.total_kw
+        if sum_kw < expected_kw / 4 or not all(
+            self._has_same_farms(i, during, sum_kw) for i in (before, after)
+        ):
+            return None
+        # A late farm is carried at its report from before the cut.
+        present_kw, prompt_kw = self._battery_kw @ ~cut.absent, self._battery_kw @ (cut.age == 0)
+        late_kw = sum_kw * float(present_kw / max(prompt_kw, 1e-9) - 1)
+        sigma_kw = math.sqrt(1.5 * cut.noise_kw**2 + (self._drift * cap_kw) ** 2 / 2 + late_kw**2 / 4)
+        meter_kw = (before.meter_kw + after.meter_kw) / 2 - during.meter_kw
+        return _Probe(meter_kw, sum_kw + late_kw, sigma_kw, expected_kw / sigma_kw**2)
 
-    def _end_test(self, now_s: float, gain: float) -> None:
-        self.gain, self._test, self._tested_s, self._untold_s = gain, None, now_s, 0.0
+    def _judge(self, probe: _Probe) -> None:
+        """Go by the run of latest probes that most surely shows an error, if any does."""
+        self._probes.append(probe)
+        probes = list(self._probes)
+        seem_mended = [_Estimate.of([i]).sigmas_under(self._believed) < -SUSPECT_SIGMAS for i in probes[-2:]]
+        if self._found and seem_mended[-1]:
+            if not all(seem_mended):  # Load may have fallen during one probe.
+                return
+            probes, self._probes = probes[-2:], deque(probes[-2:], POOLS[-1])
+        pools = [_Estimate.of(probes[-count:]) for count in POOLS if self._found or count <= len(probes)]
+        worst = max(pools, key=lambda each: each.sigmas_under(SOUND_GAIN), default=None)
+        needed = SURPRISE_SIGMAS if self._found else FOUND_SIGMAS
+        sigmas = worst.sigmas_under(SOUND_GAIN) if worst else 0.0
+        self._found = worst if sigmas > needed else None
+        self._patience_s = DOUBT_S if SURPRISE_SIGMAS < sigmas <= needed else UNTOLD_S
+        if found := self._found:  # What deep dips have proved, later and shallower ones don't take back.
+            sure_gain = found.gain * found.dip_kw / max(found.dip_kw - float(self._battery_kw.max()), 1e-9)
+            self.sure_gain = max(min(sure_gain, self.sure_gain), found.gain, LEAST_GAIN)
+        else:
+            self.sure_gain = 1.0
 
-    def _sigma_kw(self, reading: SumReading, cap_kw: float) -> float:
-        """The standard deviation of a jump of the meters less that of the sum."""
-        return math.hypot(math.sqrt(2) * reading.noise_kw, self._drift * cap_kw)
+    @property
+    def _believed(self) -> float:
+        return self._found.gain if self._found else 1.0
+
+    def _has_same_farms(self, one: Pair, other: Pair, jump_kw: float) -> bool:
+        """A farm that has come or gone moves the sum, and not the feeder."""
+        return bool(self._battery_kw @ (one.batteries.absent != other.batteries.absent) < abs(jump_kw) / 10)
+
+    def _end_test(self, now_s: float) -> None:
+        self._test, self._tested_s, self._untold_s = None, now_s, 0.0

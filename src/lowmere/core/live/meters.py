@@ -5,7 +5,9 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.live.gain_check import GainCheck, Pair
+from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
     BY_COMPARISON,
     IMPOSSIBLE,
@@ -13,6 +15,7 @@ from lowmere.core.live.meter_monitor import (
     FeederMeterMonitor,
     MeterFault,
 )
+from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
 ALARM_AFTER_S = 60.0  # of a fault, so that a change of owner raises none
@@ -39,11 +42,11 @@ class MeterReading(NamedTuple):
 
 
 class FeederMeters:
-    """Judges each meter, and keeps the check of their common gain. Times are on the feeder's clock."""
+    """Judges each meter, and keeps the checks of their common gain and delay, on the feeder's clock."""
 
     def __init__(self) -> None:
         self.enrolled: frozenset[str] = frozenset()
-        self.gain_check = GainCheck()
+        self.gain_check, self.lag = GainCheck(), MeterLag()
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
         self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
         self._sound_s: dict[str, float] = {}  # when each last had no fault
@@ -52,7 +55,7 @@ class FeederMeters:
         """Go by these meters. What any other has read, or shown about these, is forgotten."""
         self.enrolled = frozenset(meter_ids)
         if revoked := self._monitors.keys() - self.enrolled:
-            self.gain_check, self.reading = GainCheck(), None
+            self.gain_check, self.lag, self.reading = GainCheck(), MeterLag(), None
             for meter_id in revoked:
                 del self._monitors[meter_id], self._sound_s[meter_id]
             for monitor in self._monitors.values():
@@ -77,6 +80,20 @@ class FeederMeters:
             for one in fresh:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
         self.look(now_s)
+
+    def compare(self, now_s: float, charging: SumReading, battery_kw: Floats, cap_kw: float) -> None:
+        """Check the meters against a live sum of batteries' charging. `battery_kw` is by farm."""
+        if not (reading := self.reading) or charging.taken_s - reading.oldest_s > TICK_S:
+            return
+        hidden_s, cap_kw = self.lag.hidden_s, max(cap_kw, 1.0)
+        matched = self.lag.match(charging, reading.kw, cap_kw)
+        if hidden_s != self.lag.hidden_s:
+            self.gain_check.restart_test()
+        if hidden_s:  # Only a jump can show that they have been mended.
+            self.gain_check.retest_hourly(now_s)
+        if matched and len(matched.age) == len(battery_kw):
+            pair = Pair(matched, reading.kw, min(reading.oldest_s, charging.taken_s))
+            self.gain_check.note(now_s, pair, battery_kw, cap_kw)
 
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
@@ -115,9 +132,16 @@ class FeederMeters:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
         if self.gain_check.gain < 1:
-            text = (
-                f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, "
+            text = f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, " + (
                 "so they read low. Their reading is corrected, and farms keep to their fallback allowances"
+                if self.gain_check.is_gross
+                else "so they read low, or a farm's figure for its battery is wrong. Room is kept free"
             )
             found.append(Alarm(AlarmKind.METER_READS_LOW, text))
+        if self.lag.hidden_s:
+            text = (
+                f"the meters' readings are {self.lag.hidden_s:g} s older than they say. "
+                "The live signal allows for that, so it answers a rise in load that much later"
+            )
+            found.append(Alarm(AlarmKind.METER_FAULT, text))
         return tuple(found)

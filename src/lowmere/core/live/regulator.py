@@ -76,6 +76,11 @@ class Regulator:
         if interval == self._interval:
             self._ahead, self._surely_ahead = self._ahead + ahead_kws, self._surely_ahead + ahead_kws
 
+    def make_up(self, now_s: float, missed_kw: float) -> None:
+        """Allow for this interval's readings having been too low by so much. It asks for no discharge."""
+        if now_s // INTERVAL_S == self._interval:
+            self._ahead += missed_kw * (now_s % INTERVAL_S)
+
     def decide(
         self, now_s: float, seen: Measurement, cap_kw: float, sold_kw: float, response_s: float
     ) -> tuple[float, float, float]:

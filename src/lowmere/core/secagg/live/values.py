@@ -35,7 +35,7 @@ class Quantity(IntEnum):
     """What a live sum adds up."""
 
     DRAW = 0  # each farm's draw from the grid, on a feeder with fewer than two meters
-    BATTERY = 1  # its battery's power alone: a sum of draws less a meter would show a missing farm
+    BATTERY = 1  # its battery's charging alone: a sum of draws less a meter would show a missing farm
 
 
 class Ranges(NamedTuple):
@@ -53,8 +53,8 @@ class Ranges(NamedTuple):
 
     @classmethod
     def of_batteries(cls, battery_kw: ArrayLike) -> "Ranges":
-        """From each battery's full discharge to its full charge."""
-        return cls(Quantity.BATTERY, -_whole_kw(battery_kw), _whole_kw(battery_kw))
+        """From 0 to each battery's full charge. Discharge is left out, which halves what a farm can fake."""
+        return cls(Quantity.BATTERY, 0 * _whole_kw(battery_kw), _whole_kw(battery_kw))
 
     def equals(self, other: "Ranges") -> bool:
         """Whether both are of the same quantity, with the same figures."""
