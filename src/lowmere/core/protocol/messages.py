@@ -57,7 +57,7 @@ class KeyChange(Struct, frozen=True, array_like=True):
 class Hello(Message, frozen=True):
     """A farm's first message on a connection."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     card: SignedMaskKey
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
@@ -126,6 +126,7 @@ Fault = Literal[
     "disk",
     "logbook",
     "duplicate",
+    "format",  # An owner records this one, for a farm that was refused for its wire format.
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
