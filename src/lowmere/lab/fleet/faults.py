@@ -6,6 +6,7 @@ Every draw is a hash of the seed, the site and the round, so all processes agree
 import hashlib
 import json
 import struct
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal, cast, get_args
 
@@ -229,9 +230,10 @@ class _File(Struct, forbid_unknown_fields=True):
     events: tuple[_Entry, ...] = ()
 
 
-def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
-    """The faults in a file. Raises BadInput. `replicas` is None where their faults are ignored."""
-    file = _parse(Path(path))
+def read_faults(source: Path | str | Mapping[str, object], fleet: Fleet, replicas: int | None) -> Faults:
+    """The faults in a file, or its contents. Raises BadInput. With no `replicas`, theirs are ignored."""
+    path = "the faults" if isinstance(source, Mapping) else str(source)
+    file = _parse(source, path)
     site_events, replica_events, meter_events = [], [], []
     for index, entry in enumerate(file.events):
         where = f"{path}, at events[{index}]"
@@ -253,9 +255,10 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
     return Faults(file.seed, file.sites, *events, file.meter, tuple(meter_events))
 
 
-def _parse(path: Path) -> _File:
+def _parse(source: Path | str | Mapping[str, object], path: str) -> _File:
     try:
-        return msgspec.convert(json.loads(read_text(path)), _File)
+        contents = source if isinstance(source, Mapping) else json.loads(read_text(Path(source)))
+        return msgspec.convert(contents, _File)
     except json.JSONDecodeError as error:
         raise BadInput(f"{path}, row {error.lineno}, column {error.colno}: not JSON ({error.msg})") from None
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
