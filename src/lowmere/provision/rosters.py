@@ -1,4 +1,4 @@
-"""feeders.csv and sites.csv. A server's install can read them, so nothing here needs pyarrow."""
+"""feeders.csv, sites.csv and branches.csv. A server's install can read them, with no pyarrow."""
 
 import re
 from collections.abc import Callable, Mapping
@@ -18,10 +18,12 @@ from lowmere.core.grid.site import (
     SAFETY_RANGE,
     SHARE_ROUNDING,
     Battery,
+    Branch,
     Feeder,
     Guard,
     Site,
 )
+from lowmere.core.limits.layout import layout_problem
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.provision.tariff_file import tariff_id_in
 from lowmere.runtime.tables import cells
@@ -34,23 +36,67 @@ LIVE_SUM_COLUMNS = ("losses", "guard")  # likewise
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 INSTALLED = "installed"  # likewise
+EXPORT_CAP = "export_cap_kw"  # of feeders.csv; empty for no limit
+CONSTRAINT_COLUMNS = ("branch_id", "curtails")  # of sites.csv; they may be left out, or empty
+BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")  # and if wanted firm_cap_kw
+BRANCHES_FILE = "branches.csv"
 _FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
 _amount = cells.between(0, MAX_AMOUNT)
 
 
 def read_rosters(
-    feeders: Path, sites: Path, parse_id: Callable[[str], str] = cells.identifier, *, is_real: bool = False
+    feeders: Path,
+    sites: Path,
+    parse_id: Callable[[str], str] = cells.identifier,
+    *,
+    is_real: bool = False,
+    branches: Path | None = None,
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong.
 
     A real farm must state its `import_kw`, which is also its `export_kw` if that is left out. A simulated
-    feeder has no `losses` unless they are stated.
+    feeder has no `losses` unless they are stated. By default `branches` is any branches.csv beside `feeders`.
     """
-    site_ids, rosters = _read_sites(sites, _read_feeders(feeders, parse_id, is_real), parse_id, is_real)
+    listed = _read_feeders(feeders, parse_id, is_real)
+    if branches or feeders.with_name(BRANCHES_FILE).exists():
+        listed = _with_branches(branches or feeders.with_name(BRANCHES_FILE), listed, parse_id)
+    site_ids, rosters = _read_sites(sites, listed, parse_id, is_real)
     for roster in rosters:
         if part_of_sum_room(roster) > 1:
             raise BadInput(f"{sites}: {too_large_to_sum(roster)}")
+        if roster.branches or roster.export_cap_kw is not None:
+            raise BadInput(f"{feeders}: the live loop can't hold branches or export caps yet")
+        if problem := layout_problem(roster):
+            raise BadInput(f"{sites}: {problem}")
     return site_ids, rosters
+
+
+def _with_branches(
+    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str]
+) -> dict[str, Feeder]:
+    caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
+    branches: dict[str, dict[str, Branch]] = {feeder_id: {} for feeder_id in feeders}
+    for row in read_rows(path, BRANCH_COLUMNS):
+        branch_id, others = row.text("branch_id", parse_id), branches[known_feeder(row, caps_kw)]
+        if branch_id in others:
+            raise row.bad("branch_id", f"{branch_id!r} is listed twice")
+        cap_kw = row.get("cap_kw", cells.positive)
+        firm_kw = row.get("firm_cap_kw", cells.between(0, cap_kw)) if row.cells.get("firm_cap_kw") else None
+        others[branch_id] = Branch(branch_id, min(cap_kw, MAX_AMOUNT), firm_kw)
+    return {
+        feeder_id: replace(feeders[feeder_id], branches=tuple(own[each] for each in sorted(own)))
+        for feeder_id, own in branches.items()
+    }
+
+
+def known_branch(row: cells.Row, feeder: Feeder) -> str:
+    """The row's branch_id, which must be empty or one of this feeder's."""
+    branch_id = row.cells.get("branch_id", "")
+    if branch_id and all(branch.branch_id != branch_id for branch in feeder.branches):
+        raise row.bad(
+            "branch_id", f"{branch_id!r} is not a branch of {feeder.feeder_id!r} in {BRANCHES_FILE}"
+        )
+    return branch_id
 
 
 def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> dict[str, Feeder]:
@@ -66,6 +112,7 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> 
         "uninstalled_peak_kw": _amount,
         "losses": cells.between(0, MAX_LOSSES),
         "guard": _guard,
+        EXPORT_CAP: _amount,
     }
     for row in read_rows(path, FEEDER_COLUMNS):
         feeder_id = row.text("feeder_id", parse_id)
@@ -94,6 +141,8 @@ def _read_sites(
     shared_kw = dict.fromkeys(caps_kw, 0.0)
     for row in read_rows(path, SITE_COLUMNS):
         site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
+        curtails = row.get("curtails", _flag) if row.cells.get("curtails") else True
+        site = replace(site, branch_id=known_branch(row, feeders[feeder_id]), curtails=curtails)
         if site.site_id in sites:
             raise row.bad("site_id", f"{site.site_id!r} is listed twice")
         shared_kw[feeder_id] += site.share_kw
@@ -117,7 +166,9 @@ def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site
         efficiency=row.get("efficiency", cells.efficiency),
         wear_per_kwh=row.get("wear_per_kwh", _amount),
     )
-    given = {column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)}
+    given: dict[str, Any] = {
+        column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)
+    }
     if is_real:
         if not given.get("import_kw"):
             found = repr(row.cells["import_kw"]) if "import_kw" in row.cells else "no such column"

@@ -17,6 +17,7 @@ SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
 RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
+MAX_BRANCHES = 16  # on one feeder: each adds 2 KB to every outcome
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
 MAIN_TARIFF = "main"  # the tariff_id of a site that names none
 ONE_METER_NOTE = "one meter alone can only lower the grants, so the feeder keeps the live sum's reserves"
@@ -58,6 +59,8 @@ class Site(msgspec.Struct, frozen=True):
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
     installed: bool = True  # False: it draws from the feeder, but has no controller yet
     tariff_id: str = MAIN_TARIFF
+    branch_id: str = ""  # of the feeder's branch that it is on, if any
+    curtails: bool = True  # whether its controller can limit its solar. Only an export cap asks it to.
 
     @property
     def connection_kw(self) -> tuple[float, float]:
@@ -101,6 +104,14 @@ def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
     return min(max(stored_kwh + flow_kw / INTERVALS_PER_HOUR, 0.0), battery.kwh)
 
 
+class Branch(msgspec.Struct, frozen=True):
+    """An import cap on some of a feeder's sites, such as a transformer's."""
+
+    branch_id: str
+    cap_kw: float
+    firm_cap_kw: Amount | None = None  # as a feeder's
+
+
 class Feeder(msgspec.Struct, frozen=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
 
@@ -142,11 +153,39 @@ class Feeder(msgspec.Struct, frozen=True):
     # small fleet, and lost 0.07 on another. Choose it where a large connection is mostly unused, and its
     # owner is trusted. See journal/the-guard.md.
     guard: Guard = "connection"
+    branches: tuple[Branch, ...] = ()  # sorted by branch_id
+    export_cap_kw: Amount | None = None  # the most that it may export; None for no limit
 
     @property
     def has_two_meters(self) -> bool:
-        """Whether it is meant to be steered by its meters, and not by the live sum."""
-        return self.metered and self.meters >= 2
+        """Whether it is meant to be steered by its meters, and not by the live sum, which branches need."""
+        return self.metered and self.meters >= 2 and not self.branches
+
+    @property
+    def section_count(self) -> int:
+        """How many totals its secure sums have: one for the sites on no branch, and one for each branch."""
+        return 1 + len(self.branches)
+
+    @property
+    def sections(self) -> tuple[int, ...]:
+        """By installed site, the number of the total that it is in."""
+        numbers = {branch.branch_id: number for number, branch in enumerate(self.branches, 1)}
+        return tuple(numbers.get(site.branch_id, 0) for site in self.installed_sites)
+
+    def on_branch(self, branch: Branch) -> "Feeder":
+        """One of its branches, as a feeder of its own with no meter."""
+        sites = tuple(site for site in self.sites if site.branch_id == branch.branch_id)
+        connections_kw = sum(site.connection_kw[0] for site in sites if not site.installed)
+        return msgspec.structs.replace(
+            self,
+            cap_kw=branch.cap_kw,
+            firm_cap_kw=branch.firm_cap_kw,
+            sites=sites,
+            metered=False,
+            uninstalled_peak_kw=min(connections_kw, self.uninstalled_kw),
+            branches=(),
+            export_cap_kw=None,
+        )
 
     @property
     def lowest_cap_kw(self) -> float:

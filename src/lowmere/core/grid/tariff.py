@@ -14,6 +14,8 @@ LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the 
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
 PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
 
+CapSpan = tuple[int, int, float]  # a temporary cap's first interval, the one after its last, and its kW
+
 
 class TariffPrices(msgspec.Struct, frozen=True):
     """One tariff's part of a round's inputs. The fields are as in `RoundInputs`."""
@@ -41,6 +43,14 @@ class RoundInputs(msgspec.Struct, frozen=True):
     repeating: RepeatingTariff | None = None  # which prices every interval that has no price above
     reference_price: float = 0.0  # see the function of that name
     other_tariffs: tuple[tuple[frozenset[str], TariffPrices], ...] = ()  # each with the farms that are on it
+    branch_caps: tuple[tuple[str, CapSpan], ...] = ()  # temporary ones, each with its branch's id
+
+    def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
+        """The caps of one of the feeder's branches, with no prices."""
+        spans = [span for each, span in self.branch_caps if each == branch_id]
+        return RoundInputs(
+            self.now, self.first, b"", b"", nominal_cap_kw, *coming_caps(self.now, nominal_cap_kw, spans)
+        )
 
     def priced_by(self, tariff: TariffPrices) -> "RoundInputs":
         """These inputs with that tariff's prices, and no other's."""
@@ -56,6 +66,17 @@ class RoundInputs(msgspec.Struct, frozen=True):
             if site_id in site_ids:
                 return self.priced_by(tariff)
         return msgspec.structs.replace(self, other_tariffs=())
+
+
+def coming_caps(now: int, cap_kw: float, spans: list[CapSpan]) -> tuple[bytes, tuple[tuple[int, float], ...]]:
+    """An outlook's `cap_kw` and `later_caps`, from a nominal cap and the temporary ones."""
+    intervals, temporary_kw, later = now + np.arange(HORIZON), np.full(HORIZON, np.inf), []
+    for start, end, kw in spans:
+        during = (intervals >= start) & (intervals < end)
+        temporary_kw[during] = np.minimum(temporary_kw[during], kw)
+        if start < now + LATER_HORIZON and end > now + HORIZON:
+            later.append((max(start, now + HORIZON), float(kw)))
+    return pack(np.where(np.isfinite(temporary_kw), temporary_kw, cap_kw)), tuple(sorted(later))
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:

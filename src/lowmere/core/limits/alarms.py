@@ -95,6 +95,11 @@ def implausible_sum(
     return None
 
 
+def on_branch(branch_id: str, alarm: Alarm) -> Alarm:
+    """The alarm, as one about this branch."""
+    return Alarm(alarm.kind, f"on branch {branch_id}, {alarm.text}")
+
+
 def slot_in_words(slot: int) -> str:
     """The time of day at which a slot starts."""
     return f"{slot // 4:02}:{slot % 4 * 15:02} UTC"

@@ -1,9 +1,12 @@
 """The cap check of one round (P3): from farms' declarations and their sum to the limits and the evidence.
 
+The feeder and each of its branches are checked by the same code, each on its own farms' total.
 `constraint.py` has the arithmetic, and docs/cap-check.md the whole. Arrays are by slot.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -11,18 +14,21 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm
-from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import assumed_demand_kw
 from lowmere.core.grid.site import DAY, MAX_AMOUNT, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
-from lowmere.core.limits.bids import with_price
-from lowmere.core.limits.constraint import ConstraintCheck, constraints_of
+from lowmere.core.limits.alarms import on_branch
+from lowmere.core.limits.bids import NO_SALE, at_step, with_price
+from lowmere.core.limits.constraint import ConstraintCheck, import_cap
 from lowmere.core.limits.envelope import SafetyLimits, fallback_life, share_scale, site_tag
+from lowmere.core.limits.export import export_room, export_share, with_export_share
 from lowmere.core.limits.inequality import Terms
-from lowmere.core.limits.reserve import farm_bounds
+from lowmere.core.limits.reserve import FarmBounds, farm_bounds
+from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState
-from lowmere.core.limits.summed import LAYOUT, NOBODY, Summed
+from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
@@ -45,6 +51,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     safety: float = 1.0  # the feeder's, by which the design rise was multiplied
     allowance: bytes = b""  # the fallback allowance
     tightest_slot: int = 0  # that `checked_peak_kw` is in
+    branches: dict[str, "CheckResult"] = {}  # each branch's own. Their alarms are among the feeder's.
 
 
 class CheckDecision(NamedTuple):
@@ -56,6 +63,24 @@ class CheckDecision(NamedTuple):
     result: CheckResult
 
 
+class _Part(NamedTuple):
+    """The whole feeder or one of its branches, as a round sees it."""
+
+    feeder: Feeder
+    outlook: RoundInputs
+    farms: FarmBounds
+    inside: Bools  # the farms that are in its sum
+    summed: Summed
+    check: ConstraintCheck
+
+
+class _Sale(NamedTuple):
+    """The step at which a part's bids cleared, and its terms."""
+
+    step: Floats
+    terms: Terms
+
+
 def check_round(
     feeder: Feeder,
     state: CheckState,
@@ -64,69 +89,169 @@ def check_round(
     summed_kw: Floats | None,
     noise_kw: float,
 ) -> CheckDecision:
-    """The check, given the sum of the `checked` farms' values, or None if there is none."""
-    now, cap_kw = outlook.now, caps_kw(outlook)
+    """The check, given the `checked` farms' sums by section, or None if there are none."""
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
     inside = np.isin(farms.site_ids, checked)
-    doubt = None if summed_kw is None else alarms.implausible_sum(summed_kw, farms, inside, outlook, noise_kw)
-    if summed_kw is not None and inside.any() and not doubt:
-        summed, has_sum = Summed(**LAYOUT.unpack(summed_kw)), True
-    else:
-        summed, has_sum, inside = NOBODY, False, np.zeros_like(inside)
+    sums_kw, doubt = np.zeros((feeder.section_count, LAYOUT.length)), None
+    if summed_kw is not None:
+        given_kw = np.atleast_2d(summed_kw)
+        total_kw = given_kw.sum(0) if len(given_kw) == len(sums_kw) else np.zeros(0)
+        doubt = alarms.implausible_sum(total_kw, farms, inside, outlook, len(sums_kw) * noise_kw)
+        sums_kw = sums_kw if doubt or not inside.any() else given_kw
+    inside &= summed_kw is not None and not doubt
 
-    held = state.held_allowance()
-    checks = [
-        ConstraintCheck(i, feeder, farms, inside, summed, held) for i in constraints_of(feeder, outlook)
-    ]
-    allowances, slopes, terms = zip(*(each.fallback(has_grown) for each in checks), strict=True)
-    allowance = np.min(allowances, axis=0)
-    headrooms, award_terms = zip(*(each.headroom(allowance) for each in checks), strict=True)
-    headroom = np.min(headrooms, axis=0)
-    state = replace(state.issuing(now, allowance), sold_kw=pack(headroom * farms.battery_kwh.sum()))
-    cleared, left_out = b"", []
-    if has_sum:
-        steps, award_terms = zip(*(each.sale(allowance, now) for each in checks), strict=True)
-        step = np.max(steps, axis=0)
-        cleared, state = pack(step), replace(state, usual_price=with_price(state.usual_price, step, now))
+    parts = _parts(feeder, state, outlook, farms, inside, sums_kw)
+    fallbacks = [part.check.fallback(has_grown) for part in parts]
+    allowance = fallbacks[0][0]
+    allowances = [allowance, *(np.minimum(allowance, own) for own, _, _ in fallbacks[1:])]
+    sales = _sales(parts, allowances) if inside.any() else [None] * len(parts)
+    ids = [branch.branch_id for branch in feeder.branches]
+    usual_prices = state.usual_price, *(state.branches_usual_price.get(each, b"") for each in ids)
+    (limit, result, sold_kw), *others = (
+        _settled(part, allowed, slope, terms, sale, usual_price, noise_kw, doubt)
+        for part, allowed, (_, slope, terms), sale, usual_price in zip(
+            parts, allowances, fallbacks, sales, usual_prices, strict=True
+        )
+    )
+    branches = dict(zip(ids, others, strict=True))
+    results = {each: own.result for each, own in branches.items()}
+    limit = replace(
+        limit,
+        branches=tuple((each, own.limit) for each, own in branches.items()),
+        export_share=export_share(feeder),
+    )
+    if inside.any():
         left_out = [site_tag(farms.site_ids[i]) for i in np.flatnonzero(~inside & (farms.battery_kwh > 0))]
+        limit = replace(limit, left_out=np.array(left_out, "<u4").tobytes())
+        if feeder.export_cap_kw is not None:
+            limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
+    state = replace(
+        with_export_share(state.issuing(outlook.now, allowance), limit.export_share, farms, inside),
+        sold_kw=sold_kw,
+        usual_price=limit.usual_price,
+        branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
+        branches_usual_price={each: own.limit.usual_price for each, own in branches.items()},
+    )
+    passes = bool(inside.any()) and all(
+        each.checked_peak_kw <= each.cap_kw for each in (result, *results.values())
+    )
+    result = replace(
+        result,
+        reason=result.reason + _binding_branches(limit, results),
+        alarms=result.alarms
+        + tuple(
+            on_branch(each, alarm) for each, own in results.items() for alarm in own.alarms if alarm != doubt
+        )
+        + alarms.beyond_connections(farms),
+        over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.beyond_kw)),
+        branches={each: replace(own, alarms=()) for each, own in results.items()},
+    )
+    return CheckDecision(passes, limit, state, result)
 
+
+def _parts(
+    feeder: Feeder, state: CheckState, outlook: RoundInputs, farms: FarmBounds, inside: Bools, sums_kw: Floats
+) -> list[_Part]:
+    """The whole feeder, and then each branch."""
+    held, sections = state.held_allowance(), np.array(feeder.sections, int)
+
+    def part(own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats) -> _Part:
+        summed = Summed(**LAYOUT.unpack(kw))
+        check = ConstraintCheck(import_cap(own, caps), own, bounds, is_in, summed, held)
+        return _Part(own, caps, bounds, is_in, summed, check)
+
+    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0))]
+    for section, branch in enumerate(feeder.branches, 1):
+        caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
+        parts.append(
+            part(feeder.on_branch(branch), caps, bounds, inside[sections == section], sums_kw[section])
+        )
+    return parts
+
+
+def _sales(parts: Sequence[_Part], allowances: Sequence[Floats]) -> Sequence[_Sale | None]:
+    """Each part's sale. A branch pays at least its own price, so the feeder sells what that leaves to others.
+
+    Between two steps of the feeder's, a branch's step is the same mix of its own at each. So its draw is the
+    same mix of the two that the feeder was checked for.
+    """
+    (whole, *branches), now, ladder = parts, parts[0].outlook.now, np.arange(NO_SALE + 1)
+    bid_kw, paid = whole.summed.bid_kw.copy(), []
+    for part, allowance in zip(branches, allowances[1:], strict=True):
+        own_kw = part.summed.bid_kw
+        paid.append(np.maximum(ladder[:, None], part.check.sale(allowance, now, own_kw)[0]))
+        rows_kw = np.vstack([own_kw, part.summed.load_kw[slots_from(now)[:BID_SPAN]]])
+        bid_kw += np.array([at_step(rows_kw, step) for step in paid[-1][:NO_SALE]]) - own_kw
+    sales = [_Sale(*whole.check.sale(allowances[0], now, bid_kw))]
+    for part, allowance, steps in zip(branches, allowances[1:], paid, strict=True):
+        sales.append(
+            _Sale(*part.check.sale(allowance, now, part.summed.bid_kw, at_step(steps, sales[0].step)))
+        )
+    return sales
+
+
+class _Settled(NamedTuple):
+    """One part's limits, its evidence, and by slot its packed room for sale."""
+
+    limit: SafetyLimits
+    result: CheckResult
+    sold_kw: bytes
+
+
+def _settled(
+    part: _Part,
+    allowance: Floats,
+    slope: Floats,
+    terms: Terms,
+    sale: _Sale | None,
+    usual_price: bytes,
+    noise_kw: float,
+    doubt: Alarm | None,
+) -> _Settled:
+    feeder, outlook, farms, inside, summed, check = part
+    now, cap_kw = outlook.now, caps_kw(outlook)
+    headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.
     sites = feeder.installed_sites
     assumed_kw = sum(assumed_demand_kw(sites[i]) for i in np.flatnonzero(inside & farms.is_unheard))
-    load_kw = summed.load_kw - assumed_kw - has_sum * NOISE_MEAN * noise_kw
-    has_ceiling = feeder.guard == "declared" and not feeder.has_two_meters
+    totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
+    load_kw = summed.load_kw - assumed_kw - totals * NOISE_MEAN * noise_kw
     limit = SafetyLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
         firm_cap_kw=float(feeder.lowest_cap_kw),
         share_scale=pack(share_scale(outlook)),
         fallback_allowance=pack(allowance),
-        fallback_slope=pack(np.max(slopes, axis=0).clip(max=MAX_AMOUNT)),
+        fallback_slope=pack(slope.clip(max=MAX_AMOUNT)),
         fallback_life=fallback_life(now, outlook, feeder.lowest_cap_kw),
         headroom=pack(headroom),
-        cleared=cleared,
-        left_out=np.array(left_out, "<u4").tobytes(),
-        ceiling_kw=farm_bounds(feeder, state).guard_kw if has_ceiling else None,
-        usual_price=state.usual_price,
+        cleared=pack(sale.step) if sale else b"",
+        ceiling_kw=farms.guard_kw if feeder.guard == "declared" and not feeder.has_two_meters else None,
+        usual_price=with_price(usual_price, sale.step, now) if sale else usual_price,
         required_discharge=pack((DISCHARGE_GAIN * (load_kw - cap_kw) / load_kw.clip(1e-9)).clip(0, 1)),
     )
-
-    result = _result(terms[0], award_terms[0], cap_kw)
-    if has_sum:
-        raised = alarms.overloads(load_kw, checks[0].load_alone, cap_kw, noise_kw)
+    result = _result(terms, sale.terms if sale else award_terms, cap_kw)
+    if inside.any():
+        raised = alarms.overloads(load_kw, check.load_alone, cap_kw, math.sqrt(totals) * noise_kw)
         raised += alarms.overstated_peaks(summed, farms, inside)
     else:
-        raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(checks[0].load_alone, outlook)
+        raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(check.load_alone, outlook)
         result = replace(result, reason=doubt.text if doubt else "no secure sum", summed_kw=b"")
-    result = replace(
-        result,
-        alarms=raised + alarms.beyond_connections(farms),
-        over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.beyond_kw)),
-        safety=feeder.safety,
-        allowance=limit.fallback_allowance,
-    )
-    return CheckDecision(has_sum and result.checked_peak_kw <= result.cap_kw, limit, state, result)
+    result = replace(result, alarms=raised, safety=feeder.safety, allowance=limit.fallback_allowance)
+    return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()))
+
+
+def _binding_branches(limit: SafetyLimits, results: Mapping[str, CheckResult]) -> str:
+    """The end of a round's reason, which names the branches that fail, or that sold less than the feeder."""
+    words = ""
+    for branch_id, own in limit.branches:
+        result = results[branch_id]
+        if limit.cleared and (result.checked_peak_kw > result.cap_kw or not result.summed_kw):
+            words += f"; branch {branch_id}: {result.reason}"
+        elif (unpack(own.cleared) > unpack(limit.cleared)).any():
+            words += f"; branch {branch_id} binds, at {result.cap_kw:.0f} kW"
+    return words
 
 
 def after_gap(feeder: Feeder, state: CheckState, now: int) -> CheckState:

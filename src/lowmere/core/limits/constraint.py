@@ -3,7 +3,7 @@
 `inequality.py` sets the terms side by side. Arrays are by slot, and allowances are in kW per kWh of battery.
 """
 
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,18 +20,16 @@ USED = 1 - 1e-4  # of a cap. The rest is left spare, since allowances and terms 
 
 
 class Constraint(NamedTuple):
-    """A limit on the summed power of some of a feeder's farms."""
+    """A limit on the summed import of some of a feeder's farms."""
 
     members: Bools  # by installed farm
-    direction: Literal["import"]
     cap_kw: Floats  # with the temporary caps that are known
     firm_cap_kw: float  # the lowest that may come unannounced
 
 
-def constraints_of(feeder: Feeder, outlook: RoundInputs) -> list[Constraint]:
-    """A feeder's constraints. Its own import cap is the first, and so far the only one."""
-    everyone = np.ones(len(feeder.installed_sites), bool)
-    return [Constraint(everyone, "import", caps_kw(outlook), feeder.lowest_cap_kw)]
+def import_cap(feeder: Feeder, outlook: RoundInputs) -> Constraint:
+    """The cap on all the farms of a feeder, or of one branch."""
+    return Constraint(np.ones(len(feeder.installed_sites), bool), caps_kw(outlook), feeder.lowest_cap_kw)
 
 
 class ConstraintCheck:
@@ -102,17 +100,25 @@ class ConstraintCheck:
         headroom = self._per_kwh(unsold, losses, held)
         return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
 
-    def sale(self, allowance: Floats, now: int) -> tuple[Floats, Terms]:
+    def sale(
+        self, allowance: Floats, now: int, bid_kw: Floats, given_step: Floats | None = None
+    ) -> tuple[Floats, Terms]:
         """The lowest step of the ladder that fits the week's mean in each interval on sale, and its terms.
 
         The guard's room is sold too. The live loop keeps it free, so what one farm leaves can go to another.
+        A `given_step` is another constraint's price. Where it doesn't fit, nothing is sold.
         """
         (unsold, losses), slots = self._unsold(), slots_from(now)[:BID_SPAN]
         unsold = self._charging(unsold, losses, np.zeros(DAY), np.maximum(self._held, allowance))
         draws_kw = np.tile(unsold.summed_kw, (NO_SALE + 1, 1))
-        draws_kw[:NO_SALE, slots] = self._summed.bid_kw
+        draws_kw[:NO_SALE, slots] = bid_kw
         totals_kw = unsold._replace(summed_kw=draws_kw).with_losses(losses).total_kw
-        step = unpack(pack(lowest_step((USED * self._limit.cap_kw - totals_kw)[:, slots])))
+        if given_step is None:
+            step = lowest_step((USED * self._limit.cap_kw - totals_kw)[:, slots])
+        else:
+            fits = at_step(totals_kw[:, slots], given_step) <= (1 + USED) / 2 * self._limit.cap_kw[slots]
+            step = np.where(fits, given_step, NO_SALE)
+        step = unpack(pack(step))
         draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
         sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
         return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)

@@ -48,6 +48,9 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     ceiling_kw: float | None = None  # under a declared guard, the draw above which no farm charges
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
     required_discharge: bytes = ALL_ZERO  # the part of its import that a battery takes on
+    branches: tuple[tuple[str, "SafetyLimits"], ...] = ()  # each branch's own, with its id
+    export_share: float | None = None  # of its export connection, with no lease; None with no export cap
+    export_room: bytes = b""  # how many times its usual export a farm can expect to give; only for plans
 
     def closed(self) -> "SafetyLimits":
         """These limits with no charging. Any required discharge still holds."""
@@ -134,13 +137,11 @@ def fallback_life(issued: int, outlook: RoundInputs, firm_cap_kw: float) -> int:
     return min([FALLBACK_LIFE, *cuts])
 
 
-@lru_cache(maxsize=16)
 def unchecked_cuts(limits: SafetyLimits, heard: RoundInputs) -> Bools:
     """By slot, whether a cap that a farm has heard of is under the one that `limits` were checked for."""
     return caps_kw(heard) < unpack(limits.share_scale) * limits.nominal_cap_kw * (1 - ROUNDING)
 
 
-@lru_cache(maxsize=16)
 def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
     """The limits with no fallback allowance where a cap that was heard of is under what it was sized for."""
     is_deep = unchecked_cuts(limits, heard) & (caps_kw(heard) < limits.firm_cap_kw)
@@ -149,3 +150,42 @@ def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
         fallback_allowance=pack(np.where(is_deep, CLOSED, unpack(limits.fallback_allowance))),
         fallback_life=min(limits.fallback_life, fallback_life(limits.issued, heard, limits.firm_cap_kw)),
     )
+
+
+@lru_cache(maxsize=64)
+def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) -> tuple[SafetyLimits, Bools]:
+    """The tightest of the feeder's limits and those of a farm's branch, and their `unchecked_cuts`.
+
+    Both are under the caps that it has `heard` of. A branch that the round did not check allows no charging.
+    """
+    feeder, is_cut = _under(limits, heard)
+    if not (own := dict(limits.branches).get(branch_id)):
+        return feeder.closed() if branch_id else feeder, is_cut
+    caps = tuple(each.on_branch(branch_id, own.nominal_cap_kw) for each in heard)
+    own, is_branch_cut = _under(own, caps)
+
+    def of_both(name: str) -> Floats:
+        return np.array([unpack(getattr(each, name)) for each in (feeder, own)])
+
+    ceilings_kw = [each.ceiling_kw for each in (feeder, own) if each.ceiling_kw is not None]
+    tightest = replace(
+        own,  # Its price already allows for the feeder's.
+        share_scale=pack(np.min([*of_both("share_scale"), *map(share_scale, caps)], axis=0)),
+        fallback_allowance=pack(of_both("fallback_allowance").min(0)),
+        fallback_slope=pack(of_both("fallback_slope").max(0)),
+        fallback_life=min(feeder.fallback_life, own.fallback_life),
+        headroom=pack(of_both("headroom").min(0)),
+        left_out=feeder.left_out,
+        ceiling_kw=min(ceilings_kw, default=None),
+        required_discharge=pack(of_both("required_discharge").max(0)),
+        export_share=feeder.export_share,
+        export_room=feeder.export_room,
+    )
+    return tightest, is_cut | is_branch_cut
+
+
+def _under(limits: SafetyLimits, heard: tuple[RoundInputs, ...]) -> tuple[SafetyLimits, Bools]:
+    is_cut = np.zeros(DAY, bool)
+    for caps in heard:
+        limits, is_cut = without_deep_cuts(limits, caps), is_cut | unchecked_cuts(limits, caps)
+    return limits, is_cut

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.limits.peaks import CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
@@ -46,7 +46,7 @@ class FarmBounds(NamedTuple):
     guard_kw: float
     losses: float
     uninstalled_kw: float
-    lifted_kw: float  # the most that floors add to a live sum, with the exports that they hide
+    lifted_kw: Floats  # the most that its floor adds to a live sum, with the export that it hides
 
     def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
         """By slot, the most that these farms charge under an allowance."""
@@ -55,8 +55,12 @@ class FarmBounds(NamedTuple):
         return total_kw
 
 
-def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
-    """The table for this roster, from what its farms have declared and may hold."""
+def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None) -> FarmBounds:
+    """The table for this roster or one of its branches, from what the farms have declared and may hold."""
+    floor_kw = floors_kw(feeder, state.sunless)
+    if branch:
+        floor_kw = floor_kw[[site.branch_id == branch.branch_id for site in feeder.installed_sites]]
+        feeder = feeder.on_branch(branch)
     sites, (import_kw, export_kw) = feeder.installed_sites, _connections_kw(feeder)
     ids, rise = tuple(site.site_id for site in sites), 1 + feeder.safety * feeder.design_rise
     listed = np.reshape([(site.battery.kwh, site.battery.kw) for site in sites], (-1, 2))
@@ -77,7 +81,6 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
     # The fallback allowance is on top of its usual demand at most. It may not know of a lower connection.
     charging_kw = np.minimum(battery_kwh[:, None] * state.held_allowance().clip(0), battery_kw[:, None])
     in_fallback_kw = np.minimum(rise * usual_kw, import_kw[:, None]) + charging_kw * ~is_unheard[:, None]
-    floor_kw = floors_kw(feeder, state.sunless)
     # Its peaks may be false too, and must hide no more than the guard.
     bound_kw = np.maximum(in_fallback_kw, np.maximum(peak_kw, floor_kw)[:, None])
     is_declared = feeder.guard == "declared"
@@ -94,10 +97,12 @@ def farm_bounds(feeder: Feeder, state: CheckState) -> FarmBounds:
         bound_kw + beyond_kw[:, None],
         beyond_kw,
         usual_beyond_kw,
-        float(bound_kw[~is_unheard].max(initial=0)) if is_declared else guard_for(feeder, state.sunless),
+        float(bound_kw[~is_unheard].max(initial=0))
+        if is_declared
+        else float((import_kw - floor_kw).max(initial=0)),
         feeder.losses,
         feeder.uninstalled_kw,
-        float((floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0).sum()),
+        (floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0),
     )
 
 
@@ -124,7 +129,13 @@ def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
     if feeder.guard == "declared":
         return -_connections_kw(feeder)[1, :]
     import_kw, export_kw = _connections_kw(feeder, sunless)
-    floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_for(feeder, sunless))
+    guards_kw = np.array(
+        [guard_for(each, sunless) for each in (feeder, *map(feeder.on_branch, feeder.branches))]
+    )
+    guard_kw = guards_kw[list(feeder.sections)].clip(
+        max=guards_kw[0]
+    )  # the lower of its branch's and feeder's
+    floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_kw)
     return floor_kw
 
 
@@ -181,10 +192,11 @@ class LiveLimits(NamedTuple):
     allowance_kw: Floats  # by slot, the most that all farms charge with no signal
 
 
-def live_limits(feeder: Feeder, state: bytes) -> LiveLimits:
+def live_limits(feeder: Feeder, state: bytes, branch: Branch | None = None) -> LiveLimits:
     """From the roster and the stored state alone, so that a new owner gets the same."""
     known = load_state(state)
-    bounds, sold_kw = farm_bounds(feeder, known), unpack(known.sold_kw) if known.sold_kw else np.zeros(DAY)
+    sold = known.branches_sold_kw.get(branch.branch_id) if branch else known.sold_kw
+    bounds, sold_kw = farm_bounds(feeder, known, branch), unpack(sold) if sold else np.zeros(DAY)
     everyone = np.ones(len(bounds.site_ids), bool)
     return LiveLimits(bounds, sold_kw, bounds.charging_kw(everyone, known.held_allowance()))
 

@@ -24,6 +24,10 @@ class CheckState(msgspec.Struct, frozen=True):
     usual_price: bytes = b""  # as in `SafetyLimits`
     sold_kw: bytes = b""  # by slot, the room that the last round had for sale
     sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing
+    branches_sold_kw: dict[str, bytes] = {}  # as `sold_kw`, by branch
+    branches_usual_price: dict[str, bytes] = {}
+    export_share: float = 1.0  # as in the last `SafetyLimits`; all of a connection where there was no cap
+    export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
 
     def held_allowance(self) -> Floats:
         """By slot, the highest fallback allowance that any farm can hold."""

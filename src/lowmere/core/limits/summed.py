@@ -42,9 +42,6 @@ class Summed(NamedTuple):
         return worst_kw
 
 
-NOBODY = Summed(**LAYOUT.unpack(np.zeros(LAYOUT.length)))
-
-
 def farms_values(
     site: Site,
     week: Week,

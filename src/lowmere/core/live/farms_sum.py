@@ -14,7 +14,7 @@ class FarmsSum:
     """Reads sums over one table of farms' bounds."""
 
     def __init__(self, feeder: Feeder, bounds: FarmBounds) -> None:
-        self._bounds, self._lifted_kw = bounds, float(bounds.lifted_kw)
+        self._bounds, self._lifted_kw = bounds, float(bounds.lifted_kw.sum())
         self._is_believed = np.array([each not in feeder.overruled for each in bounds.site_ids], float)
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.core.grid.site import DAY, MAIN_TARIFF
-from lowmere.core.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs, TariffPrices
+from lowmere.core.grid.tariff import (
+    HORIZON,
+    LATER_HORIZON,
+    PRICE_HISTORY,
+    RoundInputs,
+    TariffPrices,
+    coming_caps,
+)
 from lowmere.core.grid.time import Timetable
 
 MAX_CURRENCY = 20  # characters
@@ -127,11 +134,13 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     cap_kw: float
     announced: int
     event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
+    branch_id: str = ""  # of the branch that it caps; empty for the whole feeder
 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
     """The lowest of a feeder's own cap and the temporary ones that hold in interval `now`."""
-    return min([cap_kw, *(cap.cap_kw for cap in caps if max(cap.start, cap.announced) <= now < cap.end)])
+    own = (cap for cap in caps if not cap.branch_id)
+    return min([cap_kw, *(cap.cap_kw for cap in own if max(cap.start, cap.announced) <= now < cap.end)])
 
 
 def outlook_at(
@@ -140,20 +149,17 @@ def outlook_at(
     """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
     first, known_at = now - PRICE_HISTORY, max(now, known_at)
     prices = round_prices(tariff, now, known_at)
-    intervals = now + np.arange(HORIZON)
-    temporary, announced = np.full(HORIZON, np.inf), [cap for cap in caps if cap.announced <= known_at]
-    beyond = (cap for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON)
-    later = tuple(sorted((max(cap.start, now + HORIZON), float(cap.cap_kw)) for cap in beyond))
-    for cap in announced:
-        during = (intervals >= cap.start) & (intervals < cap.end)
-        temporary[during] = np.minimum(temporary[during], cap.cap_kw)
-    coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
+    spans = [
+        (cap.branch_id, (cap.start, cap.end, float(cap.cap_kw)))
+        for cap in caps
+        if cap.announced <= known_at and now < cap.end and cap.start < now + LATER_HORIZON
+    ]
     return RoundInputs(
         now,
         first,
         prices.import_price,
         prices.export_price,
         cap_kw,
-        coming_kw.tobytes(),
-        later,
+        *coming_caps(now, cap_kw, [span for branch_id, span in spans if not branch_id]),
+        branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id),
     )

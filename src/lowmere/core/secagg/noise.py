@@ -9,6 +9,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta
 
+from lowmere.core.grid.site import Feeder
 from lowmere.core.secagg.field import stream
 from lowmere.core.secagg.keepers import GROUPS
 from lowmere.core.secagg.ranges import UNITS_PER_KW, Integers
@@ -40,3 +41,8 @@ def noise_for(cap_kw: float) -> float:
     It has one farm to hide, so a larger feeder needs no more; a smaller one can't spare as much of its cap.
     """
     return min(FULL_NOISE_KW, MOST_OF_CAP * cap_kw)
+
+
+def noise_on(feeder: Feeder) -> float:
+    """The default noise in each of a feeder's totals, in kW: what its smallest branch can spare."""
+    return noise_for(min([feeder.cap_kw, *(branch.cap_kw for branch in feeder.branches)]))

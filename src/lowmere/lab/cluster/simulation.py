@@ -22,7 +22,7 @@ from lowmere.core.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.core.protocol.settings import Settings, Timings
-from lowmere.core.secagg.noise import noise_for
+from lowmere.core.secagg.noise import noise_on
 from lowmere.errors import UserError
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
@@ -270,9 +270,7 @@ class Simulation:
         fleet, first = self._fleet, node * self._hosts_per_node
         end = min(first + self._hosts_per_node, len(self.hosts))
         farms = tuple(
-            control.FarmEnrolment(
-                fleet.row(each), feeder.feeder_id, fleet.site(each), noise_for(feeder.cap_kw)
-            )
+            control.FarmEnrolment(fleet.row(each), feeder.feeder_id, fleet.site(each), noise_on(feeder))
             for site_ids in self.hosts[first:end]
             for each in site_ids
             for feeder in [fleet.feeder_of(each)]

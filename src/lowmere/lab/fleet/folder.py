@@ -23,13 +23,18 @@ from lowmere.lab.fleet.tariffs import Tariff, read_tariffs, terms_files
 from lowmere.lab.fleet.traces import read_span, read_traces, write_traces
 from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
+    BRANCH_COLUMNS,
+    BRANCHES_FILE,
     CHECK_COLUMNS,
+    CONSTRAINT_COLUMNS,
+    EXPORT_CAP,
     FEEDER_COLUMNS,
     INSTALLED,
     LIMIT_COLUMNS,
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
+    known_branch,
     known_feeder,
     read_rosters,
 )
@@ -55,6 +60,7 @@ class CapChange(Struct, frozen=True):
     end: int
     cap_kw: float
     announced: int
+    branch_id: str = ""  # empty for the whole feeder
 
 
 class FleetSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -149,9 +155,8 @@ def read_fleet(path: Path | str) -> Fleet:
     if not folder.is_dir():
         raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
     site_ids, listed = read_rosters(folder / "feeders.csv", folder / "sites.csv")
-    caps_kw = {feeder.feeder_id: feeder.cap_kw for feeder in listed}
     feeders = tuple(feeder for feeder in listed if feeder.sites)
-    changes = _read_caps(folder / "caps.csv", caps_kw) if (folder / "caps.csv").exists() else []
+    changes = _read_caps(folder / "caps.csv", listed) if (folder / "caps.csv").exists() else []
     in_use = {feeder.feeder_id for feeder in feeders}
     first, last = read_span(folder / "traces.parquet")
     span = range(first.interval, last.interval + 1)
@@ -261,14 +266,23 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
             each.response_s,
             each.meters,
             *(getattr(each, column) for column in CHECK_COLUMNS + LIVE_SUM_COLUMNS),
+            each.export_cap_kw,
         )
         for each in fleet.feeders
     )
     columns = FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS + LIVE_SUM_COLUMNS
-    _write_csv(folder / "feeders.csv", columns, feeders)
+    _write_csv(folder / "feeders.csv", (*columns, EXPORT_CAP), feeders)
+    branches = [
+        (branch.branch_id, feeder.feeder_id, branch.cap_kw, branch.firm_cap_kw)
+        for feeder in fleet.feeders
+        for branch in feeder.branches
+    ]
+    (folder / BRANCHES_FILE).unlink(missing_ok=True)
+    if branches:
+        _write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw"), branches)
     _write_csv(
         folder / "sites.csv",
-        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, "tariff_id"),
+        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id"),
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
     _write_tariffs(fleet, folder)
@@ -276,7 +290,7 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     if fleet.timezone != _timezone(folder, fleet.tariffs):
         write_config(folder / "fleet.toml", FleetSettings(fleet.timezone))
     if fleet.caps:
-        _write_csv(folder / "caps.csv", CAP_COLUMNS, map(_cap_cells, fleet.caps))
+        _write_csv(folder / "caps.csv", (*CAP_COLUMNS, "branch_id"), map(_cap_cells, fleet.caps))
     else:
         (folder / "caps.csv").unlink(missing_ok=True)
     write_traces(
@@ -289,8 +303,9 @@ def _peaks_kw(fleet: Fleet) -> list[Floats]:
     return [np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)]
 
 
-def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
-    changes = []
+def _read_caps(path: Path, listed: Sequence[Feeder]) -> list[CapChange]:
+    changes, feeders = [], {feeder.feeder_id: feeder for feeder in listed}
+    caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     table = cells.read_table(path, CAP_COLUMNS)
     read = cells.time_reader(table, "start", "end", "announced")
     for row in cells.rows_of(table):
@@ -304,7 +319,7 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
         )
         if change.end <= change.start:
             raise row.bad("end", f"found {row.cells['end']}; expected a time after {row.cells['start']}")
-        changes.append(change)
+        changes.append(replace(change, branch_id=known_branch(row, feeders[change.feeder_id])))
     return changes
 
 
@@ -334,12 +349,21 @@ def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
         *battery,
         *limits,
         int(site.installed),
+        site.branch_id,
+        int(site.curtails),
         site.tariff_id,
     )
 
 
 def _cap_cells(cap: CapChange) -> tuple[object, ...]:
-    return cap.feeder_id, time_of(cap.start), time_of(cap.end), cap.cap_kw, time_of(cap.announced)
+    return (
+        cap.feeder_id,
+        time_of(cap.start),
+        time_of(cap.end),
+        cap.cap_kw,
+        time_of(cap.announced),
+        cap.branch_id,
+    )
 
 
 def _write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

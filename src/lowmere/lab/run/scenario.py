@@ -53,7 +53,7 @@ def price_book(fleet: Fleet) -> PriceBook:
 def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:
     """The fleet's temporary caps on one feeder."""
     return [
-        TemporaryCap(cap.start, cap.end, cap.cap_kw, cap.announced)
+        TemporaryCap(cap.start, cap.end, cap.cap_kw, cap.announced, branch_id=cap.branch_id)
         for cap in fleet.caps
         if cap.feeder_id == feeder_id
     ]

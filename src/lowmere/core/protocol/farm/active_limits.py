@@ -2,10 +2,11 @@
 
 from msgspec.structs import replace
 
+from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import UsualPrices
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.envelope import unchecked_cuts, without_deep_cuts
+from lowmere.core.limits.envelope import SafetyLimits, binding_limits
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
@@ -67,8 +68,11 @@ class LimitSelector:
     def is_under_unchecked_cut(self, moment: Clocks) -> bool:
         """Whether the cap in force is lower than its outcome was checked for. It then acts as in fallback."""
         outcome, slot = self._trust.outcome, int(moment.now_s // INTERVAL_S) % DAY
-        heard = self.outlook, self._trust.saved.revised
-        return any(outcome and caps and unchecked_cuts(outcome.limit, caps)[slot] for caps in heard)
+        return bool(outcome and self._binding(outcome.limit)[1][slot])
+
+    def _binding(self, limit: SafetyLimits) -> tuple[SafetyLimits, Bools]:
+        heard = filter(None, (self.outlook, self._trust.saved.revised))
+        return binding_limits(limit, self._trust.site.branch_id, *heard)
 
     def active_limits(self, moment: Clocks) -> ActiveLimits:
         """What it must obey. Its last award holds while it waits for the next outcome."""
@@ -80,9 +84,7 @@ class LimitSelector:
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         outcome = self._trust.outcome
         assert outcome
-        limit, has_missed_round = outcome.limit, moment.now_s >= outcome.missed_s
-        for caps in filter(None, (self.outlook, self._trust.saved.revised)):
-            limit = without_deep_cuts(limit, caps)
+        limit, has_missed_round = self._binding(outcome.limit)[0], moment.now_s >= outcome.missed_s
         policy = self._trust.policy
         if self.is_charging_held:
             policy = replace(policy, parameters=STARTING_POLICY.parameters)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.settings import Settings
-from lowmere.core.secagg.noise import noise_for
+from lowmere.core.secagg.noise import noise_on
 from lowmere.core.secagg.ranges import GridConnection
 
 
@@ -25,7 +25,7 @@ class RoundConfig:
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
         """The config for this feeder, with its merge rule, its noise and its farms' connections."""
-        noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
+        noise_kw = max(noise_on(feeder), feeder.least_noise_kw)
         site_ids = frozenset(site.site_id for site in feeder.installed_sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
         connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
@@ -34,4 +34,4 @@ class RoundConfig:
 
 def with_noise_floor(feeder: Feeder) -> Feeder:
     """The feeder as it is once its farms have been invited at its present cap."""
-    return replace(feeder, least_noise_kw=noise_for(feeder.cap_kw))
+    return replace(feeder, least_noise_kw=noise_on(feeder))

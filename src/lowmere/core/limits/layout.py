@@ -1,0 +1,47 @@
+"""Which layouts of branches and export caps can be held, and held without exposing a farm (P5)."""
+
+import math
+from collections import Counter
+
+from lowmere.core.grid.site import MAX_BRANCHES, SHARE_ROUNDING, UNSTATED_KW, Feeder
+from lowmere.core.limits.export import uncurtailed_kw
+from lowmere.core.secagg.keepers import MIN_SUM
+
+
+def layout_problem(feeder: Feeder) -> str | None:
+    """Why this roster must be refused, and what to do about it; None if it need not be.
+
+    Replicas learn a total for each branch and one for the rest, and with branches never a meter's reading.
+    So every sum or difference that they can form covers whole groups, and each group needs MIN_SUM farms.
+    """
+    name, known = f"feeder {feeder.feeder_id}", {"", *(branch.branch_id for branch in feeder.branches)}
+    if len(feeder.branches) > MAX_BRANCHES:
+        return f"{name} would have {len(feeder.branches)} branches; expected at most {MAX_BRANCHES}"
+    if stray := next((site for site in feeder.sites if site.branch_id not in known), None):
+        return f"{stray.site_id} would be on branch {stray.branch_id}, but {name} has no such branch"
+    farms = Counter(site.branch_id for site in feeder.installed_sites)
+    for branch in feeder.branches:
+        if 0 < (count := farms[branch.branch_id]) < MIN_SUM:
+            return (
+                f"branch {branch.branch_id} of {name} would have {count} installed farm(s), and a sum of "
+                f"under {MIN_SUM} would expose them. Join it with a neighbouring branch, under the lower cap"
+            )
+        shares_kw = math.fsum(site.share_kw for site in feeder.sites if site.branch_id == branch.branch_id)
+        if shares_kw > branch.cap_kw * (1 + SHARE_ROUNDING):
+            return (
+                f"the shares on branch {branch.branch_id} of {name} would be {shares_kw:.10g} kW, over its "
+                f"cap of {branch.cap_kw:.10g} kW. Lower them first"
+            )
+    if feeder.branches and 0 < farms[""] < MIN_SUM:
+        return (
+            f"{farms['']} installed farm(s) of {name} would be on no branch, and the feeder's sum less the "
+            f"branches' would expose them. Leave none or at least {MIN_SUM} outside the branches"
+        )
+    is_stated = all(site.export_kw < UNSTATED_KW for site in feeder.sites)
+    if feeder.export_cap_kw is not None and is_stated and uncurtailed_kw(feeder) > feeder.export_cap_kw:
+        return (
+            f"the sites of {name} that can't curtail or are not installed may export "
+            f"{uncurtailed_kw(feeder):.10g} kW, over its export cap of {feeder.export_cap_kw:.10g} kW. "
+            "List their true export_kw, which is 0 for a site that generates nothing"
+        )
+    return None
