@@ -128,7 +128,7 @@ def test_order_extra_columns_and_a_byte_order_mark_do_not_matter(folder):
     edit_csv(folder / "tariff.csv", lambda rows: [rows[0], *rows[:0:-1], []])
     edit_csv(folder / "sites.csv", lambda rows: [["", *row[::-1]] for row in rows])
     (folder / "feeders.csv").write_bytes(
-        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2,,,,,,,\n"
+        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2,,,,,,,,\n"
     )
     assert_same(read_fleet(folder), FLEET)
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lowmere.alarms import Alarm
 from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
@@ -34,8 +34,8 @@ from lowmere.core.secagg.noise import NOISE_MEAN
 DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
 
 
-class CheckResult(msgspec.Struct, frozen=True):
-    """The evidence for an outcome. Arrays are packed, in kW by slot."""
+class CapResult(msgspec.Struct, frozen=True):
+    """The evidence for a feeder's or a branch's limits. Arrays are packed, in kW by slot."""
 
     reason: str
     checked_peak_kw: float  # the inequality's left side, in the slot with the least to spare
@@ -51,7 +51,12 @@ class CheckResult(msgspec.Struct, frozen=True):
     safety: float = 1.0  # the feeder's, by which the design rise was multiplied
     allowance: bytes = b""  # the fallback allowance
     tightest_slot: int = 0  # that `checked_peak_kw` is in
-    branches: dict[str, "CheckResult"] = {}  # each branch's own. Their alarms are among the feeder's.
+
+
+class CheckResult(CapResult, frozen=True):
+    """The evidence for an outcome."""
+
+    branches: dict[str, CapResult] = {}  # each branch's own. Their alarms are among the feeder's.
 
 
 class CheckDecision(NamedTuple):
@@ -108,7 +113,7 @@ def check_round(
     sales = _sales(parts, allowances) if inside.any() else [None] * len(parts)
     ids = [branch.branch_id for branch in feeder.branches]
     usual_prices = state.usual_price, *(state.branches_usual_price.get(each, b"") for each in ids)
-    (limit, result, sold_kw), *others = (
+    whole, *others = (
         _settled(part, allowed, slope, terms, sale, usual_price, noise_kw, doubt)
         for part, allowed, (_, slope, terms), sale, usual_price in zip(
             parts, allowances, fallbacks, sales, usual_prices, strict=True
@@ -116,8 +121,8 @@ def check_round(
     )
     branches = dict(zip(ids, others, strict=True))
     results = {each: own.result for each, own in branches.items()}
-    limit = replace(
-        limit,
+    limit = SafetyLimits(
+        **asdict(whole.limit),
         branches=tuple((each, own.limit) for each, own in branches.items()),
         export_share=export_share(feeder),
     )
@@ -128,14 +133,15 @@ def check_round(
             limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
     state = replace(
         with_export_share(state.issuing(outlook.now, allowance), limit.export_share, farms, inside),
-        sold_kw=sold_kw,
+        sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
         branches_usual_price={each: own.limit.usual_price for each, own in branches.items()},
     )
     passes = bool(inside.any()) and all(
-        each.checked_peak_kw <= each.cap_kw for each in (result, *results.values())
+        each.checked_peak_kw <= each.cap_kw for each in (whole.result, *results.values())
     )
+    result = CheckResult(**asdict(whole.result))
     result = replace(
         result,
         reason=result.reason + _binding_branches(limit, results),
@@ -194,8 +200,8 @@ def _sales(parts: Sequence[_Part], allowances: Sequence[Floats]) -> Sequence[_Sa
 class _Settled(NamedTuple):
     """One part's limits, its evidence, and by slot its packed room for sale."""
 
-    limit: SafetyLimits
-    result: CheckResult
+    limit: CapLimits
+    result: CapResult
     sold_kw: bytes
 
 
@@ -217,7 +223,7 @@ def _settled(
     assumed_kw = sum(assumed_demand_kw(sites[i]) for i in np.flatnonzero(inside & farms.is_unheard))
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
     load_kw = summed.load_kw - assumed_kw - totals * NOISE_MEAN * noise_kw
-    limit = SafetyLimits(
+    limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
         firm_cap_kw=float(feeder.lowest_cap_kw),
@@ -242,7 +248,7 @@ def _settled(
     return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()))
 
 
-def _binding_branches(limit: SafetyLimits, results: Mapping[str, CheckResult]) -> str:
+def _binding_branches(limit: SafetyLimits, results: Mapping[str, CapResult]) -> str:
     """The end of a round's reason, which names the branches that fail, or that sold less than the feeder."""
     words = ""
     for branch_id, own in limit.branches:
@@ -260,13 +266,13 @@ def after_gap(feeder: Feeder, state: CheckState, now: int) -> CheckState:
     return state.issuing(now, np.full(DAY, feeder.lowest_cap_kw / max(kwh, 1.0)))
 
 
-def _result(fallback: Terms, awards: Terms, cap_kw: Floats) -> CheckResult:
+def _result(fallback: Terms, awards: Terms, cap_kw: Floats) -> CapResult:
     total_kw = np.maximum(fallback.total_kw, awards.total_kw)
     slot = int((total_kw - cap_kw).argmax())
     peak_kw, slot_cap_kw = float(total_kw[slot]), float(cap_kw[slot])
     # Never "under the cap": this is a forecast, and only a measurement can say that.
     side = "passed the check on last week's load" if peak_kw <= slot_cap_kw else "forecast over the cap"
-    return CheckResult(
+    return CapResult(
         reason=f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}",
         checked_peak_kw=peak_kw,
         cap_kw=slot_cap_kw,

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import Week
@@ -32,8 +32,8 @@ ROUNDING = 1e-6  # of a cap: caps and their scales travel as 32-bit floats
 ALL_CLOSED, ALL_ZERO = pack(np.full(DAY, CLOSED)), pack(np.zeros(DAY))
 
 
-class SafetyLimits(msgspec.Struct, frozen=True):
-    """What every outcome carries, even a refusal. Arrays are packed, by slot. The defaults allow nothing."""
+class CapLimits(msgspec.Struct, frozen=True):
+    """What a feeder's or a branch's cap allows. Arrays are packed, by slot. The defaults allow nothing."""
 
     issued: int  # interval
     nominal_cap_kw: float
@@ -48,7 +48,12 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     ceiling_kw: float | None = None  # under a declared guard, the draw above which no farm charges
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
     required_discharge: bytes = ALL_ZERO  # the part of its import that a battery takes on
-    branches: tuple[tuple[str, "SafetyLimits"], ...] = ()  # each branch's own, with its id
+
+
+class SafetyLimits(CapLimits, frozen=True):
+    """What every outcome carries, even a refusal: the feeder's limits, and those of its other constraints."""
+
+    branches: tuple[tuple[str, CapLimits], ...] = ()  # each branch's own, with its id
     export_share: float | None = None  # of its export connection, with no lease; None with no export cap
     export_room: bytes = b""  # how many times its usual export a farm can expect to give; only for plans
 
@@ -162,24 +167,23 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
     if not (own := dict(limits.branches).get(branch_id)):
         return feeder.closed() if branch_id else feeder, is_cut
     caps = tuple(each.on_branch(branch_id, own.nominal_cap_kw) for each in heard)
-    own, is_branch_cut = _under(own, caps)
+    own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps)
 
     def of_both(name: str) -> Floats:
         return np.array([unpack(getattr(each, name)) for each in (feeder, own)])
 
     ceilings_kw = [each.ceiling_kw for each in (feeder, own) if each.ceiling_kw is not None]
     tightest = replace(
-        own,  # Its price already allows for the feeder's.
+        feeder,
+        cleared=own.cleared,  # It already allows for the feeder's price.
+        usual_price=own.usual_price,
         share_scale=pack(np.min([*of_both("share_scale"), *map(share_scale, caps)], axis=0)),
         fallback_allowance=pack(of_both("fallback_allowance").min(0)),
         fallback_slope=pack(of_both("fallback_slope").max(0)),
         fallback_life=min(feeder.fallback_life, own.fallback_life),
         headroom=pack(of_both("headroom").min(0)),
-        left_out=feeder.left_out,
         ceiling_kw=min(ceilings_kw, default=None),
         required_discharge=pack(of_both("required_discharge").max(0)),
-        export_share=feeder.export_share,
-        export_room=feeder.export_room,
     )
     return tightest, is_cut | is_branch_cut
 

@@ -12,7 +12,7 @@ from lowmere.core.grid.site import DAY, MAX_AMOUNT, MAX_BRANCHES
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.core.grid.time import INTERVAL_S, Timetable, checked_timezone
 from lowmere.core.limits.bids import NO_SALE, PRICES
-from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.envelope import CapLimits
 from lowmere.core.limits.export import AMPLE
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, FALLBACK_LIFE, OPEN
 from lowmere.core.protocol.codec import Malformed
@@ -79,13 +79,18 @@ def validate_times(outcome: Outcome, timetable: Timetable) -> None:
 def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     """Raises Malformed unless the outcome is in range. It needs no clock, so it suits a saved one too."""
     validate_times(outcome, timetable)
-    for limit in outcome.limit, *(own for _, own in outcome.limit.branches):
-        _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
-        _validate_limits(limit)
+    limit = outcome.limit
+    _require_between("limit.export_share", limit.export_share or 0.0, 0, 1)
+    if limit.export_room:
+        _require_row("limit.export_room", limit.export_room, 0, AMPLE)
+    _require_between("len(limit.branches)", len(limit.branches), 0, MAX_BRANCHES)
+    for each in limit, *(own for _, own in limit.branches):
+        _require_within_round("limit.issued", each.issued, outcome.round, timetable)
+        _validate_limits(each)
     _validate_policy(outcome.policy)
 
 
-def _validate_limits(limit: SafetyLimits) -> None:
+def _validate_limits(limit: CapLimits) -> None:
     _require_row("limit.headroom", limit.headroom, CLOSED, OPEN)
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
     _require_row("limit.share_scale", limit.share_scale, 0, 1)
@@ -98,12 +103,6 @@ def _validate_limits(limit: SafetyLimits) -> None:
     _require_between("limit.fallback_life", limit.fallback_life, 0, FALLBACK_LIFE)
     for field in "nominal_cap_kw", "firm_cap_kw", "ceiling_kw":
         _require_between(f"limit.{field}", getattr(limit, field) or 0.0, 0, MAX_FLOAT32)
-    _require_between("limit.export_share", limit.export_share or 0.0, 0, 1)
-    if limit.export_room:
-        _require_row("limit.export_room", limit.export_room, 0, AMPLE)
-    _require_between("len(limit.branches)", len(limit.branches), 0, MAX_BRANCHES)
-    if any(own.branches for _, own in limit.branches):
-        raise Malformed("`limit.branches` has a branch with branches, but must have none")
 
 
 def validate_round(round: int, timetable: Timetable, now_s: float) -> None:

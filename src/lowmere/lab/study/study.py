@@ -23,7 +23,7 @@ from lowmere.core.protocol.records import Decided
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.core.secagg.noise import noise_for
+from lowmere.core.secagg.noise import noise_on
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import feeder_loads
@@ -186,7 +186,7 @@ class Study:
         secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
         card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
         keys = public_key(enrolment), self._own.cluster_key
-        floor_kw = noise_for(self._fleet.feeder_of(site_id).cap_kw)
+        floor_kw = noise_on(self._fleet.feeder_of(site_id))
         return Identity(card, secret, *keys, self._settings.timetable, self._own.replica_list, floor_kw)
 
     def _terms(self, feeder: Feeder) -> RoundConfig:
