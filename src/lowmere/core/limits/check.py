@@ -22,7 +22,7 @@ from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
-from lowmere.core.limits.envelope import SafetyLimits, fallback_life, share_scale, site_tag
+from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tag
 from lowmere.core.limits.export import export_room, export_share, with_export_share
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
