@@ -7,6 +7,7 @@ both use these functions. Those that are compiled can be called from other compi
 """
 
 import math
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -44,6 +45,12 @@ class Ranges(NamedTuple):
     quantity: Quantity
     low_kw: Integers
     high_kw: Integers
+    sections: Integers = np.zeros(0, np.int64)  # the total that each farm is in; empty if there is only one
+
+    @property
+    def section_count(self) -> int:
+        """How many totals the sum has."""
+        return int(self.sections.max()) + 1 if len(self.sections) else 1
 
     @classmethod
     def of_draws(cls, floor_kw: ArrayLike, import_kw: ArrayLike) -> "Ranges":
@@ -58,7 +65,7 @@ class Ranges(NamedTuple):
 
     def equals(self, other: "Ranges") -> bool:
         """Whether both are of the same quantity, with the same figures."""
-        return self.quantity == other.quantity and np.array_equal(self[1:], other[1:])
+        return self.quantity == other.quantity and all(map(np.array_equal, self[1:], other[1:]))
 
 
 class SumReading(NamedTuple):
@@ -72,11 +79,17 @@ class SumReading(NamedTuple):
     age: NDArray[np.uint8]  # the farm's counted report answers poll `tick - age`; or NOT_COUNTED
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
     beyond_kw: Floats  # load beyond the top of its range, which is not in the total
+    sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
 
     @property
     def absent(self) -> NDArray[np.bool_]:
         """The farms whose present value the total says nothing of."""
         return self.age > LATE_TICKS
+
+    def of_section(self, section: int, farms: Integers) -> "SumReading":
+        """The reading of one section, whose farms have these places."""
+        by_farm = self.age[farms], self.least_kw[farms], self.beyond_kw[farms]
+        return SumReading(self.quantity, self.tick, self.taken_s, *self.sections_kw[section], *by_farm)
 
 
 @numba.njit(cache=True)
@@ -129,19 +142,52 @@ def ages_at(tick, reported):  # type: ignore[no-untyped-def]
     return ages
 
 
+@numba.njit(cache=True)
+def summable_ages(ages, sections):  # type: ignore[no-untyped-def]
+    """The ages, with NOT_COUNTED for every farm of a section whose total may not be opened."""
+    fresh, counted = np.zeros((2, sections.max() + 1 if len(sections) else 1), np.int64)
+    for farm in range(len(ages)):
+        section = sections[farm] if len(sections) else 0
+        fresh[section] += ages[farm] == 0
+        counted[section] += ages[farm] != NOT_COUNTED
+    kept = ages.copy()
+    for farm in range(len(ages)):
+        section = sections[farm] if len(sections) else 0
+        if not is_summable(fresh[section], counted[section]):
+            kept[farm] = NOT_COUNTED
+    return kept
+
+
 def reading_of(
     ranges: Ranges,
     noise_kw: float,
     tick: int,
     taken_s: float,
-    units: int,
+    units: int | Sequence[int],
     ages: NDArray[np.uint8],
     beyond: Integers,
 ) -> SumReading:
-    """A tick's reading, given `units`, the noisy sum of span * level, and each farm's `steps_beyond`."""
+    """A tick's reading, given `units`, the noisy sum of span * level, and each farm's `steps_beyond`.
+
+    With sections there is a sum for each, which is 0 if none of its farms is counted.
+    """
     low_kw, rounding, least_kw, beyond_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages, beyond)
-    total_kw, deviation_kw = low_kw + units / TOP_LEVEL, math.sqrt(noise_kw**2 + rounding)
-    return SumReading(ranges.quantity, tick, taken_s, total_kw, deviation_kw, ages, least_kw, beyond_kw)
+    each = units if isinstance(units, Sequence) else (units,)
+    variance, sections_kw = noise_kw**2 + rounding, []
+    if len(sections := ranges.sections):
+        is_counted, step_kw = ages != NOT_COUNTED, (ranges.high_kw - ranges.low_kw) / TOP_LEVEL
+        variances = np.bincount(sections, is_counted * step_kw**2 / 6) + noise_kw**2 * (
+            np.bincount(sections, is_counted) > 0
+        )
+        totals_kw = np.bincount(sections, least_kw) + np.divide(each, TOP_LEVEL)
+        variance, sections_kw = (
+            variances.sum(),
+            list(zip(totals_kw.tolist(), np.sqrt(variances).tolist(), strict=True)),
+        )
+    figures_kw = low_kw + sum(each) / TOP_LEVEL, math.sqrt(variance)
+    return SumReading(
+        ranges.quantity, tick, taken_s, *figures_kw, ages, least_kw, beyond_kw, tuple(sections_kw)
+    )
 
 
 class PlainSum:
@@ -158,30 +204,37 @@ class PlainSum:
         Ticks count up from 0 or more. `dither` rounds each value, and by default is drawn here.
         """
         dither = self._rng.random(len(kw)) if dither is None else dither
-        fractions = self._rng.random((GROUPS, NOISE_WORDS))
+        fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
         is_open, units, ages, beyond = _plain_tick(
             tick, kw, dither, *held, *ranges[1:], fractions, self.noise_kw
         )
         if not is_open:
             return None
-        return reading_of(ranges, self.noise_kw, tick, taken_s, units, ages, beyond * (not ranges.quantity))
+        return reading_of(
+            ranges, self.noise_kw, tick, taken_s, units.tolist(), ages, beyond * (not ranges.quantity)
+        )
 
 
 @numba.njit(cache=True)
-def _plain_tick(tick, kw, dither, reported, held_kw, held_dither, low_kw, high_kw, fractions, noise_kw):  # type: ignore[no-untyped-def]
+def _plain_tick(
+    tick, kw, dither, reported, held_kw, held_dither, low_kw, high_kw, sections, fractions, noise_kw
+):  # type: ignore[no-untyped-def]
     for farm in range(len(kw)):
         if not np.isnan(kw[farm]):
             reported[farm], held_kw[farm], held_dither[farm] = tick, kw[farm], dither[farm]
-    ages, beyond, units = ages_at(tick, reported), np.zeros(len(kw), np.int64), 0
+    ages, beyond = summable_ages(ages_at(tick, reported), sections), np.zeros(len(kw), np.int64)
+    units, is_open = np.zeros(len(fractions), np.int64), np.zeros(len(fractions), np.bool_)
     for farm in range(len(kw)):
         if ages[farm] != NOT_COUNTED:
-            low, high = low_kw[farm], high_kw[farm]
-            units += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
+            low, high, section = low_kw[farm], high_kw[farm], sections[farm] if len(sections) else 0
+            is_open[section] = True
+            units[section] += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
             beyond[farm] = steps_beyond(held_kw[farm], high)
-    for group in fractions:
-        units += noise_units((group * 2**31).astype(np.int64), noise_kw)
-    return is_summable((ages == 0).sum(), (ages != NOT_COUNTED).sum()), units, ages, beyond
+    for section in np.flatnonzero(is_open):
+        for group in fractions[section]:
+            units[section] += noise_units((group * 2**31).astype(np.int64), noise_kw)
+    return is_open.any(), units, ages, beyond
 
 
 @numba.njit(cache=True)
