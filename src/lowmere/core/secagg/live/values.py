@@ -88,8 +88,9 @@ class SumReading(NamedTuple):
 
     def of_section(self, section: int, farms: Integers) -> "SumReading":
         """The reading of one section, whose farms have these places."""
+        total_kw, noise_kw = self.sections_kw[section]
         by_farm = self.age[farms], self.least_kw[farms], self.beyond_kw[farms]
-        return SumReading(self.quantity, self.tick, self.taken_s, *self.sections_kw[section], *by_farm)
+        return SumReading(self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm)
 
 
 @numba.njit(cache=True)
@@ -217,9 +218,9 @@ class PlainSum:
 
 
 @numba.njit(cache=True)
-def _plain_tick(
+def _plain_tick(  # type: ignore[no-untyped-def]
     tick, kw, dither, reported, held_kw, held_dither, low_kw, high_kw, sections, fractions, noise_kw
-):  # type: ignore[no-untyped-def]
+):
     for farm in range(len(kw)):
         if not np.isnan(kw[farm]):
             reported[farm], held_kw[farm], held_dither[farm] = tick, kw[farm], dither[farm]
