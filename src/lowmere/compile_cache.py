@@ -12,6 +12,8 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+from lowmere.compile_key import key_cache_by_contents
+
 log = logging.getLogger(__name__)
 
 COMPILED_LATE = "is missing from the warm-up, so it is compiled in mid-run"
@@ -54,6 +56,7 @@ def survive_a_bad_cache(is_trusted: bool = True) -> None:
     """
     from numba.core.caching import Cache
 
+    key_cache_by_contents()
     load, save = Cache.load_overload, Cache.save_overload
 
     def load_or_miss(self: Any, signature: Any, context: Any) -> Any:

@@ -59,3 +59,18 @@ def test_a_damaged_cache_is_mended(start, tmp_path, files, contents):
 
 def test_it_runs_with_a_cold_cache_on_a_full_disk(start):
     assert start(FULL) == "42 compiled"
+
+
+def test_a_change_in_another_file_that_was_compiled_into_a_function_is_noticed(tmp_path):
+    header = "import numba, lowmere.core.control\n__name__ = 'lowmere.core.control'\n"
+    (tmp_path / "outer.py").write_text(
+        f"{header}from inner import scaled\n@numba.njit(cache=True)\ndef step(kw): return scaled(kw)\n"
+    )
+
+    def run(factor: int) -> str:
+        inner = f"{header}FACTOR = {factor}\n@numba.njit(cache=True)\ndef scaled(kw): return FACTOR * kw\n"
+        (tmp_path / "inner.py").write_text(inner)
+        script = "from outer import step; print(step(21), bool(step.stats.cache_hits))"
+        return subprocess.check_output([sys.executable, "-Bc", script], cwd=tmp_path, text=True).strip()
+
+    assert [run(2), run(3), run(3)] == ["42 False", "63 False", "63 True"]

@@ -4,6 +4,7 @@ import json
 import os
 import sys
 from collections.abc import Callable
+from typing import Annotated
 
 import typer
 
@@ -51,6 +52,23 @@ for panel, commands in PANELS.items():
 EXTRAS = {"prometheus_client": "server", "nemreader": "nem12"} | dict.fromkeys(
     ("highspy", "matplotlib", "psutil", "pyarrow"), "sim"
 )
+
+
+def _print_version(is_asked: bool) -> None:
+    if is_asked:
+        from importlib.metadata import version
+
+        typer.echo(f"lowmere {version('lowmere')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:
