@@ -8,13 +8,13 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from benchmarks import round as lowmere_round
-from benchmarks.arguments import parser_for
+from benchmarks.arguments import add_silent, parser_for
 
 FEWEST_FARMS = 12  # What the workers hold for so few is taken as what they hold for none.
 
 
 def measure(farms: int, given: argparse.Namespace) -> lowmere_round.Measured:
-    words = [str(farms), f"--rounds={given.rounds}", f"--seed={given.seed}"]
+    words = [str(farms), f"--rounds={given.rounds}", f"--seed={given.seed}", f"--silent={given.silent}"]
     measured = lowmere_round.measure(lowmere_round.parse(words))
     print(measured.report, end="\n\n", flush=True)
     if not measured.summary.published:
@@ -66,6 +66,7 @@ def parse() -> argparse.Namespace:
     parser = parser_for("cost", __doc__)
     parser.add_argument("sizes", type=int, nargs="*", default=[100, 300, 900, 3000], help="in farms")
     parser.add_argument("--rounds", type=int, default=3, help="at each size")
+    add_silent(parser)
     parser.add_argument("--seed", type=int, default=0, help="of the fleets, the faults and the farms")
     parser.add_argument("--out", type=Path, default=Path("cost.png"), help="the plot")
     arguments = parser.parse_args()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from benchmarks.arguments import parser_for
+from benchmarks.arguments import add_silent, parser_for
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Faults, ReplicaEvent
 from lowmere.lab.fleet.synthetic import generate
@@ -27,6 +27,7 @@ def parse() -> argparse.Namespace:
     for name, choices in CHOICES.items():
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices, help="a round for each")
     parser.add_argument("--replicas", type=int, default=3, help="3 or 5")
+    add_silent(parser)
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
     parser.add_argument("--out", type=Path, help="keep the run folder here")
     return parser.parse_args()
@@ -56,7 +57,9 @@ def main() -> None:
     given = parse()
     cases = itertools.product(given.phase, given.replica, given.do)
     events = tuple(ReplicaEvent(i, do, who, phase) for i, (phase, who, do) in enumerate(cases, FIRST_ROUND))
-    faults = Faults(given.seed, Chances(late=0.05, reconnect=0.05), replica_events=events)
+    faults = Faults(
+        given.seed, Chances(late=0.05, reconnect=0.05, silent=given.silent), replica_events=events
+    )
     rounds = events[-1].round
     fleet = generate(given.farms, 1, days=8 + rounds // 24, seed=given.seed)
     with tempfile.TemporaryDirectory() as folder:

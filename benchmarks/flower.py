@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import round as lowmere_round
-from benchmarks.arguments import parser_for
+from benchmarks.arguments import add_silent, parser_for
 
 HERE = Path(__file__).resolve().parent
 REQUIREMENT = "flwr==1.42.0"
@@ -56,17 +56,15 @@ def row(name: str, p50_s: float, p99_s: float, note: str) -> str:
     return f"{name:<17}{p50_s:>8.3f}{p99_s:>8.3f}   {note}"
 
 
-def plain_row(given: argparse.Namespace) -> str:
-    rounds_s = run_flower("flower_plain.py", given.farms, given.rounds, given.threads)
-    note = f"{given.rounds} rounds after one to warm up; the fastest took {min(rounds_s):.3f} s"
-    return row("Flower, plain", *np.quantile(rounds_s, [0.5, 0.99]), note)
-
-
 def parse() -> argparse.Namespace:
     parser = parser_for("flower", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="and as many Flower clients")
     parser.add_argument("--rounds", type=int, default=24, help="of Lowmere and of plain Flower")
     parser.add_argument("--threads", type=int, default=16, help="in which Flower's server awaits clients")
+    add_silent(parser)
+    parser.add_argument(
+        "--no-ticks", action="store_true", help="no live loop between rounds, which is quicker"
+    )
     parser.add_argument("--seed", type=int, default=0, help="of Lowmere's fleet and faults")
     return parser.parse_args()
 
@@ -74,15 +72,21 @@ def parse() -> argparse.Namespace:
 def main() -> None:
     given = parse()
     install()
-    rows = [plain_row(given)]
+    plain_s = run_flower("flower_plain.py", given.farms, given.rounds, given.threads)
+    note = f"{given.rounds} rounds after one to warm up; the fastest took {min(plain_s):.3f} s"
+    rows = [row("Flower, plain", *np.quantile(plain_s, [0.5, 0.99]), note)]
     ours = lowmere_round.measure(
-        lowmere_round.parse([str(given.farms), f"--rounds={given.rounds}", f"--seed={given.seed}"])
+        lowmere_round.parse(
+            [str(given.farms), f"--rounds={given.rounds}", f"--seed={given.seed}", f"--silent={given.silent}"]
+            + ["--no-ticks"] * given.no_ticks
+        )
     )
     if not ours.summary.published:
         sys.exit(ours.report)
     note = f"{given.rounds} rounds, the first included; {ours.length_s:.3f} s from opening to decision"
     rows.append(row("Lowmere", ours.summary.turnaround_p50_s, ours.summary.turnaround_p99_s, note))
     print(ours.report, "", DIFFERENCES, "", f"{'seconds':<17}{'p50':>8}{'p99':>8}", *rows, sep="\n")
+    print(f"p99 over Flower's: {ours.summary.turnaround_p99_s / np.quantile(plain_s, 0.99):.3f}")
 
 
 if __name__ == "__main__":

@@ -4,14 +4,17 @@ import argparse
 import os
 import tempfile
 import time
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
-from benchmarks.arguments import parser_for
+from benchmarks.arguments import add_silent, parser_for
+from lowmere.lab.cluster.lockstep import Lockstep
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.synthetic import generate
@@ -45,27 +48,49 @@ class Meter:
 
     def __init__(self, run: Path, rounds: int) -> None:
         self._run, self._rounds = run, rounds
-        self.spent_s = dict.fromkeys(("wall", "replicas", "etcd", "farms"), 0.0)
+        self._parts: dict[str, list[psutil.Process]] = {}
+        self._read_s: dict[str, float] = {}
+        # In whole hours; and in their rounds alone, until every farm has the outcome.
+        self.spent_s, self.in_rounds_s = Counter[str](), Counter[str]()
         self.memory_mib: dict[str, float] = {}
 
+    def on_outcome(self) -> None:
+        self.in_rounds_s.update(self._lap_s())
+
     def on_round(self, round: int) -> None:
-        if round not in (1, self._rounds):
-            return
-        sign = -1 if round == 1 else 1
-        self.spent_s["wall"] += sign * time.monotonic()
-        parts = {
-            "replicas": family("lowmere.lab.cluster.replica_host"),
-            "farms": family("lowmere.lab.cluster.farm_host"),
-        }
-        parts["etcd"] = [process for process in parts["replicas"] if process.name() == "etcd"]
-        for name, processes in parts.items():
-            self.spent_s[name] += sign * sum(sum(process.cpu_times()[:2]) for process in processes)
+        parts = self._parts
+        if round == 1:
+            parts["replicas"] = family("lowmere.lab.cluster.replica_host")
+            parts["farms"] = family("lowmere.lab.cluster.farm_host")
+            parts["etcd"] = [process for process in parts["replicas"] if process.name() == "etcd"]
+        self._lap_s()
         if round == self._rounds:
             workers, apis = workers_and_apis(self._run)
             for name, processes in (parts | {"apis": apis, "runner": [psutil.Process()]}).items():
                 self.memory_mib[name] = sum(process.memory_full_info().pss for process in processes) / MIB
             # Resident, since a proportional size would fall as more farm processes shared the libraries.
             self.memory_mib["workers"] = sum(worker.memory_info().rss for worker in workers) / MIB
+
+    def _lap_s(self) -> dict[str, float]:
+        """What was spent since the last call."""
+        if not self._parts:
+            return {}
+        now_s = {name: sum(sum(each.cpu_times()[:2]) for each in part) for name, part in self._parts.items()}
+        now_s["wall"] = time.monotonic()
+        lap_s, self._read_s = {name: now_s[name] - was_s for name, was_s in self._read_s.items()}, now_s
+        self.spent_s.update(lap_s)
+        return lap_s
+
+
+def timed_hours(meter: Meter, has_ticks: bool):
+    """Tell the meter where each round ends and its hour's ticks begin, and perhaps leave those out."""
+    run_hour = Lockstep.run_hour
+
+    async def timed(*arguments):
+        meter.on_outcome()
+        return await run_hour(*arguments) if has_ticks else []
+
+    return patch.object(Lockstep, "run_hour", timed)
 
 
 def parse(words: list[str] | None = None) -> argparse.Namespace:
@@ -77,6 +102,8 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument(
         "--unreliable", type=float, default=0.05, help="this share late, as many reconnecting"
     )
+    add_silent(parser)
+    parser.add_argument("--no-ticks", action="store_true", help="rounds alone, which is far quicker")
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
@@ -98,16 +125,20 @@ class Measured:
 
 def measure(given: argparse.Namespace) -> Measured:
     fleet = generate(given.farms, given.feeders, days=8 + given.rounds // 24, seed=given.seed)
-    faults = Faults(given.seed, Chances(late=given.unreliable, reconnect=given.unreliable))
+    faults = Faults(
+        given.seed, Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent)
+    )
     options = SimulationOptions(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
     with tempfile.TemporaryDirectory() as folder:
         meter = Meter(Path(folder), given.rounds)
         simulation = Simulation(fleet, Path(folder), options, faults)
-        summary = simulation.run(meter.on_round).summary
+        with timed_hours(meter, not given.no_ticks):
+            summary = simulation.run(meter.on_round).summary
         rounds = pq.read_table(Path(folder) / "rounds.parquet")
     each_ms = {name: 1000 * spent_s / (given.rounds - 1) for name, spent_s in meter.spent_s.items()}
+    round_ms = {name: 1000 * s / (given.rounds - 1) / given.farms for name, s in meter.in_rounds_s.items()}
     memory, offered = meter.memory_mib, given.farms * given.rounds
     length_s, window_s = float(np.median(rounds["length_s"])), simulation.timings.upload_window_s
     report = (
@@ -120,7 +151,9 @@ def measure(given: argparse.Namespace) -> Measured:
         f"{window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
         f"coordinator CPU  {each_ms['replicas']:.0f} ms an hour ({each_ms['etcd']:.0f} ms in etcd), "
         f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
-        f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms an hour each\n"
+        f"  in the round   {round_ms['replicas']:.3f} ms a farm and round ({round_ms['etcd']:.3f} in etcd)\n"
+        f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms an hour each, "
+        f"{round_ms['farms']:.1f} in the round\n"
         f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd, "
         f"{memory['apis']:.0f} in the APIs), farms {memory['farms']:.0f} MiB, "
         f"runner {memory['runner']:.0f} MiB"

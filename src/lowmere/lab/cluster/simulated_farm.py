@@ -11,7 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.protocol.farm.state import Dispatch
 from lowmere.core.protocol.messages import HealthReport
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.farm.config import read_farm_config
@@ -101,9 +103,10 @@ class SimulatedFarm:
         return (heard.cap_kw, heard.later_caps) != (outlook.cap_kw, outlook.later_caps)
 
     def end_hour(self) -> control.Hour | None:
-        """What the farm did in the hour. None if it started too late for the hour's steps."""
-        if not (dispatches := self._plant.take_hour()):
+        """What the farm did in the hour. None if it took no step, and saved no version."""
+        if not (dispatches := self._plant.take_hour()) and not self._adoptions:
             return None
+        dispatches = dispatches or (Dispatch(0.0, None, fallback=True),) * INTERVALS_PER_HOUR
         adoptions, self._adoptions = tuple(self._adoptions), []
         return control.Hour(self.site_id, dispatches, adoptions)
 
