@@ -6,8 +6,9 @@ have totalled the same set, and an owner gets one sum from a group, and not one 
 
 import hashlib
 import hmac
+from collections import Counter
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -17,11 +18,13 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, SumContext
 from lowmere.core.secagg.noise import group_noise
 from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge, add_levels
-from lowmere.core.secagg.ranges import GridConnection, lows_and_steps
+from lowmere.core.secagg.ranges import GridConnection, Integers, lows_and_steps
 
 UNREADABLE = P  # fills the sketch of a farm whose seed does not open
 PART_BYTES = 16
 KEY_BYTES = PART_BYTES * (1 + GROUP_SIZE)
+
+T = TypeVar("T")
 
 
 class LockedTotal(NamedTuple):
@@ -43,7 +46,7 @@ class KeeperSession:
     def __init__(self, keyring: Keyring, context: SumContext, challenge: int) -> None:
         self._keyring, self._context, self._challenge = keyring, context, Challenge(context.shape, challenge)
         self._farms: dict[str, tuple[bytes, GridConnection] | None] = {}  # None if its seed does not open
-        self._total: tuple[tuple[list[str], int], LockedTotal] | None = None
+        self._total: tuple[tuple[list[str], int, bytes], LockedTotal] | None = None
 
     def sketches(
         self, cards: Sequence[SignedMaskKey], connections: Sequence[GridConnection], seeds: bytes
@@ -62,29 +65,52 @@ class KeeperSession:
             self._farms.setdefault(card.site_id, (seed, connection) if seed else None)
         return words.tobytes()
 
-    def total(self, left_out: Collection[str], count: int, member: int) -> LockedTotal:
+    def total(self, left_out: Collection[str], count: int, member: int, sections: bytes = b"") -> LockedTotal:
         """Its share of the sum of the `count` farms that are not left out, with its group's noise.
 
         `member` is its place in its group. A false one gains the owner nothing, since it answers only once.
+        `sections` has a number for each of those farms, in the order of their names, or none if all are in
+        section 0. Each section gets its own total and noise, so each must have MIN_SUM farms, or none.
         """
-        site_ids, context = sorted(self._farms.keys() - set(left_out)), self._context
+        site_ids = sorted(self._farms.keys() - set(left_out))
         if self._total:
-            if self._total[0] != (site_ids, member):
+            if self._total[0] != (site_ids, member, sections):
                 raise Refusal("this sum has been totalled for another set of farms")
             return self._total[1]
         farms = [farm for site_id in site_ids if (farm := self._farms[site_id])]
         if not MIN_SUM <= len(farms) == len(site_ids) == count:
             found = f"it can open {len(farms)} of the {count} farms to be totalled"
             raise Refusal(f"{found}, but must open all, and at least {MIN_SUM}")
-        seeds, connections = zip(*farms, strict=True)
-        # Only the group's members know its seeds, and all three agree on them.
-        secret = hashlib.sha256(b"lowmere noise" + context.digest + b"".join(seeds)).digest()
-        total = group_noise(secret, context.shape.values, context.noise_kw) % P
-        for seed, steps in zip(seeds, lows_and_steps(connections)[1], strict=True):
-            add_levels(total, stream(seed, context.digest, context.shape.table_words), context.kinds, steps)
+        if sections and (len(sections) != count or min(Counter(sections).values()) < MIN_SUM):
+            raise Refusal(f"each farm must have a section, and each section at least {MIN_SUM} farms")
+        total = np.concatenate([self._total_of(each) for each in by_section(farms, sections)])
+        secret = self._secret(farms, sections)
         parts = [hmac.digest(secret, bytes([each]), "sha256")[:PART_BYTES] for each in range(GROUP_SIZE)]
         lock, pad = lock_and_pad(parts, len(total))
         parts[member] = bytes(PART_BYTES)
         locked = LockedTotal(((total + pad) % P).astype(WORD).tobytes(), lock + b"".join(parts))
-        self._total = (site_ids, member), locked
-        return self._total[1]
+        self._total = (site_ids, member, sections), locked
+        return locked
+
+    def _total_of(self, farms: Sequence[tuple[bytes, GridConnection]]) -> Integers:
+        context = self._context
+        if not farms:
+            return np.zeros(context.shape.values, np.int64)
+        seeds, connections = zip(*farms, strict=True)
+        total = group_noise(self._secret(farms), context.shape.values, context.noise_kw) % P
+        for seed, steps in zip(seeds, lows_and_steps(connections)[1], strict=True):
+            add_levels(total, stream(seed, context.digest, context.shape.table_words), context.kinds, steps)
+        return total
+
+    def _secret(self, farms: Sequence[tuple[bytes, GridConnection]], sections: bytes = b"") -> bytes:
+        """Only the group's members know its seeds, and all three agree on them."""
+        seeds = b"".join(seed for seed, _ in farms)
+        return hashlib.sha256(b"lowmere noise" + self._context.digest + seeds + sections).digest()
+
+
+def by_section(farms: Sequence[T], sections: bytes) -> list[list[T]]:
+    """The farms of each section from 0 to the highest. With no `sections`, all are in the first."""
+    grouped: list[list[T]] = [[] for _ in range(max(sections, default=0) + 1)]
+    for farm, section in zip(farms, sections or bytes(len(farms)), strict=True):
+        grouped[section].append(farm)
+    return grouped

@@ -100,7 +100,8 @@ class FarmLiveSum:
                 for number, wrapped in message.seeds:
                     self._kept[message.epoch][0].take_seed(number, wrapped)
             case TickEntry() if message.epoch in self._kept:
-                return TickAnswer(message.entry.tick, self._kept[message.epoch][0].answer(message.entry))
+                total, *others = self._kept[message.epoch][0].answer(message.entry)
+                return TickAnswer(message.entry.tick, total, tuple(others))
         return None
 
     def repeat(self, uptime_s: float) -> Report | None:

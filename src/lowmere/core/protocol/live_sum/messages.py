@@ -16,13 +16,14 @@ from msgspec import Meta, Struct
 
 from lowmere.core.protocol.codec import Message, Number
 from lowmere.core.secagg.field import P
-from lowmere.core.secagg.live.shares import Claim, Entry, Nonce, Range, SharedPads, Terms, Tick
+from lowmere.core.secagg.live.shares import MAX_SECTIONS, Claim, Entry, Nonce, Range, SharedPads, Terms, Tick
 from lowmere.core.secagg.live.values import BEYOND_STEPS, TOP_LEVEL
 
 MAX_EPOCHS = 3  # that a farm holds at once: the one in use, the next, and one that has just replaced that
 STOCKS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 
 StockName = Annotated[int, Meta(ge=0, lt=2**32)]
+Word = Annotated[int, Meta(ge=0, lt=P)]
 Cipher = Annotated[int, Meta(ge=0, le=TOP_LEVEL)]
 
 
@@ -99,7 +100,13 @@ class TickAnswer(Message, frozen=True, tag="A"):
     """A keeper's answer to `TickEntry`: its share, with its group's noise."""
 
     tick: Tick
-    total: Annotated[int, Meta(ge=0, lt=P)]
+    total: Word  # of section 0, the farms that are on no branch
+    branches: Annotated[tuple[Word, ...], Meta(max_length=MAX_SECTIONS)] = ()  # of the other sections
+
+    @property
+    def totals(self) -> tuple[int, ...]:
+        """By section, up to the highest that the entry has."""
+        return self.total, *self.branches
 
 
 LiveToFarm = Deal | StockQuery | PassedSeeds | Poll | TickEntry

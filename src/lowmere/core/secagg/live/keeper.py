@@ -22,6 +22,7 @@ from lowmere.core.secagg.live.shares import (
 from lowmere.core.secagg.live.values import NOISE_WORDS, is_summable, noise_units
 from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, check_groups
 from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge
+from lowmere.core.secagg.ranges import Integers
 
 _PASSED = b"passed on"
 
@@ -43,6 +44,7 @@ class Keeper:
         self._sketched: set[bytes] = set()  # seals
         self._farm_numbers: dict[str, int] = {}
         self._farms, self._seeds = np.zeros(0, np.int64), np.zeros((0, 16), np.uint8)  # by the stock's number
+        self._sections = np.zeros(0, np.int64)  # likewise
         self._shares, self._answered = PadShares(terms.first_tick, 0), -1
 
     def sketch(self, first: int, challenge: int, claims: Sequence[Claim]) -> tuple[bytes, bytes]:
@@ -79,27 +81,35 @@ class Keeper:
             if seed and seal_of(bound, seed) == claim.seal:
                 self._keep(number, seed)
 
-    def answer(self, entry: Entry) -> int:
-        """Its share of the entry's sum, with its group's noise."""
+    def answer(self, entry: Entry) -> list[int]:
+        """For each section up to the entry's highest, its share of the sum, with its group's noise."""
         if entry.tick <= self._answered:
             raise Refusal(f"`tick` is {entry.tick}, but tick {self._answered} has been answered")
         numbers, ages, ciphers = entry.reports()
-        if not is_summable(fresh := len(ages) - len(entry.ages), len(ages)):
-            raise Refusal(f"{fresh} of {len(ages)} reports are fresh; expected half, and at least {MIN_SUM}")
-        total = self._shares.total(numbers, entry.tick - ages, ciphers)
+        _require_fresh(ages)
+        if numbers[-1] >= len(self._claims):
+            raise Refusal("a report uses a pad of which this holder has no share")
+        sections, asked = self._sections[numbers], msgspec.msgpack.encode(entry)
+        totals = [0] * (sections.max() + 1)
+        for section in np.flatnonzero(np.bincount(sections)):
+            rows = sections == section
+            _require_fresh(ages[rows])
+            total = self._shares.total(numbers[rows], entry.tick - ages[rows], ciphers[rows])
+            # Only the group knows its seeds. Any change to the entry changes the noise, so it never cancels.
+            secret = hashlib.sha256(self.digest + self._seeds[numbers[rows]].tobytes() + asked)
+            words = stream(secret.digest(), b"noise", NOISE_WORDS).astype(np.int64)
+            totals[section] = int(total + noise_units(words, float(self.terms.noise_kw))) % P
         if np.bincount(self._farms[numbers]).max() > 1:
             raise Refusal("the entry counts a farm twice")
         self._answered = entry.tick
-        # Only the group knows its seeds. Any change to the entry changes the noise, so it never cancels.
-        secret = hashlib.sha256(self.digest + self._seeds[numbers].tobytes() + msgspec.msgpack.encode(entry))
-        words = stream(secret.digest(), b"noise", NOISE_WORDS).astype(np.int64)
-        return int(total + noise_units(words, float(self.terms.noise_kw))) % P
+        return totals
 
     def _add(self, claims: Sequence[Claim]) -> None:
         known = self._farm_numbers
         farms = np.array([known.setdefault(claim.card.site_id, len(known)) for claim in claims], np.int64)
         self._claims += claims
         self._farms = np.concatenate([self._farms, farms])
+        self._sections = np.append(self._sections, [claim.section for claim in claims])
         self._seeds = np.pad(self._seeds, ((0, len(claims)), (0, 0)))
         self._shares.reserve(len(self._claims))
 
@@ -108,3 +118,8 @@ class Keeper:
         self._seeds[number] = np.frombuffer(seed, np.uint8)
         self._shares.put(number, share, self._claims[number].range)
         return share
+
+
+def _require_fresh(ages: Integers) -> None:
+    if not is_summable(fresh := np.count_nonzero(ages == 0), len(ages)):
+        raise Refusal(f"{fresh} of {len(ages)} reports are fresh; expected half, and at least {MIN_SUM}")

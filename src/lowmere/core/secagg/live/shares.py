@@ -27,6 +27,7 @@ EPOCH_TICKS = 384  # an hour, and four minutes in which to deal the next
 SHAPE = Shape(EPOCH_TICKS, 2, BITS)
 SEAL_BYTES = 32
 NONCE_BYTES = 16
+MAX_SECTIONS = 256
 STOCKS_PER_FARM = 6  # in one epoch; it needs another after each restart
 _CARRIED = TOP_LEVEL + 1  # the bit that marks a carried report's cipher in an entry
 
@@ -94,6 +95,7 @@ class Claim(NamedTuple):
     range: Range
     seal: bytes
     seed: bytes  # wrapped
+    section: Annotated[int, Meta(ge=0, lt=MAX_SECTIONS)] = 0  # Each has its own total.
 
 
 class Entry(Struct, frozen=True, array_like=True):
