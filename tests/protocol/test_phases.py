@@ -2,7 +2,7 @@
 
 import pytest
 
-from lowmere.core.protocol.owner.round import Phase
+from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.records import Attempted, Decided, Opened, Proposed, Sealed, Summed, Verified
 from tests.protocol.world import World
 

@@ -22,7 +22,9 @@ from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
-from lowmere.core.protocol.owner.round import Phase, RoundMachine
+from lowmere.core.protocol.owner.attempts import Attempts
+from lowmere.core.protocol.owner.phases import Phase
+from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.signal import SignalReceiver
@@ -181,9 +183,9 @@ def a_farm_draws_a_level_too_low(levels, *arguments):
     return (levels(*arguments) - 1).clip(0)
 
 
-@around(RoundMachine, "_finish_check", "FEW_CHECKS: too many")
+@around(Attempts, "_finish_check", "FEW_CHECKS: too many")
 def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
-    machine._abandon_session()
+    machine._try_again([], [])
     return Attempted(log.opened.round, log.attempts + 1, tuple(map(tuple, attempt.groups)))
 
 
@@ -227,15 +229,15 @@ def a_farm_does_not_save_its_checks(evaluate, *arguments):
     return Reaction(reply=evaluate(*arguments).reply)
 
 
-@around(RoundMachine, "stored", "RECOVERY:")
-def attempts_run_out_for_good(stored, machine, now, entry):
+@around(Attempts, "stored", "RECOVERY:")
+def attempts_run_out_for_good(stored, machine, now, log, entry):
     attempts = machine._attempts_here
-    stored(machine, now, entry)
+    stored(machine, now, log, entry)
     if isinstance(entry, Opened):
         machine._attempts_here = attempts
 
 
-@around(RoundMachine, "_take_answer", "NO_CRASH:")
+@around(Attempts, "take_answer", "NO_CRASH:")
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
     assert machine.session or isinstance(answer, Sketch | MaskTotal)
     return take(machine, site_id, answer)

@@ -96,7 +96,7 @@ BUGS = {
     ),
     "no de-duplication": Bug(
         "farms",
-        "core/protocol/owner/round.py",
+        "core/protocol/owner/uploads.py",
         "if site_id in log.contributions:",
         "site_id += '+' * (site_id in log.contributions or site_id in self._unstored)",
         {Invariant.COUNTED_ONCE},
@@ -255,7 +255,7 @@ BUGS = {
     ),
     "a seventh check": Bug(
         "none",
-        "core/protocol/owner/round.py",
+        "core/protocol/owner/attempts.py",
         "return Attempted(",
         "log.attempts += 6",
         {Invariant.FEW_CHECKS},

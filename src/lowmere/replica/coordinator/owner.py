@@ -28,7 +28,8 @@ from lowmere.core.protocol.messages import (
     Welcome,
 )
 from lowmere.core.protocol.meter_messages import Compare
-from lowmere.core.protocol.owner.round import Phase, RoundMachine
+from lowmere.core.protocol.owner.phases import Phase
+from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.core.protocol.replica_list import Credentials

@@ -13,7 +13,8 @@ from typing import Literal
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.owner.round import Phase, RoundMachine
+from lowmere.core.protocol.owner.phases import Phase
+from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record

@@ -1,0 +1,228 @@
+"""The second half of a round: attempts at the secure sum, until one opens or the round must be refused."""
+
+import math
+from typing import NamedTuple
+
+from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.protocol.messages import (
+    SUM_FORMAT,
+    Check,
+    MaskedShare,
+    MaskTotal,
+    Query,
+    Reason,
+    Sketch,
+    Unmask,
+)
+from lowmere.core.protocol.owner.keeper_committee import KeeperCommittee
+from lowmere.core.protocol.owner.outbox import Outbox, Timer
+from lowmere.core.protocol.owner.participants import Participants
+from lowmere.core.protocol.owner.phases import (
+    AttemptFailed,
+    Phase,
+    Progress,
+)
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.owner.secagg_session import SecAggSession
+from lowmere.core.protocol.records import (
+    Attempted,
+    Decided,
+    Entry,
+    Opened,
+    RoundLog,
+    Summed,
+    Verified,
+)
+from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest
+from lowmere.core.secagg.keepers import MIN_SUM
+
+MAX_ATTEMPTS = 3  # by one owner in one round
+KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
+MAX_DISPUTED = 2  # farms that may be left out with nobody to blame, before other keepers are chosen
+
+
+class CheckEnded(NamedTuple):
+    """Why there is no sum; or the farms that were summed, and their sum."""
+
+    cause: str
+    checked: tuple[str, ...] = ()
+    summed_kw: Floats | None = None
+
+
+Step = Attempted | Summed | Verified | CheckEnded | None
+
+
+class Attempts:
+    """Runs the phases from CHOOSING_KEEPERS to UNMASKING."""
+
+    def __init__(
+        self,
+        config: RoundConfig,
+        participants: Participants,
+        progress: Progress,
+        outbox: Outbox,
+        timer: Timer,
+    ) -> None:
+        self.config, self.participants = config, participants
+        self.session: SecAggSession | None = None  # from SUMMING to UNMASKING
+        self._progress, self._outbox, self._reached = progress, outbox, timer.reached
+        self._committee = KeeperCommittee(config.feeder.feeder_id)
+        self._attempts_here = 0
+        self._log: RoundLog | None = None  # of the session's round
+
+    def joined(self, site_id: str) -> None:
+        """Ask a farm that has connected for all that is still wanted of it."""
+        if not (session := self.session):
+            return
+        if not session.closed and not session.has_draw_of(site_id):
+            session.missing.add(site_id)
+            self._outbox.send([site_id], session.check)
+        for question in session.questions(site_id):
+            self._outbox.send([site_id], question)
+
+    def take_answer(self, site_id: str, answer: MaskedShare | Sketch | MaskTotal) -> Reason | None:
+        """Take a farm's or a keeper's answer. Returns the reason if it is rejected."""
+        session = self.session
+        if not session or (answer.round, answer.attempt) != (session.check.round, session.check.attempt):
+            # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
+            return "stale" if isinstance(answer, MaskedShare) else None
+        if isinstance(answer, MaskedShare):
+            card, listed = self.participants.present[site_id], self.config.connections[site_id]
+            return session.add_draw(card, listed, self._least_import_kw(site_id), answer)
+        if isinstance(answer, Sketch):
+            return session.add_sketch(site_id, answer)
+        return session.add_masks(site_id, answer)
+
+    def _least_import_kw(self, site_id: str) -> float:
+        """The import that a farm's draw must have room for: this round's listing, or its peak if lower."""
+        assert self._log
+        listed = self.config.connections[site_id].on_feeder(self._log.opened.outlook.nominal_cap_kw)
+        update = self._log.contributions.get(site_id)
+        peak_kw = float(unpack(update.peaks).max()) if update and update.peaks else math.inf
+        return min(listed.import_kw, peak_kw)
+
+    def advance(self, now: float, log: RoundLog, last_call_s: float) -> Step:
+        """The next step, if it is due. Until `last_call_s` it waits for enough farms to check with."""
+        if not (session := self.session):
+            return self._start_check(now, log, last_call_s)
+        steps = {Phase.SUMMING: self._close_check, Phase.VERIFYING: self._verify}
+        step = steps.get(self._progress.phase, self._finish_check)(now, log, session)
+        return step if step or self.session else self._start_check(now, log, last_call_s)
+
+    def stored(self, now: float, log: RoundLog, entry: Entry) -> None:
+        """Send what depends on an entry that is now stored."""
+        everyone, session = self.participants.present, self.session
+        match entry:
+            case Opened():
+                self._attempts_here = 0
+                for site_ids, exchange in self._committee.begin(entry, everyone):
+                    self._outbox.send(site_ids, exchange)
+            case Attempted():
+                self.session, self._log = self._new_session(now, log, entry), log
+                self._outbox.send(list(everyone), self.session.check)
+            case Summed() if session:
+                session.challenge()
+                self._ask_keepers(now, session, Query)
+            case Verified() if session:
+                session.left_out = entry.left_out
+                self._ask_keepers(now, session, Unmask)
+            case Decided():
+                self.session = None
+
+    def _start_check(self, now: float, log: RoundLog, last_call_s: float) -> Step:
+        present = self.participants.present.keys()
+        expected = present & self.participants.awaited()
+        if self._is_last_attempt(log):
+            return CheckEnded(f"its keepers did not finish it in {log.attempts} attempts")
+        keepers = self._committee.select(log.opened, expected, self.participants.present)
+        if len(expected) < MIN_SUM or not keepers:
+            absent = self.participants.awaited() - present
+            if not self._reached(now, min(self.participants.wait_until(absent), last_call_s)):
+                return None
+            if len(expected) >= MIN_SUM:
+                return CheckEnded(f"too few of the {len(expected)} farms present can be keepers")
+            return CheckEnded(_too_few(len(expected), "were present"))
+        return Attempted(log.opened.round, log.attempts + 1, keepers)
+
+    def _is_last_attempt(self, log: RoundLog) -> bool:
+        return self._attempts_here >= MAX_ATTEMPTS or log.attempts >= MAX_CHECKS
+
+    def _close_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
+        """Stop taking masked draws, once all are in or their time is up."""
+        if not self._reached(now, min(session.ends_s, self.participants.wait_until(session.missing))):
+            return None
+        session.closed = True
+        self.participants.give_up_on(session.missing)
+        if len(session.sites) < MIN_SUM:
+            return CheckEnded(_too_few(len(session.sites), "answered"))
+        return Summed(log.opened.round, session.check.attempt, session.sites)
+
+    def _verify(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
+        """Judge the proofs. Two keepers of a group can pass a farm, but it takes all three to name one."""
+        verdict = session.verdict()
+        if (not verdict or verdict.left_out) and self._awaits_keepers(now, session, is_stuck=not verdict):
+            return None
+        if not verdict:
+            return self._try_again(session.silent(), [])
+        too_few = len(session.sites) - len(verdict.left_out) < MIN_SUM
+        silent, divided = session.silent(), [session.groups[group] for group in sorted(verdict.divided)]
+        could_help = (silent or divided) and not self._is_last_attempt(log)
+        if len(verdict.disputed) > (0 if too_few else MAX_DISPUTED) and could_help:
+            return self._try_again(silent, divided)
+        if verdict.disputed:  # The next round's keepers can then name these farms, or take them in.
+            self._committee.pass_over(
+                [], [silent, *(each for each in divided if verdict.disputed & set(each))]
+            )
+        left_out = tuple(sorted(verdict.left_out))
+        return Verified(log.opened.round, session.check.attempt, left_out, verdict.named)
+
+    def _finish_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
+        """Unmask the sum once every group of keepers agrees on its total, and decide the round with it."""
+        if len(session.passed) < MIN_SUM:
+            return CheckEnded(_too_few(len(session.passed), "proved their values"))
+        if not (undecided := session.undecided()):
+            return CheckEnded("", session.passed, session.reveal())
+        silent = [keeper for group in undecided for keeper in group if keeper in session.silent()]
+        if silent and not self._reached(now, session.ends_s):
+            return None
+        return self._try_again(silent, list(filter(session.is_divided, undecided)))
+
+    def _awaits_keepers(self, now: float, session: SecAggSession, is_stuck: bool) -> bool:
+        """Whether to wait on. A disconnected keeper is waited for only if there is no sum without it."""
+        silent = set(session.silent())
+        awaited = silent if is_stuck else silent & self.participants.present.keys()
+        return bool(awaited) and not self._reached(now, session.ends_s)
+
+    def _try_again(self, silent: list[str], divided: list[list[str]]) -> Step:
+        self._committee.pass_over(silent, divided)
+        self.session = None
+        self._progress.move(AttemptFailed)
+        return None
+
+    def _new_session(self, now: float, log: RoundLog, entry: Attempted) -> SecAggSession:
+        assert log.proposal
+        self._attempts_here += 1
+        self.participants.restart_wait(now)
+        check = Check(
+            entry.round,
+            entry.attempt,
+            log.opened.base_version,
+            log.proposal.candidates,
+            self._committee.cards,
+            self.config.noise_kw,
+            outlook_digest(log.opened.outlook),
+            SUM_FORMAT,
+        )
+        ends_s = now + self.config.settings.timings.check_window_s
+        return SecAggSession(self.config.feeder.feeder_id, check, self.participants.awaited(), ends_s)
+
+    def _ask_keepers(self, now: float, session: SecAggSession, kind: type[Query | Unmask]) -> None:
+        session.ends_s = now + self.config.settings.timings.grace_s + KEEPER_S_PER_FARM * len(session.sites)
+        for keeper in (keeper for group in session.groups for keeper in group):
+            for question in session.questions(keeper):
+                if type(question) is kind:
+                    self._outbox.send([keeper], question)
+
+
+def _too_few(farms: int, did: str) -> str:
+    return f"it needs {MIN_SUM} farms, and {farms} {did}"
