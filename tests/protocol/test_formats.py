@@ -17,6 +17,7 @@ from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
+from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import FromFarm, Hello, SignedOutcome, SignedReplicaList, ToFarm
 from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.core.protocol.outcome import Outcome
@@ -57,7 +58,7 @@ KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, 
 KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
 KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
 KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
-KINDS |= by_name(OpenAdrLink, Turn)
+KINDS |= by_name(Absences, OpenAdrLink, Turn)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
     Timings: Timings(4.0, 5.0, 1.0, 2.0, 0.5),

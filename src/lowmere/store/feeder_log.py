@@ -63,7 +63,6 @@ class FeederLog:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision = 0
-        self._absences_key = self._keys.tip.replace("/tip/", "/absences/", 1)
         self._same_list: list[RevisionIs] = []
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
@@ -91,14 +90,14 @@ class FeederLog:
 
     async def absences(self) -> Absences:
         """When the last owner's live sums lacked each farm."""
-        (items,) = await self.read(Get(self._absences_key))
+        (items,) = await self.read(Get(self._keys.absences))
         with contextlib.suppress(Malformed):
             return value_of(items, Absences, Absences())
         return Absences()
 
     async def put_absences(self, encoded: bytes) -> None:
         """Store them for the next owner, unless that has already taken over."""
-        ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._absences_key, encoded)]
+        ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._keys.absences, encoded)]
         await persist(partial(self._client.txn, ours, put, ()))
 
     async def keep_to_list(self, own: Credentials) -> None:
