@@ -304,7 +304,7 @@ def test_partial_sums_from_separate_aggregators_add_up_to_the_whole():
     for seat, *_ in terms.groups:
         keeper = Keeper(feeder.by_id[seat.card.site_id].keyring, terms, seat)
         keeper.sketch(0, 7, whole.claims(seat.card.site_id))
-        parts.append(keeper.answer(entry(slice(12))))
+        parts += keeper.answer(entry(slice(12)))
     assert opened(parts) == 50 * levels.sum()
 
 
