@@ -75,7 +75,7 @@ function showSafety({ feeder, latest, caps }) {
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
-    draw !== `${words}.` && h("p", draw.startsWith(words) ? sentence(draw.slice(words.length + 1)) : draw),
+    ![`${words}.`, `${words} now.`].includes(draw) && h("p", draw.startsWith(words) ? sentence(draw.slice(words.length + 1)) : draw),
     last && h("p", checkInWords(feeder)),
     last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
     last &&

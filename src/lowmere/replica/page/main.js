@@ -6,7 +6,7 @@ import { offerCaps, showCaps } from "./caps.js";
 import { showChanges, showCluster, showFeeders } from "./cluster.js";
 import { byId, h, show } from "./dom.js";
 import { showFeeder } from "./feeder.js";
-import { dayAndClock, duration, sentence, useZone, zone } from "./format.js";
+import { count, dayAndClock, duration, sentence, useZone, zone } from "./format.js";
 import { showLearning } from "./learning.js";
 import { aged, showLive } from "./live.js";
 import { moveOn, notePages, otherPages } from "./moving.js";
@@ -98,6 +98,7 @@ function showFreshness() {
     "masthead",
     health && h("span", `${dayAndClock(health.now_s)} ${zone}`),
     h(warning ? "span.state.bad" : "span.state.good", state, health && ` · ${health.answered_by}`),
+    !warning && health.alarms.length > 0 && h("b.state.bad", count(health.alarms.length, "alarm")),
     who && h("span.unknown.roomy", who),
   );
 }
