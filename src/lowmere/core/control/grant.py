@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 import numba
 
+from lowmere.core.live.interface import NO_LEASE
 from lowmere.core.secagg.live.values import TICK_S
 
 LIFE_S = 25.0  # from a signal's issue; with 3 s between samples, a battery is on its allowance within 30 s
@@ -56,6 +57,8 @@ class HeardSignal(NamedTuple):
     response_s: float = 0.0
     pause_s: float = 0.0
     releases_awards: bool = True
+    export_cut: float = NO_LEASE
+    export_increment: float = 0.0
 
     def is_fresh(self, uptime_s: float) -> bool:
         """Whether it has yet to lapse."""

@@ -29,6 +29,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
+from lowmere.core.control.export import excess_kw, leave_kw, solar_limit_kw
 from lowmere.core.control.grant import renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
@@ -69,6 +70,8 @@ class Bounds(NamedTuple):
     share_kw: float = math.inf  # finite only in fallback
     import_kw: float = math.inf  # the connection, which bounds every sample and not just the mean
     backup_kwh: float = 0.0
+    export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
+    export_kw: float = 0.0  # the connection that way
 
 
 class StepInputs(NamedTuple):
@@ -92,21 +95,28 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
     (now_s, uptime_s), (grid_kw, solar_kw, battery_kw, stored_kwh) = clocks, figures
     verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
     was_kw, state.setpoint_kw = state.setpoint_kw, 0.0
+    was_limit_kw, state.solar_limit_kw = state.solar_limit_kw, inputs.bounds.export_share_kw
     if verdict <= HUGE_IMPORT:
         demand_kw = grid_kw - battery_kw + solar_kw
         if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
         renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
-        state.setpoint_kw = throttle * step(state, sample, inputs) + 0.0  # never -0.0
+        exported_kw, least_kw = np.inf, -np.inf
+        if inputs.bounds.export_share_kw < np.inf:
+            exported_kw = leave_kw(state, uptime_s, -grid_kw, inputs.bounds, signal)
+            least_kw = excess_kw(sample, was_limit_kw, exported_kw, inputs.battery.kw)
+        state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
+        state.solar_limit_kw = solar_limit_kw(sample, state.setpoint_kw, exported_kw)
     return verdict
 
 
 @numba.njit(cache=True)
-def step(state, sample, inputs):  # type: ignore[no-untyped-def]
+def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-def]
     """The battery's kW until the next sample; positive is charging.
 
-    `state` is a `STATE` record that holds the grant, and is updated.
+    `state` is a `STATE` record that holds the grant, and is updated. Whatever its plan, it wants to store
+    `least_kw`, which would otherwise be curtailed.
     """
     targets, bounds, battery = inputs
     track(state, sample, _saving_per_h(sample, targets, battery))
@@ -118,6 +128,9 @@ def step(state, sample, inputs):  # type: ignore[no-untyped-def]
     short_kwh = bounds.backup_kwh - slack_kwh - max(sample.stored_kwh, 0.0)
     if short_kwh > 0:
         wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)
+    if least_kw > 0:
+        filling_kw = (battery.kwh - usable_kwh) / battery.efficiency * 3600 / BACKUP_TAPER_S
+        wanted_kw = max(wanted_kw, min(least_kw, filling_kw))
     return bounded_kw(state, sample, wanted_kw, bounds, battery)
 
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numba
 import numpy as np
 
+from lowmere.core.control.export import EXPORT_FIELDS
 from lowmere.core.control.grant import GRANT_FIELDS
 from lowmere.core.grid.time import INTERVAL_S
 
@@ -37,6 +38,7 @@ STATE = np.dtype(
         ("setpoint_kw", "f8"),  # as last commanded
         ("awarded_in", "f8"),  # the last interval in which a signal released its award
         *GRANT_FIELDS,
+        *EXPORT_FIELDS,
         ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power
         # The site meter validator's:
         ("largest_kw", "f8"),  # of the figures that were believed, fading
@@ -84,6 +86,7 @@ def new_states(count: int) -> Any:
     states = np.zeros(count, STATE)
     states["now_s"] = states["peak_kw"] = states["largest_s"] = states["signal_s"] = -np.inf
     states["awarded_in"], states["lapses_s"] = -1, np.inf
+    states["solar_limit_kw"], states["export_signal_s"] = np.inf, -np.inf
     states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1

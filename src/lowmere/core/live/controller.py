@@ -14,7 +14,7 @@ import numpy as np
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools, pack
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
@@ -55,6 +55,7 @@ class FeederController:
         self.responses = ResponseTimes()
         self.site_ids: tuple[str, ...] = ()  # the installed sites, in the order of every array by farm
         self.recipients: Bools = np.zeros(0, bool)  # Only these farms may be sent the last decision.
+        self.branch: Branch | None = None  # if it steers only that part of its feeder
         self._feeder: Feeder | None = None
         self._merge_state = b""
         self._cap_kw = self._sold_kw = self._allowance_kw = [0.0] * DAY  # by slot
@@ -81,7 +82,7 @@ class FeederController:
             else:
                 self._merge_state = each.merge_state
         if news and (feeder := self._feeder) and was != (feeder, self._merge_state):
-            bounds, sold_kw, allowance_kw = live_limits(feeder, self._merge_state)
+            bounds, sold_kw, allowance_kw = live_limits(feeder, self._merge_state, self.branch)
             if tuple(bounds.site_ids) != self.site_ids or (bounds.battery_kw != self._battery_kw).any():
                 self.site_ids, self._battery_kw = tuple(bounds.site_ids), bounds.battery_kw
                 self._ledger = self._sum = None
@@ -147,8 +148,12 @@ class FeederController:
 
     @property
     def is_metered(self) -> bool:
-        """Whether the feeder has enough meters to be steered by them."""
-        return bool(self._feeder and self._feeder.metered) and len(self._meters.enrolled) >= METERS_NEEDED
+        """Whether the feeder has enough meters to be steered by them. Branches need the sum of draws."""
+        feeder = self._feeder
+        return (
+            bool(feeder and feeder.metered and not feeder.branches)
+            and len(self._meters.enrolled) >= METERS_NEEDED
+        )
 
     @property
     def quantity(self) -> Quantity:
@@ -319,7 +324,7 @@ class FeederController:
         if not (self._feeder and self._feeder.metered and self._meters.enrolled):
             return ()
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
-        found = [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
+        found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         # It answers each sum, so without sums its silence shows nothing.
         if self._sum and self._sum.taken_s - max(self._excess[0], self._began_s) >= NO_SUM_AFTER_S:
             found.append(Alarm(AlarmKind.METER_FAULT, "the feeder's only meter has no reading"))

@@ -11,6 +11,8 @@ from lowmere.alarms import Alarm
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
 
+NO_LEASE = -1.0  # as an `export_cut`: the signal says nothing of export
+
 
 class CapsInForce(NamedTuple):
     """The feeder, prices and caps that hold from now on."""
@@ -46,3 +48,5 @@ class Decision(NamedTuple):
     response_s: float  # after which the owner takes an increment to show in readings
     pause_s: float  # for which a farm that loses the signal must not climb to its fallback allowance
     releases_awards: bool  # If not, grants can only keep farms under their fallback allowances.
+    export_cut: float = NO_LEASE  # the part of its measured export that a farm must give up
+    export_increment: float = 0.0  # the part of its export connection that it may add

@@ -39,6 +39,7 @@ class MeterReading(NamedTuple):
     disputed_kw: float  # of that: what a meter that is known to read lower does not show
     meters: int  # how many
     frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
+    lowest_kw: float  # the one that shows the most export
 
 
 class FeederMeters:
@@ -112,7 +113,13 @@ class FeederMeters:
         if times_s:
             kw = max(figures_kw)
             self.reading = MeterReading(
-                min(times_s), max(times_s), kw, max(kw - lower_kw, 0.0), len(times_s), frozen_kw
+                min(times_s),
+                max(times_s),
+                kw,
+                max(kw - lower_kw, 0.0),
+                len(times_s),
+                frozen_kw,
+                min(figures_kw),
             )
         return self.reading
 

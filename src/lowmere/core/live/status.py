@@ -17,6 +17,16 @@ LIVE_RESERVE_WORDS = {
 }
 
 
+class ConstraintStatus(Struct, frozen=True):
+    """A branch's cap or the export cap, at this moment."""
+
+    kind: Literal["branch", "export"]
+    branch_id: str
+    cap_kw: float
+    kw: float | None = None  # the branch's draw, or the export; None with no fresh reading
+    binds: bool = False  # It has no room left, so it is what holds farms back.
+
+
 class LiveStatus(Struct, frozen=True):
     """The feeder at this moment. Fields with defaults are not in the records of earlier releases."""
 
@@ -41,3 +51,4 @@ class LiveStatus(Struct, frozen=True):
     reserves_kw: dict[str, float] = {}  # by name; none with two meters
     allowance_kw: float = 0.0  # the most that all batteries may charge in this interval with no grant
     absent_farms: int = 0  # from the live sum of draws
+    constraints: tuple[ConstraintStatus, ...] = ()  # besides the feeder's own cap

@@ -14,7 +14,7 @@ from msgspec.structs import astuple, replace
 
 from lowmere.core.control.grant import LIFE_S as LIFE_S
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
-from lowmere.core.live.interface import Decision
+from lowmere.core.live.interface import NO_LEASE, Decision
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.replica_list import is_signed
@@ -30,6 +30,7 @@ _PURPOSE = b"lowmere signal"
 
 def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
     """The unsigned signal for a decision that the owner made at this uptime. Rounding only lowers grants."""
+    export = math.ceil(decision.export_cut * WHOLE), math.floor(decision.export_increment * WHOLE)
     return Signal(
         fence,
         issued=math.floor(uptime_s * STEPS_PER_S),
@@ -40,6 +41,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         response_s=math.floor(decision.response_s),
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
+        export=None if decision.export_cut == NO_LEASE else export,
     )
 
 
@@ -137,4 +139,5 @@ class SignalReceiver:
             float(signal.response_s),
             float(signal.pause_s),
             signal.releases_awards,
+            *(part / WHOLE for part in signal.export or ()),
         )

@@ -28,4 +28,5 @@ class Signal(Message, frozen=True, tag="S"):
     response_s: Seconds
     pause_s: Seconds
     releases_awards: bool
+    export: tuple[Part, Part] | None = None  # its cut and increment, if it gives a lease
     signature: bytes = b""

@@ -28,8 +28,24 @@ from lowmere.lab.plant.feeder_load import STEP_S, STEPS
 from lowmere.lab.plant.feeder_meter import extra_delay_s
 
 # In kW, kWh and flags. IN and OUT are the battery's mean power each way, as far as the interval has run.
+# CURTAILED is the solar that is thrown away now, and SPILT its mean likewise.
 # From _COMMANDS on are the last few setpoints, newest first. The battery obeys the one _LAG steps old.
-DEMAND, SOLAR, STORED, POWER, KWH, EFFICIENCY, IN, OUT, IS_BELIEVED, _LAG, _COMMANDS = range(11)
+(
+    DEMAND,
+    SOLAR,
+    STORED,
+    POWER,
+    KWH,
+    EFFICIENCY,
+    IN,
+    OUT,
+    IS_BELIEVED,
+    CURTAILED,
+    SPILT,
+    _LIMIT,
+    _LAG,
+    _COMMANDS,
+) = range(14)
 # Then the load that its history thinks the meter may be hiding, and the parts of the plan.
 _HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
@@ -58,7 +74,7 @@ class SimulatedSite:
     ) -> None:
         self.battery, self._first_interval, self._lag = battery, first_interval, lag_s // STEP_S
         self._demand_kw, self._solar_kw = demand_kw, solar_kw
-        self._stored_kwh = battery.kwh / 2
+        self._stored_kwh, self._solar_limit_kw = battery.kwh / 2, math.inf
         self._columns_metered = HISTORY
         self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
@@ -103,17 +119,18 @@ class SimulatedSite:
         command = decide(DeviceSample(*_figures(self.row, now_s)))
         machine.battery.response.commanded(now_s, command.setpoint_kw, 2 * STEP_S)
         _obey(self.row, command.setpoint_kw, command.is_tracked)
+        _curtail(self.row, math.inf if command.solar_limit_kw is None else command.solar_limit_kw)
         self.note_version(machine, Clocks(now_s, now_s))
 
     def end(self, machine: FarmMachine, interval: int, row: Floats) -> Dispatch:
         """What the battery did in the interval that left `row`. Its means are filed, if it was believed."""
-        self.row = row
-        demand_kw, solar_kw, stored_kwh, _, _, _, in_kw, out_kw, is_believed = row[:_LAG].tolist()
+        self.row, self._solar_limit_kw = row, float(row[_LIMIT])
+        demand_kw, solar_kw, stored_kwh, _, _, _, in_kw, out_kw, is_believed = row[:CURTAILED].tolist()
         if not is_believed:
             demand_kw = solar_kw = math.nan
         machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh))
         self.resume(interval + 1, stored_kwh)
-        self._hour.append(Dispatch(in_kw - out_kw, *self._running, cycled_kw=min(in_kw, out_kw)))
+        self._hour.append(Dispatch(in_kw - out_kw, *self._running, min(in_kw, out_kw), float(row[SPILT])))
         return self._hour[-1]
 
     def take_hour(self) -> tuple[Dispatch, ...]:
@@ -125,7 +142,9 @@ class SimulatedSite:
         """Make the row of an interval with this reading."""
         hardware = self.row[POWER], self.battery.kwh, self.battery.efficiency
         commands = self._lag, *self.row[_COMMANDS:_HIDDEN].tolist()
-        self.row = np.array([*reading[:3], *hardware, 0, 0, 0, *commands, *plan], float)
+        self.row = np.array([*reading[:3], *hardware, 0, 0, 0, 0, 0, math.inf, *commands, *plan], float)
+        if self._solar_limit_kw < reading.solar_kw:
+            self.row[CURTAILED] = reading.solar_kw - self._solar_limit_kw
         self._running = None, True
 
     def note_version(self, machine: FarmMachine, moment: Clocks) -> None:
@@ -138,6 +157,7 @@ def warm_up_sites() -> None:
     """Compile a site's `step`, so that forked farms share one copy."""
     row = np.ones(_COLUMNS)
     _obey(row, _figures(row, 0.0)[0], True)
+    _curtail(row, 0.0)
 
 
 # It is not cached: numba would keep an old `turn` inside it after that function's own file had changed.
@@ -145,7 +165,7 @@ def warm_up_sites() -> None:
 def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignore[no-untyped-def]
     """One step of every site, given its controller's state and the `HeardSignal` that it holds.
 
-    It returns the batteries' total kW until the next step, and each farm's report to the live sum: the draw
+    It returns the kW that batteries and curtailment add, and each farm's report to the live sum: the draw
     or the battery's power in its sample. That is NaN if the farm has no link, or no sound reading.
     """
     total_kw, reports_kw = 0.0, np.full(len(rows), np.nan)
@@ -157,10 +177,11 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
             BatteryParams(*to_fixed_tuple(row[_BATTERY_AT:], _BATTERY)),
         )
         figures, ratings = _figures(row, now_s), SiteRatings(*to_fixed_tuple(row[_RATINGS_AT:], _RATINGS))
-        signal = HeardSignal(*heard[:-1], heard[-1] != 0)  # type: ignore[call-arg]
+        signal = HeardSignal(*(heard[:-3] + (heard[-3] != 0,) + heard[-2:]))  # noqa: RUF005
         verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
-        total_kw += row[POWER]
+        _curtail(row, state.solar_limit_kw)
+        total_kw += row[POWER] + row[CURTAILED]
         if is_linked[site] and verdict <= HUGE_IMPORT:
             reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else figures[2]
     return total_kw, reports_kw
@@ -169,8 +190,15 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
 @numba.njit(cache=True)
 def _figures(row, now_s):  # type: ignore[no-untyped-def]
     """What the site's devices report: the meter's, the solar's and the battery's kW, and the stored kWh."""
-    grid_kw = row[DEMAND] - row[SOLAR] + row[POWER] + FLICKER_KW * (int(now_s) // STEP_S % 2)
-    return grid_kw, row[SOLAR], row[POWER], row[STORED]
+    solar_kw = row[SOLAR] - row[CURTAILED]
+    grid_kw = row[DEMAND] - solar_kw + row[POWER] + FLICKER_KW * (int(now_s) // STEP_S % 2)
+    return grid_kw, solar_kw, row[POWER], row[STORED]
+
+
+@numba.njit(cache=True)
+def _curtail(row, limit_kw):  # type: ignore[no-untyped-def]
+    row[_LIMIT], row[CURTAILED] = limit_kw, row[SOLAR] - limit_kw if row[SOLAR] > limit_kw else 0.0
+    row[SPILT] += row[CURTAILED] / STEPS
 
 
 @numba.njit(cache=True)

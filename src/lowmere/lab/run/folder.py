@@ -103,7 +103,7 @@ class RunFolder:
         self._out, self.fleet = path, fleet
         shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
         self.battery_kw = np.full(shape, np.nan)
-        self.cycled_kw = np.zeros(shape)
+        self.cycled_kw, self.curtailed_kw = np.zeros(shape), np.zeros(shape)
         self.fallback = np.zeros(shape, bool)
         self.operations: OperatorActionLog = ()
         self._version = np.zeros(shape, np.int32)
@@ -130,7 +130,13 @@ class RunFolder:
         """File one farm's dispatch for each interval of a round."""
         cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
         columns = zip(*dispatches, strict=True)
-        self.battery_kw[cells], versions, self.fallback[cells], self.cycled_kw[cells] = columns
+        (
+            self.battery_kw[cells],
+            versions,
+            self.fallback[cells],
+            self.cycled_kw[cells],
+            self.curtailed_kw[cells],
+        ) = columns
         self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
 
     def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
@@ -207,6 +213,7 @@ class RunFolder:
                 "version": pa.array(self._version.ravel(), mask=self._version.ravel() == _NO_VERSION),
                 "mode": pa.array(["policy", "fallback"]).take(self.fallback.ravel().astype(np.int8)),
                 "cycled_kw": self.cycled_kw.ravel(),
+                "curtailed_kw": self.curtailed_kw.ravel(),
             }
         )
 

@@ -17,7 +17,7 @@ from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Absence, Pong
@@ -35,11 +35,11 @@ _ROUND_STEPS = INTERVALS_PER_HOUR * STEPS
 
 
 class LiveFeeder:
-    """Joins the real `FeederController` to its farms' compiled steps. Arrays are by installed farm."""
+    """Joins the real `FeederLoop` to its farms' compiled steps. Arrays are by installed farm."""
 
     def __init__(self, feeder: Feeder, faults: Faults, load: FeederLoad, noise_kw: float, seed: int) -> None:
         """`noise_kw` is the live sum's, and `seed` the study's."""
-        self.controller, self._feeder, self._load = FeederController(), feeder, load
+        self.controller, self._feeder, self._load = FeederLoop(), feeder, load
         self.sites = feeder.installed_sites
         self.is_steered = True  # Otherwise it is only measured, and farms keep to their fallback allowances.
         self._meters = SimulatedMeters(feeder, faults, load)
@@ -47,7 +47,8 @@ class LiveFeeder:
         self._sum: PlainSum | None = None
         self._absences = Absences()
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
-        self._receiver = SignalReceiver(feeder.feeder_id, ())  # It rounds and dates a signal for all farms.
+        # Each rounds and dates one of a tick's signals, for all the farms that get it.
+        self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(feeder.section_count)]
         self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
         self.states = new_states(len(self.sites))
         self.states["response_s"] = response_s = STEP_S + battery_lag_s(feeder, faults)
@@ -83,11 +84,12 @@ class LiveFeeder:
         for meter_id, measured_s, kw in readings:
             controller.read(now_s, meter_id, measured_s, kw)
         is_due = self.is_steered and (is_draw or controller.is_due(now_s))
-        if is_due and (decision := controller.tick(now_s, is_linked)):
-            self._receiver.take(now_s, signal_of(decision, 0, now_s))
-            if self._receiver.needs_sync(now_s):
-                self._receiver.synchronised(Pong(now_s, 0, now_s))
-            self._heard[controller.recipients & self._can_hear[step]] = self._receiver.held
+        decisions = controller.decisions(now_s, is_linked) if is_due else ()
+        for receiver, (recipients, decision) in zip(self._receivers, decisions, strict=False):
+            receiver.take(now_s, signal_of(decision, 0, now_s))
+            if receiver.needs_sync(now_s):
+                receiver.synchronised(Pong(now_s, 0, now_s))
+            self._heard[recipients & self._can_hear[step]] = receiver.held
         if is_draw and summed and readings and (allowed := controller.allowed_for(now_s)):
             compare = Compare(*allowed)
             steps = excess_steps(readings[-1][2], compare)

@@ -108,9 +108,22 @@ class BatteryController:
     def inputs(self) -> StepInputs:
         """The last plan, with a full battery as its target if the farmer wants that."""
         if not self.keeps_full:
-            return self._inputs
+            return self._with_export_share(self._inputs)
         full = self._inputs.targets._replace(keep_kwh=math.inf, from_grid_kwh=self._inputs.battery.kwh)
-        return self._inputs._replace(targets=full)
+        return self._with_export_share(self._inputs._replace(targets=full))
+
+    @property
+    def export_share_kw(self) -> float | None:
+        """What it may export with no lease, by its saved outcome, however old; None with no export cap."""
+        outcome, site = self._trust.outcome, self.site
+        share = outcome.limit.export_share if outcome and site.curtails else None
+        return None if share is None else share * site.connection_kw[1]
+
+    def _with_export_share(self, inputs: StepInputs) -> StepInputs:
+        if (share_kw := self.export_share_kw) is None:
+            return inputs
+        bounds = inputs.bounds._replace(export_share_kw=share_kw, export_kw=self.site.connection_kw[1])
+        return inputs._replace(bounds=bounds)
 
     def fresh_signal(self, uptime_s: float) -> HeardSignal | None:
         """The live signal that it holds, unless that has lapsed."""
@@ -121,7 +134,16 @@ class BatteryController:
         return self._believed[1:] if uptime_s <= self._believed[0] + self.sample_life_s else None
 
     def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
-        """The setpoint until the next sample."""
+        """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
+        command = self._command(moment, sample, clock_trouble)
+        if (share_kw := self.export_share_kw) is None:
+            return command
+        limit_kw = float(self.control_state["solar_limit_kw"])
+        if not command.is_tracked or isinstance(sample, SampleWithoutSolar):
+            limit_kw = self.control_state["solar_limit_kw"] = share_kw
+        return command._replace(solar_limit_kw=limit_kw, solar_fallback_kw=share_kw)
+
+    def _command(self, moment: Clocks, sample: DeviceSample, clock_trouble: str) -> BatteryCommand:
         state, silent = self.control_state, f"silent: {sample.trouble}" if sample.trouble else "silent"
         self._believed = -math.inf, 0.0, 0.0
         troubles = {"clock": clock_trouble} if clock_trouble else {}

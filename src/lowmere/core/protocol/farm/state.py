@@ -99,3 +99,4 @@ class Dispatch(NamedTuple):
     version: int | None  # None while it runs no version
     fallback: bool
     cycled_kw: float = 0.0  # the mean power that went both in and out
+    curtailed_kw: float = 0.0  # the mean solar that was thrown away

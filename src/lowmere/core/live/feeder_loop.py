@@ -1,0 +1,170 @@
+"""A feeder's whole live loop: a controller for its own cap, one for each branch, and one for its export.
+
+Each branch is steered like a small feeder, by its own total in the live sum. The owner sends each group of
+farms the tightest of the decisions that bind it, so a farm needs only one grant for its charging.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.arrays import Bools
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.alarms import on_branch
+from lowmere.core.limits.state import load_state
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.export import ExportController
+from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
+from lowmere.core.live.means import MeasuredInterval, breach_alarm
+from lowmere.core.live.status import ConstraintStatus, LiveStatus
+from lowmere.core.secagg.live.values import Quantity, SumReading
+
+BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
+
+
+class FeederLoop(FeederController):
+    """Steers a feeder under all of its constraints. With only its own cap, it adds nothing."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._branches: dict[str, FeederController] = {}  # in the order of their sections
+        self._export: ExportController | None = None
+        self._export_status = ConstraintStatus("export", "", 0.0)
+        self._caps: CapsInForce | None = None
+        self._sections = np.zeros(0, np.int64)
+
+    def follow(self, *news: RoundNews) -> None:
+        """Take what the round machine has to tell, oldest first."""
+        was = self._feeder
+        super().follow(*news)
+        self._caps = next((each for each in reversed(news) if isinstance(each, CapsInForce)), self._caps)
+        if news and self._caps:
+            if was and was.sections != self._caps.feeder.sections:
+                self._sum = None
+            self._follow_branches(self._caps)
+            self._follow_export(self._caps.feeder)
+
+    def _follow_branches(self, caps: CapsInForce) -> None:
+        feeder, were = caps.feeder, self._branches
+        self._branches, self._sections = {}, np.array(feeder.sections if feeder.branches else (), np.int64)
+        self._ranges[Quantity.DRAW] = self._ranges[Quantity.DRAW]._replace(sections=self._sections)
+        for branch in feeder.branches:
+            own = self._branches[branch.branch_id] = were.get(branch.branch_id) or FeederController()
+            own.branch, own.responses = branch, self.responses
+            outlook = caps.outlook.on_branch(branch.branch_id, branch.cap_kw)
+            own.follow(CapsInForce(feeder, outlook), RoundChecked(self._merge_state))
+
+    def _follow_export(self, feeder: Feeder) -> None:
+        self._export = None if feeder.export_cap_kw is None else self._export or ExportController()
+        if self._export:
+            self._export.follow(feeder, load_state(self._merge_state))
+            self._export_status = replace(self._export_status, cap_kw=self._export.cap_kw)
+
+    def read_sum(self, now_s: float, reading: SumReading) -> None:
+        """Take a live sum, and give each branch its total. One over other sections is dropped."""
+        if len(reading.sections_kw) != (int(self._sections.max()) + 1 if len(self._sections) else 0):
+            return
+        super().read_sum(now_s, reading)
+        for section, own in enumerate(self._branches.values() if self._sum is reading else (), 1):
+            if not reading.absent[farms := np.flatnonzero(self._sections == section)].all():
+                own.read_sum(now_s, reading.of_section(section, farms))
+
+    def decisions(self, now_s: float, connected: Bools) -> list[tuple[Bools, Decision]]:
+        """The next signals, each with the farms that may be sent it. No farm is in two."""
+        if now_s < self._known_s and self._feeder:  # The clock was set back.
+            self._export = None
+            self._follow_export(self._feeder)
+        if not (decision := self.tick(now_s, connected)):
+            return []
+        recipients = self.recipients
+        if self._export:
+            recipients, decision = self._with_export(self._export, now_s, connected, decision)
+        return (
+            list(self._by_section(now_s, recipients, decision))
+            if self._branches
+            else [(recipients, decision)]
+        )
+
+    def _by_section(
+        self, now_s: float, recipients: Bools, decision: Decision
+    ) -> Iterator[tuple[Bools, Decision]]:
+        yield recipients & (self._sections == 0), decision
+        for section, own in enumerate(self._branches.values(), 1):
+            is_on_it = self._sections == section
+            if its_own := own.tick(now_s, recipients[is_on_it]):
+                yield recipients & is_on_it, _tighter_of(decision, its_own)
+
+    def _with_export(
+        self, export: ExportController, now_s: float, connected: Bools, decision: Decision
+    ) -> tuple[Bools, Decision]:
+        """The recipients and the decision, with a lease on export unless the meters are in doubt."""
+        reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
+        if summed and not self.is_metered:
+            seen, reached = export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
+        elif reading and decision.releases_awards and not reading.disputed_kw:
+            gain, oldest_s = self._meters.gain_check.gain, now_s - decision.reading_age_s
+            reading = reading._replace(
+                oldest_s=oldest_s, lowest_kw=min(reading.lowest_kw, reading.lowest_kw / gain)
+            )
+            seen = export.by_meters(now_s, reading, decision.response_s)
+        else:
+            self._export_status = ConstraintStatus("export", "", export.cap_kw)
+            return self.recipients, decision
+        cut, increment = export.decide(now_s, seen, decision.response_s, reached)
+        binds = seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
+        self._export_status = ConstraintStatus(
+            "export", "", export.cap_kw, float(seen.draw_kw), bool(binds or cut)
+        )
+        return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
+
+    def branch_intervals(self) -> dict[str, dict[int, MeasuredInterval]]:
+        """Each branch's draw in each recent interval."""
+        return {branch_id: own.intervals for branch_id, own in self._branches.items()}
+
+    def measured(self, now: int) -> Measured:
+        """What goes into the evidence of a round, with any breach of a branch's cap or of the export cap."""
+        found = super().measured(now)
+        raised = [
+            on_branch(name, alarm)
+            for name, own in self._branches.items()
+            for alarm in own.measured(now).alarms
+        ]
+        for interval, each in self._export.means.last_hour(now).items() if self._export else ():
+            if each.is_breach(self.is_metered):
+                text = breach_alarm(interval * INTERVAL_S, each.mean_kw, each.cap_kw, 0.0).text
+                raised.append(Alarm(AlarmKind.EXPORT_OVER_CAP, f"in export, {text}"))
+        return found._replace(alarms=found.alarms + tuple(raised))
+
+    def status(self, now_s: float) -> LiveStatus:
+        """The feeder's status, with that of its other constraints."""
+        status = super().status(now_s)
+        if not (self._branches or self._export):
+            return status
+        others, notices = [], list(status.notices)
+        for name, own in self._branches.items():
+            own.begin(now_s)
+            found = own.status(now_s)
+            taken_kw = (found.draw_kw or 0.0) + sum(found.reserves_kw.values())
+            binds = bool(found.cut or taken_kw > (1 - BINDS_UNDER) * found.cap_kw)
+            others.append(ConstraintStatus("branch", name, found.cap_kw, found.draw_kw, binds))
+            lacks_sum = (each for each in found.notices if each.kind == AlarmKind.NO_LIVE_SUM)
+            notices += [on_branch(name, each) for each in lacks_sum if each not in status.notices]
+        if self._export:
+            is_sent = status.cut is not None
+            others.append(
+                self._export_status if is_sent else ConstraintStatus("export", "", self._export.cap_kw)
+            )
+        return replace(status, constraints=tuple(others), notices=tuple(notices))
+
+
+def _tighter_of(feeders: Decision, branchs: Decision) -> Decision:
+    """The decision whose grant is within both. A grant only falls as any of these figures gets stricter."""
+    return feeders._replace(
+        cut=max(feeders.cut, branchs.cut),
+        increment=min(feeders.increment, branchs.increment),
+        discharge=max(feeders.discharge, branchs.discharge),
+        pause_s=max(feeders.pause_s, branchs.pause_s),
+    )
