@@ -128,7 +128,8 @@ class HardwareStudy(Study):
     ) -> tuple[float, np.ndarray]:
         added_kw, reports_kw = 0.0, np.full(len(rows), np.nan)
         for farm, (hardware, site) in enumerate(zip(self._hardware, self._live.sites, strict=True)):
-            signal = HeardSignal(*heard[farm, :-1].tolist(), bool(heard[farm, -1]))
+            signal = HeardSignal(*heard[farm].tolist())
+            signal = signal._replace(releases_awards=bool(signal.releases_awards))
             if not self._is_regulated:
                 signal = signal._replace(
                     issued_s=now_s, cut=0.0, increment=1.0, discharge=-1.0, releases_awards=True

@@ -160,7 +160,7 @@ BUGS = {
     "the allowance is raised, but not its terms": Bug(
         "none",
         "core/limits/check.py",
-        "headrooms, award_terms =",
+        "allowances = [allowance,",
         "allowance = allowance + 0.2",
         {Invariant.EACH_DAY, Invariant.SUM},
     ),

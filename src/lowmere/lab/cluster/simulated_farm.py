@@ -23,7 +23,7 @@ from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
 from lowmere.lab.plant.feeder_load import STEP_S
-from lowmere.lab.plant.site import DEMAND, POWER, SOLAR, STORED, SimulatedSite
+from lowmere.lab.plant.site import CURTAILED, DEMAND, POWER, SOLAR, STORED, SimulatedSite
 from lowmere.lab.run.history import History, HistoryRecorder
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -77,7 +77,7 @@ class SimulatedFarm:
         return bool(owner) and (not connection or connection.address != owner) and self.link.can_connect
 
     def step(self, now_s: float) -> float:
-        """Take one control step. Returns the battery's kW until the next."""
+        """Take one control step. Returns the kW that its battery and curtailment add until the next."""
         self._disk.crash_if_due()  # The round gave it nothing to save.
         plant, machine = self._plant, self.round_client.machine
         interval, into_s = divmod(int(now_s), INTERVAL_S)
@@ -92,7 +92,7 @@ class SimulatedFarm:
         if into_s + STEP_S == INTERVAL_S:
             reading = plant.reading(interval)
             self._recorder.dispatched(interval, reading, plant.end(machine, interval, plant.row))
-        return power_kw
+        return power_kw + float(plant.row[CURTAILED])
 
     def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
         """Whether it is connected, and doesn't know these caps."""
@@ -100,7 +100,7 @@ class SimulatedFarm:
         heard = limits.new_outlook or limits.outlook
         if not (outlook and heard and self.link.to_owner):
             return False
-        return (heard.cap_kw, heard.later_caps) != (outlook.cap_kw, outlook.later_caps)
+        return any(getattr(heard, name) != getattr(outlook, name) for name in ("cap_kw", "later_caps", "branch_caps"))
 
     def end_hour(self) -> control.Hour | None:
         """What the farm did in the hour. None if it took no step, and saved no version."""
@@ -132,7 +132,7 @@ class SimulatedFarm:
             return sampled_kw
         if uptime_s > self._stepped_s + STEP_S or not battery.live_kw(self._stepped_s):
             return None
-        return float(row[DEMAND] - row[SOLAR] + row[POWER]), float(row[POWER])
+        return float(row[DEMAND] - row[SOLAR] + row[CURTAILED] + row[POWER]), float(row[POWER])
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""

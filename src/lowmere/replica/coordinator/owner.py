@@ -12,7 +12,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
     Ack,
@@ -98,7 +98,7 @@ class Owner:
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
-        self.feedback = FeederController()
+        self.feedback = FeederLoop()
         self.welcome: Welcome | None = None
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded

@@ -12,7 +12,7 @@ from itertools import compress
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.protocol.signal import sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import Signal
@@ -63,7 +63,7 @@ class SignalSender:
         feeder_id: str,
         fence: int,
         key: Ed25519PrivateKey,
-        feedback: FeederController,
+        feedback: FeederLoop,
         lease: Lease,
         clock: Clock,
         connections: Mapping[str, Peer],
@@ -105,17 +105,17 @@ class SignalSender:
         self._feedback.read_excess(self._clock.now_s(), kw)
 
     def tick(self) -> None:
-        """Sign the next signal once, and write it to the farms that it counts on. It needs the lease."""
+        """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""
         # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
         uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._feedback.site_ids
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
         connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
-        if decision := self._feedback.tick(now_s, connected):
+        for recipients, decision in self._feedback.decisions(now_s, connected):
             self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
             framed = frame(self.last)
-            for site_id in compress(site_ids, self._feedback.recipients.tolist()):
+            for site_id in compress(site_ids, recipients.tolist()):
                 self._connections[site_id].write(framed)
 
     def _send_missed_tick(self) -> None:
