@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
+from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.errors import UserError
 from lowmere.runtime.files import writing
 
@@ -18,6 +19,9 @@ def report(
         Path, typer.Argument(help="The run folder. report.html and report.png are written in it.")
     ],
     fleet: OwnFleet = None,
+    battery_price: Annotated[
+        float | None, typer.Option(help="For the payback: what a battery costs per kWh, installed.")
+    ] = None,
 ) -> None:
     """Score a run, and write it up as one HTML page and a picture."""
     from lowmere.lab.report.page import answers, page
@@ -26,11 +30,13 @@ def report(
     from lowmere.lab.report.score import examine
     from lowmere.lab.run.folder import fleet_of
 
+    if battery_price is not None and not 0 < battery_price < MAX_AMOUNT:
+        raise UserError(f"--battery-price is {battery_price:g}, but must be a price per kWh, above 0")
     found = examine(read_run(run, fleet_of(run, fleet) if fleet else None))
     with writing(run):
-        (run / "report.html").write_text(page(found, run.resolve().name), encoding="utf-8")
+        (run / "report.html").write_text(page(found, run.resolve().name, battery_price), encoding="utf-8")
         write_picture(found, run / "report.png")
-    for each in answers(found):
+    for each in answers(found, battery_price):
         typer.echo(f"{each.question:<24}{each.answer}. {each.detail}")
     typer.echo(f"{'Report':<24}{run / 'report.html'}")
 

@@ -17,6 +17,7 @@ LARGEST_EMPTY_FEEDER_KW = 100_000.0  # With no farms yet, a feeder has nothing e
 SMALLEST_IN_WATTS = 1000.0  # No connection or battery is under 1 kW, so a lower figure is not in watts.
 TIMES_CAP = 10  # The most that anything on a feeder can be, against its cap.
 TIMES_SIZE = 200  # The most that a connection or battery can be, against its farm's other figures.
+LIKELY_PEAK = 20  # A farm's demand is at most this many times the larger of its share and its battery's kW.
 BATTERY_HOURS = 0.05, 100.0  # The least and most that a battery lasts at full power.
 WEAR_TIMES_PRICE = 2  # A battery that wears more than this many usual prices would never be used.
 DEEPEST_CUT = 100  # A temporary cap is at least the usual one over this.

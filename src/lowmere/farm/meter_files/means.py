@@ -156,12 +156,12 @@ def _means(starts_s: Floats, lengths_s: Floats, kw: Floats) -> Readings:
             total += np.bincount(places, seconds * values, len(intervals))
     is_covered = sums[0] >= ENOUGH_S
     demand_kw, solar_kw, step_s = sums[1:, is_covered] / sums[0, is_covered]
-    _tell_apart(demand_kw, step_s)
+    tell_apart(demand_kw, step_s)
     pairs = zip(demand_kw.tolist(), solar_kw.tolist(), strict=True)
     return dict(zip(intervals[is_covered].tolist(), pairs, strict=True))
 
 
-def _tell_apart(demand_kw: Floats, step_s: Floats) -> None:
+def tell_apart(demand_kw: Floats, step_s: Floats) -> None:
     """Moves apart by a hair the quarter-hours that long rows made equal, or they would pass for stuck.
 
     A meter is stuck once it repeats STUCK rows, so those are left as they are.

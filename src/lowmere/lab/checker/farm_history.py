@@ -41,6 +41,7 @@ from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.checker.steps import SLACK_KW
 from lowmere.lab.checker.sums import charging_kw
+from lowmere.lab.checker.tariffs import has_own_prices
 from lowmere.lab.checker.unmasking import Unmasker
 from lowmere.lab.plant.feeder_load import STEP_S
 from lowmere.lab.run.history import (
@@ -223,9 +224,7 @@ class FarmHistory:
             case Rejected() if got.reason in ("late", "stale", "non_finite") and got.round not in self._drew:
                 self._upload(got.round).rejected += 1
             case Open():
-                rounds[got.round].openings.add(
-                    (got.base_version, hashlib.sha256(encode(got.outlook.without_prices())).digest())
-                )
+                self._opened(got)
                 self._sealed = max(self._sealed, got.round if got.seconds_left is None else 0)
             case Check():
                 rounds[got.round].checks.add((got.attempt, str(message)))
@@ -240,6 +239,14 @@ class FarmHistory:
                 round = self._data.outcome(str(message)).round
                 rounds[round].outcomes.add(str(message))
                 self._sealed = max(self._sealed, round)
+
+    def _opened(self, opened: Open) -> None:
+        fleet, outlook = self._data.fleet, opened.outlook
+        is_mixed = len(fleet.tariff_ids) > 1 or outlook.reference_price
+        digest = hashlib.sha256(encode(outlook.without_prices() if is_mixed else outlook)).digest()
+        self._observed.rounds[opened.round].openings.add((opened.base_version, digest))
+        is_own = has_own_prices(fleet, self._site_id, outlook)
+        self._expect(Invariant.OWN_TARIFF, is_own, opened.round, "not its tariff {}", self._site.tariff_id)
 
     def _heard(self, event: Heard) -> None:
         match got := self._data.large(event.message):

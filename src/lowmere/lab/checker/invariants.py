@@ -51,6 +51,7 @@ class Invariant(Enum):
     ONE_POLICY = "P1", ROUNDS, "sightings of a version show one policy"
     STORED_FIRST = "P1", WIRE, "outcomes received are the ones that the store holds"
     ONE_OPENING = "P1", HEARD, "rounds and attempts are the same for all farms"
+    OWN_TARIFF = "P1", FLEET | ROSTER, "farms get their own tariff's prices, and none before its time"
     BASE = "P1", WIRE, "rounds build on the last published version"
     ROUND_ORDER = "P1", COMMITS, "rounds are stored one after another, and don't change once decided"
 

@@ -57,6 +57,7 @@ class OperatorActions:
         self._to_share: list[SentToShare] = [SentToShare(round, round) for round in sudden]
         self._shut_out: dict[str, int] = {}  # the round in which each farm was revoked or removed
         self._roster_from = self._capped_from = self._cancelled_from = math.inf  # rounds
+        self._priced_from = math.inf
         for operation in operations:
             self._read(operation)
 
@@ -64,6 +65,8 @@ class OperatorActions:
         feeder_id, round, change = self._feeder_id, operation.round, operation.change
         if feeder_id in operation.rosters:
             self._roster_from = min(self._roster_from, round)
+        if change.kind is AuditKind.TARIFF:
+            self._priced_from = min(self._priced_from, round)
         if change.kind in (AuditKind.REVOCATION, AuditKind.FARM_REMOVED):
             self._shut_out.setdefault(change.target, round)
         match change.kind if change.target in (feeder_id, "") else None:
@@ -96,6 +99,8 @@ class OperatorActions:
             return False
         if round >= self._roster_from and invariant.needs & (Events.ROSTER | Events.CAPS):
             fact = "roster"
+        elif round >= self._priced_from and invariant is Invariant.OWN_TARIFF:
+            fact = "prices"
         # An added cap can only be lower, so what is over the fleet folder's cap is over that one too.
         elif Events.CAPS in invariant.needs and (
             round >= self._cancelled_from or (round >= self._capped_from and holds)

@@ -16,12 +16,13 @@ from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.status import LIVE_RESERVE_WORDS
 from lowmere.lab.report import plots
 from lowmere.lab.report.events import chances_of, changes_of, effect_of, faults_of
+from lowmere.lab.report.markup import MOST_ROWS, counted, folded, table
 from lowmere.lab.report.plots import styled, svg
 from lowmere.lab.report.run import MeterTotals
 from lowmere.lab.report.score import WORSE_OFF, Findings, scored
+from lowmere.lab.report.year_section import year_headline, year_section
 from lowmere.store.audit import AuditKind
 
-MOST_ROWS = 1000  # in a folded table; the run folder has the rest
 FLOORS = "Large farms that draw less than their reports can show"
 _CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
 _RESERVES = RESERVE_WORDS | LIVE_RESERVE_WORDS | {"losses_kw": "Line losses", "floors_kw": FLOORS}
@@ -36,10 +37,13 @@ class Headline(NamedTuple):
     tone: str  # "good", "watch" or "bad"
 
 
-def answers(found: Findings) -> list[Headline]:
-    """The report's headlines: the cap, the readings, the saving, the farms, the rounds and the faults."""
+def answers(found: Findings, battery_price: float | None = None) -> list[Headline]:
+    """The report's headlines: the cap, the readings, the saving, the farms, rounds, faults and any year."""
     answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer, _faults_answer
-    return [answer(found) for answer in answered]
+    headlines = [answer(found) for answer in answered]
+    if year := year_headline(found, battery_price):
+        headlines.append(Headline("What is a year worth?", *year, "plain"))
+    return headlines
 
 
 def _cap_answer(found: Findings) -> Headline:
@@ -52,13 +56,13 @@ def _cap_answer(found: Findings) -> Headline:
     if export := found.accounts.export_over_cap(ours.draw_kw).max():
         detail += f" Export reached {export:.1%} of the cap, which limits only import."
     if operated := sum(each.change.kind in _CAP_CHANGES for each in found.run.operations):
-        detail += f" This counts {_count(operated, 'change')} that the operator made to the cap."
+        detail += f" This counts {counted(operated, 'change')} that the operator made to the cap."
     question, over = "Did the cap hold?", int((found.accounts.over_cap(ours.draw_kw).round(4) > 1).sum())
     if ours.breaches:
-        return Headline(question, _count(ours.breaches, "breach", "breaches"), detail, "bad")
+        return Headline(question, counted(ours.breaches, "breach", "breaches"), detail, "bad")
     if over:
         detail = f"Load alone was over it, and batteries added nothing. {detail}"
-        return Headline(question, f"Over it for {_count(over, 'quarter-hour')}", detail, "watch")
+        return Headline(question, f"Over it for {counted(over, 'quarter-hour')}", detail, "watch")
     if export > 1:
         return Headline(question, "No breaches, but export was higher than the cap", detail, "watch")
     return Headline(question, "No breaches", detail, "good")
@@ -76,17 +80,17 @@ def _meter_answer(found: Findings) -> Headline:
         return Headline(question, "No readings", "The meter gave none in the whole run.", "bad")
     over, hours = sum(each.intervals_over_cap for each in meters), found.run.hours * len(meters)
     missing_hours = hours - sum(each.measured_hours for each in meters)
-    detail = f"{_count(over, 'interval')} over the cap."
+    detail = f"{counted(over, 'interval')} over the cap."
     if unused := [each.held_back_unused for each in meters if each.held_back_unused is not None]:
         detail += (
             f" While the signal held charging back, {fmean(unused):.1%} of the cap was unused or reserved."
         )
     if missing_hours:
-        detail += f" {missing_hours:,g} of {_count(hours, 'hour')} had no readings."
+        detail += f" {missing_hours:,g} of {counted(hours, 'hour')} had no readings."
     if summed := sum(not found.run.fleet.feeders[each].metered for each in found.meters):
-        detail += f" On {_count(summed, 'feeder')} with no meter, this is the farms' live sum."
+        detail += f" On {counted(summed, 'feeder')} with no meter, this is the farms' live sum."
     if unmetered := len(found.run.fleet.feeders) - len(meters):
-        detail += f" The draw of {_count(unmetered, 'feeder')} is not measured."
+        detail += f" The draw of {counted(unmetered, 'feeder')} is not measured."
     tone = "bad" if over else "watch" if missing_hours else "good"
     return Headline(question, f"Peak {max(peaks):.1%} of the cap", detail, tone)
 
@@ -111,13 +115,13 @@ def _farms_answer(found: Findings) -> Headline:
     more, less = int((-gains < WORSE_OFF).sum()), int((gains < WORSE_OFF).sum())
     detail = (
         f"That is against an idle battery. Against {found.fixed_name.lower()}, {more:,} of the "
-        f"{_count(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
+        f"{counted(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
     )
     if not ours.farms_worse_off:
         return Headline("Is any farm worse off?", "None", detail, "good")
     if found.accounts.intervals <= 2 * DAY:
         detail += " In so short a run, the charge left at the end can explain a loss."
-    return Headline("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
+    return Headline("Is any farm worse off?", counted(ours.farms_worse_off, "farm"), detail, "watch")
 
 
 def _rounds_answer(found: Findings) -> Headline:
@@ -137,16 +141,16 @@ def _faults_answer(found: Findings) -> Headline:
     texts += [f"Farms in each round: {chances}."] * bool(chances)
     if "faults" not in found.run.manifest:
         texts.append("This run did not record every fault of farms and meters.")
-    answer = _count(len(faults), "fault") if faults else "Only farms' links" if chances else "None"
+    answer = counted(len(faults), "fault") if faults else "Only farms' links" if chances else "None"
     return Headline("Were there faults?", answer, " ".join(texts) or "No fault was injected.", "plain")
 
 
-def page(found: Findings, name: str) -> str:
-    """The whole report as HTML, from page.html and page.css. `name` is for its title."""
+def page(found: Findings, name: str, battery_price: float | None = None) -> str:
+    """The whole report as HTML. `name` is for its title, and `battery_price` is per kWh of battery."""
     cards = "".join(
         f'<div class="answer {each.tone}">{each.question}<b>{escape(each.answer)}</b>'
         f"{escape(each.detail)}</div>"
-        for each in answers(found)
+        for each in answers(found, battery_price)
     )
     folder = files("lowmere.lab.report")
     return Template(folder.joinpath("page.html").read_text()).substitute(
@@ -159,6 +163,7 @@ def page(found: Findings, name: str) -> str:
         reserves="\n".join(_reserves_section(found)),
         events="\n".join(_events_section(found)),
         saving="\n".join(_saving_section(found)),
+        year="\n".join(year_section(found, battery_price)),
         rounds="\n".join(_rounds_section(found)),
     )
 
@@ -167,8 +172,8 @@ def _about(found: Findings) -> str:
     fleet, manifest = found.run.fleet, found.run.manifest
     first, last = (str(time)[:16].replace("T", " ") for time in found.times[[0, -1]])
     text = (
-        f"{_count(len(fleet.site_ids), 'farm')} on {_count(len(fleet.feeders), 'feeder')}, "
-        f"{_count(found.run.hours, 'hour')} from {first} to {last}. Times are UTC. "
+        f"{counted(len(fleet.site_ids), 'farm')} on {counted(len(fleet.feeders), 'feeder')}, "
+        f"{counted(found.run.hours, 'hour')} from {first} to {last}. Times are UTC. "
         f"Merge rule: {escape(str(manifest.get('rule', 'default')))}."
     )
     return text if manifest.get("check", True) else f"{text} <b>The cap check was switched off.</b>"
@@ -200,7 +205,7 @@ def _cap_section(found: Findings) -> Iterable[str]:
         for name, draw_kw in draws_kw.items()
     ]
     columns = ["Peak, of the cap", "Breaches", "Hours over the cap", "Peak export, of the cap"]
-    yield _table(["All feeders" if many else "", *columns], rows)
+    yield table(["All feeders" if many else "", *columns], rows)
     if many:
         yield _feeder_table(found)
     if gaps := int((~accounts.metered).sum()):
@@ -220,7 +225,7 @@ def _feeder_table(found: Findings) -> str:
         for each, peak, saving in sorted(zip(feeders, peaks, savings, strict=True), key=lambda row: -row[1])
     ]
     columns = ["Feeder", "Farms", "Cap, kW", "Peak, of the cap", "Saving, whole run"]
-    return _folded("Every feeder, highest peak first", columns, rows)
+    return folded("Every feeder, highest peak first", columns, rows)
 
 
 def _meter_section(found: Findings) -> Iterable[str]:
@@ -254,9 +259,9 @@ def _meter_section(found: Findings) -> Iterable[str]:
         for feeder, each in found.meters.items()
     ]
     if len(rows) == 1:
-        yield _table(["", rows[0][0]], zip(cells, rows[0][1:], strict=True))
+        yield table(["", rows[0][0]], zip(cells, rows[0][1:], strict=True))
     else:
-        yield _folded("Every measured feeder", ["Feeder", *cells], rows)
+        yield folded("Every measured feeder", ["Feeder", *cells], rows)
     cycled_kwh = found.run.cycled_kw.sum(1) / INTERVALS_PER_HOUR
     wear = found.run.fleet.money(cycled_kwh @ found.accounts.batteries[:, 3])
     yield (
@@ -280,7 +285,7 @@ def _reserves_section(found: Findings) -> Iterable[str]:
         (name, f"{kw.mean():,.0f}", f"{kw.max():,.0f}", f"{kw.sum() / cap_kw.sum():.1%}")
         for name, kw in labelled_kw.items()
     ]
-    yield _table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
+    yield table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
     if found.meters_worth is not None:
         money, hours = found.run.fleet.money, len(found.lowmere.optimum) / INTERVALS_PER_HOUR
         yearly = escape(money(found.meters_worth * 365 * 24 / hours))
@@ -303,7 +308,7 @@ def _events_section(found: Findings) -> Iterable[str]:
         (each.what, _time_of(found, each.round, each.into_s), each.round, each.rounds, effect_of(run, each))
         for each in events[:MOST_ROWS]
     ]
-    yield _table(["Event", "Time", "Round", "Rounds", "Then, and in the next round"], rows)
+    yield table(["Event", "Time", "Round", "Rounds", "Then, and in the next round"], rows)
 
 
 def _time_of(found: Findings, round: int, into_s: float = 0.0) -> str:
@@ -326,7 +331,7 @@ def _saving_section(found: Findings) -> Iterable[str]:
         if batteries_kwh[row] > 0
     ]
     columns = ["Farm", "Battery, kWh", "Lowmere", found.fixed_name]
-    yield _folded("Every farm with a battery, smallest saving first", columns, rows)
+    yield folded("Every farm with a battery, smallest saving first", columns, rows)
 
 
 def _rounds_section(found: Findings) -> Iterable[str]:
@@ -334,15 +339,15 @@ def _rounds_section(found: Findings) -> Iterable[str]:
     in_order = sorted(found.run.rounds, key=lambda row: row["round"])
     for thing in ("refusal", "alarm", "notice"):
         events = [(kind, text, row) for row in in_order for kind, text in _kinds_and_texts(thing, row)]
-        yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>The rounds had no {thing}s.</p>"
+        yield f"<h3>{counted(len(events), thing)}</h3>" if events else f"<p>The rounds had no {thing}s.</p>"
         if events:
             columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
-            yield _table(columns, _by_kind(events))
+            yield table(columns, _by_kind(events))
             rows = [
                 (text, row["feeder_id"], _time_of(found, row["round"]), row["round"], row["sites_checked"])
                 for _, text, row in events
             ]
-            yield _folded(f"Every {thing}", ["Reason", "Feeder", "Time", "Round", "Farms checked"], rows)
+            yield folded(f"Every {thing}", ["Reason", "Feeder", "Time", "Round", "Farms checked"], rows)
 
 
 def _kinds_and_texts(thing: str, row: dict[str, Any]) -> Iterable[tuple[object, str]]:
@@ -368,21 +373,3 @@ def _figure(plot: Callable[[Axes, Findings], None], found: Findings, height: flo
         figure = Figure(figsize=(10, height))
         plot(axes := figure.subplots(), found)
         return f'<figure role="img" aria-label="{escape(axes.get_title("left"))}">{svg(figure)}</figure>'
-
-
-def _table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
-    def line(tag: str, cells: Sequence[object]) -> str:
-        return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
-
-    body = "".join(line("td", row) for row in rows)
-    return f'<div class="table"><table>{line("th", columns)}{body}</table></div>'
-
-
-def _folded(title: str, columns: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
-    if len(rows) > MOST_ROWS:
-        title += f" (the first {MOST_ROWS:,} of {len(rows):,})"
-    return f"<details><summary>{title}</summary>{_table(columns, rows[:MOST_ROWS])}</details>"
-
-
-def _count(number: int, thing: str, things: str = "") -> str:
-    return f"{number:,} {thing if number == 1 else things or thing + 's'}"

@@ -1,0 +1,45 @@
+"""A trial from members' meter files to the report, which is read in a real browser."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+from typer.testing import CliRunner
+
+from examples.meter_files import write
+from lowmere.cli.main import app
+from lowmere.lab.fleet.synthetic import generate
+
+pytestmark = pytest.mark.tools
+
+
+def lowmere(*arguments) -> str:
+    done = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert done.exit_code == 0, done.output
+    return done.output
+
+
+def test_a_trials_report_gives_each_farms_year_and_fits_a_desktop_and_a_phone(page, tmp_path):
+    write(generate(9, days=11, seed=1), files := tmp_path / "files")
+    (files / "sites.csv").write_text(
+        re.sub(r"\n[^,]*(,.*,10000000001)", r"\n<b>Ash\1", (files / "sites.csv").read_text())
+    )
+    lowmere("fleet", "import", files, "--out", tmp_path / "fleet")
+    lowmere("study", tmp_path / "fleet", "--out", tmp_path / "run", "--processes", 1)
+    assert "Years to pay back 300 EUR per kWh" in lowmere("report", tmp_path / "run", "--battery-price", 300)
+
+    page.goto((tmp_path / "run/report.html").as_uri())
+    expect(page.locator(".answer", has_text="What is a year worth?")).to_contain_text("meters would add")
+    page.get_by_text("Each farm's year").click()
+    rows = [row.locator("td").all_inner_texts() for row in page.locator("details[open] tr").all()[1:]]
+    assert "<b>Ash" in [row[0] for row in rows]
+    for _, *cells in rows:
+        kwh, in_the_run, in_a_year, years = (float(cell.split()[0].replace(",", "")) for cell in cells)
+        assert in_a_year == pytest.approx(in_the_run * 365 / 4, rel=0.3)
+        assert 0.5 < years / (300 * kwh / in_a_year) < 1  # Wear is not paid for twice.
+
+    for width in 1280, 390:
+        page.set_viewport_size({"width": width, "height": 800})
+        too_wide = "all => all.filter(each => each.scrollWidth > each.clientWidth + 1).length"
+        assert page.locator("html, figure, details[open] .table").evaluate_all(too_wide) == 0
+        assert page.locator("figure svg:visible").count() == page.locator("figure").count() > 3
