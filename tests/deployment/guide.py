@@ -25,7 +25,6 @@ class Machine:
         self.home, self.installation, self._stack = home, installation, stack
         (home / "var").mkdir(parents=True)
         (home / "dist").symlink_to(home.parent / "source/dist")
-        (home / "scripts").symlink_to(ROOT / "scripts")
         # A good etcd on the PATH spares the download. Nothing else of the development set-up is there.
         (home / "bin").mkdir()
         (home / "bin/python3").symlink_to(Path(sys.executable).resolve())
@@ -69,7 +68,8 @@ def build(folder: Path, stack: contextlib.ExitStack) -> None:
     (folder / "locked.txt").write_text("\n".join(pins))
     source = Machine(folder / "source", folder / "nothing", stack)
     (source.home / "dist").unlink()
-    shutil.copytree(ROOT / "src", source.home / "src", ignore=shutil.ignore_patterns("__pycache__"))
+    for name in "src", "scripts", "deploy", "examples":
+        shutil.copytree(ROOT / name, source.home / name, ignore=shutil.ignore_patterns("__pycache__"))
     for name in "pyproject.toml", "README.md", "LICENSE":
         shutil.copy(ROOT / name, source.home)
     source.follow("1. Build")

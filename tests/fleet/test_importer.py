@@ -109,9 +109,9 @@ def test_the_days_are_those_that_every_file_has_or_the_chosen_ones(source):
 @pytest.mark.parametrize(
     ("name", "change", "complaint"),
     [
-        (ESB_FILE, lambda lines: [*lines[:9], "1,2", *lines[9:]], "0001.csv: row 10 has 2 cells"),
+        (ESB_FILE, lambda lines: [*lines[:9], "1,2", *lines[9:]], "0001.csv, row 10, .* has 2 cells"),
         (ESB_FILE, lambda lines: lines[:400], "0001.csv starts at .* needs 8 days"),
-        (ESB_FILE, lambda lines: [], "0001.csv: it is empty"),
+        (ESB_FILE, lambda lines: [], "0001.csv: .* the header has none"),
         (f"meters/{FIRST}.csv", lambda lines: ["time,x,y", *lines[1:]], "--demand-column"),
         ("tariff.csv", None, "tariff.csv: can't be read, .* tariff.toml"),
         (ESB_FILE, None, "sites.csv, row 3, column mprn: .* found none"),

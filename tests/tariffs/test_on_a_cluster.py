@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import time
 
 import numpy as np
@@ -110,8 +111,9 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
         coop.ask("tariff", "unset", "market")
         coop.ask("restore", "tariffs.backup", "--yes", "--force")
         assert [coop.ask("tariff", "show", each) for each in TARIFF_IDS] == shown
-        review = coop.run("replicas", "confirm").stdout
-        assert 'terms of tariff "night": timezone="Asia/Kolkata"' in review and "market:entsoe/BE" in review
+        review = json.loads(coop.request("GET", "/api/v1/replicas/confirmation", coop.token, replica=1)[1])
+        assert review["tariff_terms"]["night"]["timezone"] == "Asia/Kolkata"
+        assert {run["tariff_id"] for run in review["tariff"]} == {"main", "market:entsoe/BE"}
 
 
 def test_an_alarm_says_why_prices_are_missing_before_they_are_needed(tmp_path, monkeypatch):

@@ -85,6 +85,7 @@ def read_trace(path: Path, peak_kw: float, options: ImportOptions) -> MeterTrace
 
 
 def gap_warnings(traces: Mapping[str, MeterTrace], span: range) -> list[str]:
+    """A warning for each file with many missing or frozen readings. Raises BadInput if one has none."""
     warnings = []
     for trace in traces.values():
         demand_kw = trace.during(span)[0]

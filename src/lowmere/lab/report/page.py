@@ -369,7 +369,11 @@ def _by_kind(events: Sequence[tuple[object, str, dict[str, Any]]]) -> Iterable[S
 
 
 def _figure(plot: Callable[[Axes, Findings], None], found: Findings, height: float = 3.6) -> str:
+    """The plot for a desktop and for a phone. The style sheet shows one of them."""
+    pictures = ""
     with styled():
-        figure = Figure(figsize=(10, height))
-        plot(axes := figure.subplots(), found)
-        return f'<figure role="img" aria-label="{escape(axes.get_title("left"))}">{svg(figure)}</figure>'
+        for size in (plots.WIDE_IN, height), (plots.NARROW_IN, height + 0.6):
+            figure = Figure(figsize=size)
+            plot(axes := figure.subplots(), found)
+            pictures += svg(figure)
+    return f'<figure role="img" aria-label="{escape(axes.get_title("left"))}">{pictures}</figure>'

@@ -1,6 +1,8 @@
 """The plots of one run, and the one look that they share. Each draws on the axes that it is given."""
 
 import io
+import math
+import textwrap
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
@@ -8,6 +10,7 @@ from typing import Any
 import matplotlib.style
 import numpy as np
 from matplotlib.axes import Axes
+from matplotlib.dates import AutoDateLocator
 from matplotlib.figure import Figure
 from matplotlib.layout_engine import ConstrainedLayoutEngine
 from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
@@ -21,6 +24,7 @@ from lowmere.lab.report.score import Findings, Score, scored
 LOWMERE, ALONE, UNCOORDINATED = "#0072b2", "#009e73", "#e69f00"
 IDLE, INK, RED = "#c5cad1", "#1c2430", "#c1272d"
 
+WIDE_IN, NARROW_IN = 10.0, 4.2  # a plot's width on a desktop, and on a phone
 NAMED_FEEDERS = 8  # More names than this don't fit under a plot.
 
 _STYLE: dict[str, Any] = {
@@ -52,10 +56,15 @@ def styled() -> AbstractContextManager[None]:
 
 def head(axes: Axes, title: str) -> None:
     """Gives the axes a title, with the legend under it."""
-    axes.set_title(title)
+    is_narrow = axes.figure.bbox.width <= NARROW_IN * axes.figure.dpi
+    if is_narrow and isinstance(ticks := axes.xaxis.get_major_locator(), AutoDateLocator):
+        ticks.minticks, ticks.maxticks = 2, dict.fromkeys(ticks.maxticks, 6)
+    columns = 1 if is_narrow else 6
+    lines = math.ceil(len(axes.get_legend_handles_labels()[0]) / columns)
+    axes.set_title(textwrap.fill(title, 34) if is_narrow else title, pad=12 + 14 * lines)
     if axes.get_legend_handles_labels()[0]:
         spacing = {"borderaxespad": 0.1, "borderpad": 0.2, "columnspacing": 1.2, "handlelength": 1.4}
-        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=6, **spacing)
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=columns, **spacing)
 
 
 def svg(figure: Figure) -> str:

@@ -55,14 +55,15 @@ def year_section(found: Findings, battery_price: float | None) -> Iterable[str]:
     yield table(["", "All farms"], zip(columns, totals, strict=True))
     if battery_price:
         yield (
-            f"<p>Payback is a price of {escape(fleet.money(battery_price))} per kWh of battery, over a year's "
-            "fall in bills. Wear is not taken off, since that price pays for it. Nor is interest or upkeep.</p>"
+            f"<p>Payback is a price of {escape(fleet.money(battery_price))} per kWh of battery, "
+            "over a year's fall in bills. Wear is not taken off, since that price pays for it. "
+            "Nor is interest or upkeep.</p>"
         )
     else:
         yield "<p>For the payback, give <code>lowmere report</code> a <code>--battery-price</code>.</p>"
     if (meters := _meters_per_year(found)) is not None:
         yield (
-            f"<p>Two meters at each feeder's head would add about <b>{escape(fleet.money(meters))} a year</b>, "
+            f"<p>Two meters on each feeder would add about <b>{escape(fleet.money(meters))} a year</b>, "
             "by freeing the reserves above.</p>"
         )
     is_mixed = len(fleet.tariff_ids) > 1

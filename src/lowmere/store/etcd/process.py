@@ -30,8 +30,7 @@ def find_etcd(configured: str | None = None) -> str:
         flaws.append(f"{program} {flaw}.")
     raise SetupError(
         f"{' '.join(flaws) or 'No etcd was found.'} Lowmere needs etcd 3.5.{OLDEST_PATCH} or a later 3.5: "
-        "put one on the PATH or name it in `member.etcd`. `scripts/install-etcd /usr/local/bin` "
-        "from Lowmere's source fetches one."
+        "put one on the PATH or name it in `member.etcd`. `lowmere-install-etcd` fetches one."
     )
 
 
