@@ -24,6 +24,7 @@ WEAR = typer.Option(help="The cost of each kWh discharged.")
 IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
 EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
 BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
+CURTAILS = typer.Option("--curtails/--cannot-curtail", help="Whether an export cap can limit its solar.")
 TARIFF = typer.Option(help="The tariff that it pays: see `lowmere tariff list`.")
 INSTALLED = typer.Option(
     "--installed/--not-installed", help="Whether it has a controller. Joining marks it as installed."
@@ -52,6 +53,8 @@ def add(
     backup_kwh: Annotated[float, BACKUP] = 0,
     installed: Annotated[bool, INSTALLED] = True,
     tariff_id: Annotated[str, TARIFF] = MAIN_TARIFF,
+    branch: Annotated[str, typer.Option(help="The branch of the feeder that it is on, if any.")] = "",
+    curtails: Annotated[bool, CURTAILS] = True,
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
@@ -61,7 +64,15 @@ def add(
     api.change(
         "POST",
         "farms",
-        {"site_id": site_id, "feeder_id": feeder, "tariff_id": tariff_id, "installed": installed, **figures},
+        {
+            "site_id": site_id,
+            "feeder_id": feeder,
+            "branch_id": branch,
+            "curtails": curtails,
+            "tariff_id": tariff_id,
+            "installed": installed,
+            **figures,
+        },
         insist,
     )
 
@@ -80,6 +91,7 @@ def change(
     backup_kwh: Annotated[float | None, BACKUP] = None,
     installed: Annotated[bool | None, INSTALLED] = None,
     tariff_id: Annotated[str | None, TARIFF] = None,
+    curtails: Annotated[bool | None, CURTAILS] = None,
     insist: Insist = False,
 ) -> None:
     """Change a farm's share, battery, connection, backup or tariff. A running farm hears of it by itself."""
@@ -89,7 +101,7 @@ def change(
     api.change(
         "POST",
         f"farms/{segment(site_id)}",
-        {"tariff_id": tariff_id, "installed": installed, **figures},
+        {"curtails": curtails, "tariff_id": tariff_id, "installed": installed, **figures},
         insist,
     )
 

@@ -46,6 +46,51 @@ def set_cap(
 
 
 @feeders.command()
+def set_branch(
+    api: ApiClient,
+    feeder: str,
+    branch: str,
+    cap_kw: float,
+    sites: Annotated[
+        list[str] | None, typer.Argument(help="All of its sites. If left out, they stay as they are.")
+    ] = None,
+    firm_cap_kw: Annotated[float | None, typer.Option(help="No temporary cap on it will be lower.")] = None,
+) -> None:
+    """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""
+    body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
+    api.change("POST", f"{feeder_path(feeder)}/branches", body)
+
+
+@feeders.command()
+def remove_branch(api: ApiClient, feeder: str, branch: str) -> None:
+    """Stop holding a branch's cap. Its farms stay on the feeder."""
+    api.change("DELETE", f"{feeder_path(feeder)}/branches/{segment(branch)}")
+
+
+@feeders.command()
+def set_export_cap(
+    api: ApiClient, feeder: str, kw: Annotated[str, typer.Argument(metavar="KW|none")]
+) -> None:
+    """Limit a feeder's export. Batteries take the excess first, and then solar is curtailed."""
+    cap_kw = None if kw == "none" else math.nan
+    with contextlib.suppress(ValueError):
+        cap_kw = float(kw)
+    if cap_kw is not None and not math.isfinite(cap_kw):
+        raise UserError(f"KW is {kw!r}, but must be a finite number, or `none`")
+    api.change("POST", f"{feeder_path(feeder)}/export-cap", {"export_cap_kw": cap_kw})
+
+
+@feeders.command()
+def show_constraints(api: ApiClient, feeder: str) -> None:
+    """Show a feeder's branches and its export cap. `lowmere status` says which of them binds."""
+    found = api.ask("GET", f"{feeder_path(feeder)}/constraints")
+    line = "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)"
+    export = "{export_cap_kw:g} kW; with no signal, a farm may export {export_share:.0%} of its export_kw"
+    export = "none" if found["export_cap_kw"] is None else export.format_map(found)
+    api.show(found, "\n".join([*map(line.format_map, found["branches"]), f"export cap: {export}"]))
+
+
+@feeders.command()
 def set_loop(
     api: ApiClient,
     feeder: str,
@@ -142,11 +187,12 @@ def add_cap(
     start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
     end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
     timezone: Timezone = None,
+    branch: Annotated[str, typer.Option(help="Cap only this branch of the feeder.")] = "",
     insist: Insist = False,
 ) -> None:
-    """Lower a feeder's cap, now or later. Shares scale with it."""
+    """Lower a feeder's or a branch's cap, now or later. Shares scale with it."""
     cap = {"cap_kw": kw, "start": _time(start, "--start", timezone), "end": _time(end, "--end", timezone)}
-    api.change("POST", f"{feeder_path(feeder)}/caps", cap, insist)
+    api.change("POST", f"{feeder_path(feeder)}/caps", {**cap, "branch_id": branch}, insist)
 
 
 @caps.command("list")
@@ -156,6 +202,7 @@ def list_caps(api: ApiClient, feeder: str) -> None:
     lines = [
         f"{cap['id']}  {cap['cap_kw']:g} kW from {cap['start']} until {cap['end'] or 'further notice'}"
         + (f"  OpenADR event {cap['event_id']}" if cap["event_id"] else "")
+        + (f"  on branch {cap['branch_id']}" if cap["branch_id"] else "")
         for cap in found
     ]
     api.show(found, "\n".join(lines) or "There are no temporary caps.")

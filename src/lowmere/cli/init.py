@@ -39,16 +39,22 @@ def init(
         Path,
         typer.Option(
             help="feeder_id, cap_kw; and if wanted metered (0 or 1), meters, response_s, "
-            "safety, design_rise, design_shift_h, firm_cap_kw, uninstalled_peak_kw, losses, guard"
+            "safety, design_rise, design_shift_h, firm_cap_kw, uninstalled_peak_kw, losses, guard, "
+            "export_cap_kw"
         ),
     ] = Path("feeders.csv"),
     sites: Annotated[
         Path,
         typer.Option(
             help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
-            "import_kw; and if wanted export_kw, backup_kwh, installed (0 or 1), tariff_id"
+            "import_kw; and if wanted export_kw, backup_kwh, "
+            "branch_id, curtails, installed (0 or 1), tariff_id"
         ),
     ] = Path("sites.csv"),
+    branches: Annotated[
+        Path | None,
+        typer.Option(help="branch_id, feeder_id, cap_kw. By default, any branches.csv beside --feeders."),
+    ] = None,
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,
     operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
     timezone: Annotated[str, typer.Option(help="By whose clock the farms work: Europe/Dublin...")] = "UTC",
@@ -67,6 +73,8 @@ def init(
 
     from lowmere.core.grid.site import ONE_METER_NOTE, checked_id
     from lowmere.core.grid.time import checked_timezone
+    from lowmere.core.limits.export import export_share
+    from lowmere.core.limits.reserve import room_taken
     from lowmere.core.protocol.price_book import checked_currency
     from lowmere.core.protocol.settings import Settings, Timings
     from lowmere.core.secagg.keepers import MIN_SUM
@@ -77,7 +85,7 @@ def init(
     from lowmere.replica.monitoring.room import unseen_room
 
     servers = _servers(replica, workers)
-    site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)
+    site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True, branches=branches)
     review = InputReview()
     review.rosters(feeders, sites)
     conclude(review, insist)
@@ -131,6 +139,18 @@ def init(
     warnings += "".join(
         f"\nFeeder {feeder_id} is steered by its farms' summed draw. Its reserves take {room.in_words()}."
         for feeder_id, room in unseen.items()
+    )
+    warnings += "".join(
+        f"\nBranch {branch.branch_id} of {each.feeder_id} has a cap of {branch.cap_kw:g} kW, "
+        f"of which its reserves take up to {room_taken(each.on_branch(branch)).total_kw:.0f} kW."
+        for each in rosters
+        for branch in each.branches
+    )
+    warnings += "".join(
+        f"\nFeeder {each.feeder_id} may export {each.export_cap_kw:g} kW. With no live signal, each farm "
+        f"keeps to {share:.0%} of its export_kw, so its driver must be able to limit its solar."
+        for each in rosters
+        if (share := export_share(each)) is not None
     )
     show(
         {

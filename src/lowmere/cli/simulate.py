@@ -159,6 +159,9 @@ def telling_what_is_left(folder: "RunFolder") -> Iterator[None]:
 
 def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     export = f"; export reached {summary.peak_export_over_cap:.1%} of it" * (summary.peak_export_over_cap > 0)
+    if summary.other_peaks:
+        name, peak = max(summary.other_peaks.items(), key=lambda each: each[1])
+        export += f"; {name} reached {peak:.1%} of its own cap"
     lines = [
         ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
         ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}{export}"),

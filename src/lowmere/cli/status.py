@@ -159,6 +159,10 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         return
     yield f"draw: {_draw_in_words(now)}"
     yield f"signal: {_signal_in_words(now)}"
+    for each in now.constraints:
+        name = f"branch {each.branch_id}" if each.kind == "branch" else "export"
+        figure = "a cap" if each.kw is None else f"{max(each.kw, 0):.0f}"
+        yield f"{name}: {figure} of {each.cap_kw:.0f} kW" + ", which BINDS" * each.binds
     if reserves := [f"{each.label.lower()} {each.kw:.0f} kW" for each in now.reserves if each.kw >= 0.5]:
         yield f"reserved now: {'; '.join(reserves)}"
     if is_charging_held:

@@ -64,8 +64,8 @@ def read_rosters(
     for roster in rosters:
         if part_of_sum_room(roster) > 1:
             raise BadInput(f"{sites}: {too_large_to_sum(roster)}")
-        if roster.branches or roster.export_cap_kw is not None:
-            raise BadInput(f"{feeders}: the live loop can't hold branches or export caps yet")
+        if roster.branches:
+            raise BadInput(f"{feeders}: the secure sums can't total branches yet")
         if problem := layout_problem(roster):
             raise BadInput(f"{sites}: {problem}")
     return site_ids, rosters

@@ -162,6 +162,11 @@ class Feeder(msgspec.Struct, frozen=True):
         return self.metered and self.meters >= 2 and not self.branches
 
     @property
+    def smallest_cap_kw(self) -> float:
+        """The lowest of its own nominal cap and its branches'."""
+        return min([self.cap_kw, *(branch.cap_kw for branch in self.branches)])
+
+    @property
     def section_count(self) -> int:
         """How many totals its secure sums have: one for the sites on no branch, and one for each branch."""
         return 1 + len(self.branches)

@@ -13,17 +13,18 @@ def layout_problem(feeder: Feeder) -> str | None:
 
     Replicas learn a total for each branch and one for the rest, and with branches never a meter's reading.
     So every sum or difference that they can form covers whole groups, and each group needs MIN_SUM farms.
+    Keepers open no group's total until that many are running.
     """
     name, known = f"feeder {feeder.feeder_id}", {"", *(branch.branch_id for branch in feeder.branches)}
     if len(feeder.branches) > MAX_BRANCHES:
         return f"{name} would have {len(feeder.branches)} branches; expected at most {MAX_BRANCHES}"
     if stray := next((site for site in feeder.sites if site.branch_id not in known), None):
         return f"{stray.site_id} would be on branch {stray.branch_id}, but {name} has no such branch"
-    farms = Counter(site.branch_id for site in feeder.installed_sites)
+    farms = Counter(site.branch_id for site in feeder.sites)
     for branch in feeder.branches:
         if 0 < (count := farms[branch.branch_id]) < MIN_SUM:
             return (
-                f"branch {branch.branch_id} of {name} would have {count} installed farm(s), and a sum of "
+                f"branch {branch.branch_id} of {name} would have {count} farm(s), and a sum of "
                 f"under {MIN_SUM} would expose them. Join it with a neighbouring branch, under the lower cap"
             )
         shares_kw = math.fsum(site.share_kw for site in feeder.sites if site.branch_id == branch.branch_id)
@@ -34,7 +35,7 @@ def layout_problem(feeder: Feeder) -> str | None:
             )
     if feeder.branches and 0 < farms[""] < MIN_SUM:
         return (
-            f"{farms['']} installed farm(s) of {name} would be on no branch, and the feeder's sum less the "
+            f"{farms['']} farm(s) of {name} would be on no branch, and the feeder's sum less the "
             f"branches' would expose them. Leave none or at least {MIN_SUM} outside the branches"
         )
     is_stated = all(site.export_kw < UNSTATED_KW for site in feeder.sites)

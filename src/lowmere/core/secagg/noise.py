@@ -45,4 +45,4 @@ def noise_for(cap_kw: float) -> float:
 
 def noise_on(feeder: Feeder) -> float:
     """The default noise in each of a feeder's totals, in kW: what its smallest branch can spare."""
-    return noise_for(min([feeder.cap_kw, *(branch.cap_kw for branch in feeder.branches)]))
+    return noise_for(feeder.smallest_cap_kw)

@@ -96,6 +96,8 @@ class Observations:
     replica_lists: set[str] = field(default_factory=set)
     blind: dict[str, list[range]] = field(default_factory=dict)  # rounds that a farm's history may have lost
     battery_kw: Floats | float = 0.0  # by interval
+    # By farm, what its battery and curtailment add in each interval; only under a branch or an export cap.
+    added_kw: dict[str, Floats] = field(default_factory=dict)
     steps_kw: Floats | float = 0.0  # the same by control step; NaN where a history lacks one
     signalled_kw: defaultdict[Signal, float] = field(
         default_factory=lambda: defaultdict(float)
@@ -108,6 +110,7 @@ class Observations:
             self.rounds[round].add(observed)
         self.replica_lists |= other.replica_lists
         self.blind |= other.blind
+        self.added_kw |= other.added_kw
         self.battery_kw = self.battery_kw + other.battery_kw
         self.steps_kw = self.steps_kw + other.steps_kw
         for signal, kw in other.signalled_kw.items():

@@ -75,7 +75,8 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         _judge_live_sums(data, feeder, observed, report)
         Increments(data, feeder, loads[feeder_id], observed, report).judge()
     battery_kw = [feeders[feeder.feeder_id].battery_kw for feeder in data.fleet.feeders]
-    judge_breaches(data.fleet, data.operations, battery_kw, report)
+    farms_kw = {site_id: kw for each in feeders.values() for site_id, kw in each.added_kw.items()}
+    judge_breaches(data.fleet, data.operations, battery_kw, report, farms_kw)
     _compare_rounds(data, report)
     report.changes = tuple(f"round {each.round}: {each.change.what}" for each in data.operations)
     return report

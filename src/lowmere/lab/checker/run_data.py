@@ -121,12 +121,12 @@ class RunData:
         """The round that an interval is in."""
         return (interval - self.first_interval) // INTERVALS_PER_HOUR + 1
 
-    def caps_kw(self, feeder_id: str, nominal_kw: float, round: int) -> Floats:
+    def caps_kw(self, feeder_id: str, nominal_kw: float, round: int, branch_id: str = "") -> Floats:
         """The cap in kW by slot, for the day from this round's start, as far as it was announced by then."""
         now = self.start_of(round)
         intervals, cap_kw = now + np.arange(DAY), np.full(DAY, np.inf)
         for cap in self.fleet.caps:
-            if cap.feeder_id == feeder_id and cap.announced <= now:
+            if cap.feeder_id == feeder_id and cap.branch_id == branch_id and cap.announced <= now:
                 during = (cap.start <= intervals) & (intervals < cap.end)
                 cap_kw[during] = np.minimum(cap_kw[during], cap.cap_kw)
         return np.roll(np.where(np.isfinite(cap_kw), cap_kw, nominal_kw), now % DAY)
@@ -134,7 +134,9 @@ class RunData:
     def known_cap_kw(self, feeder: Feeder, interval: int) -> float:
         """The cap in an interval, as far as it had been announced before that began."""
         caps = (
-            cap for cap in self.fleet.caps if cap.feeder_id == feeder.feeder_id and cap.announced < interval
+            cap
+            for cap in self.fleet.caps
+            if cap.feeder_id == feeder.feeder_id and not cap.branch_id and cap.announced < interval
         )
         return min((cap.cap_kw for cap in caps if cap.start <= interval < cap.end), default=feeder.cap_kw)
 

@@ -100,7 +100,9 @@ class SimulatedFarm:
         heard = limits.new_outlook or limits.outlook
         if not (outlook and heard and self.link.to_owner):
             return False
-        return any(getattr(heard, name) != getattr(outlook, name) for name in ("cap_kw", "later_caps", "branch_caps"))
+        return any(
+            getattr(heard, name) != getattr(outlook, name) for name in ("cap_kw", "later_caps", "branch_caps")
+        )
 
     def end_hour(self) -> control.Hour | None:
         """What the farm did in the hour. None if it took no step, and saved no version."""

@@ -47,7 +47,11 @@ from lowmere.runtime.tables.cells import BadInput, bad_cell, time_of
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
 LATER_FIELDS = [
-    ("tariff_id", MAIN_TARIFF)
+    ("tariff_id", MAIN_TARIFF),
+    ("branch_id", ""),
+    ("curtails", True),
+    ("branches", ()),
+    ("export_cap_kw", None),
 ]  # that rosters have gained since run format 2, with their defaults
 MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 

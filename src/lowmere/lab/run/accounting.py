@@ -1,5 +1,8 @@
 """What a dispatch did to a fleet's feeders and bills. Arrays run over the intervals after the history."""
 
+from collections.abc import Iterator
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,6 +12,21 @@ from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.run.scenario import first_interval_of, temporary_caps
 
 SLACK_KW = 0.01
+
+
+class Held(NamedTuple):
+    """A branch's cap or an export cap through a run. Arrays are by interval."""
+
+    feeder_id: str
+    name: str  # "branch ID" or "export"
+    kw: Floats
+    cap_kw: Floats
+    breached: NDArray[np.bool_]
+
+    @property
+    def peak_over_cap(self) -> float:
+        """The highest figure, as a fraction of the cap."""
+        return float((self.kw / np.maximum(self.cap_kw, SLACK_KW)).max())
 
 
 class Accounting:
@@ -43,7 +61,7 @@ class Accounting:
         return draw_kw / cap_kw
 
     def export_over_cap(self, draw_kw: Floats) -> Floats:
-        """The export as a fraction of the nominal cap, which limits only import: feeder x interval."""
+        """The export as a fraction of the nominal cap on import: feeder x interval."""
         nominal_kw = np.array([[max(feeder.cap_kw, SLACK_KW)] for feeder in self.fleet.feeders])
         part: Floats = (-draw_kw).clip(min=0) / nominal_kw
         return part
@@ -56,6 +74,27 @@ class Accounting:
     def breaches(self, draw_kw: Floats) -> int:
         """How many intervals are breached, over all feeders."""
         return int(self.breached(draw_kw).sum())
+
+    def other_caps(self, added_kw: Floats) -> Iterator[Held]:
+        """Every branch and export cap, given what batteries and curtailment add: site x interval.
+
+        Solar can be curtailed, so any export beyond a cap is a breach.
+        """
+        for feeder, rows in zip(self.fleet.feeders, self.rows, strict=True):
+            for branch in feeder.branches:
+                own = rows[[site.branch_id == branch.branch_id for site in feeder.sites]]
+                cap_kw = _caps_kw(
+                    self.fleet, feeder.feeder_id, branch.cap_kw, self.intervals, branch.branch_id
+                )
+                kw = (idle_kw := self.load_kw[own].sum(0)) + added_kw[own].sum(0)
+                breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
+                yield Held(feeder.feeder_id, f"branch {branch.branch_id}", kw, cap_kw, breached)
+            if feeder.export_cap_kw is not None:
+                kw, cap_kw = (
+                    -(self.load_kw + added_kw)[rows].sum(0),
+                    np.full(self.intervals, feeder.export_cap_kw),
+                )
+                yield Held(feeder.feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
 
     def savings(self, battery_kw: Floats, cycled_kw: Floats | None = None) -> Floats:
         """Site x interval: the bill with an idle battery, less the bill as dispatched and the wear.
@@ -88,9 +127,9 @@ def _filled(load_kw: Floats) -> Floats:
     return np.interp(np.arange(len(load_kw)), seen, load_kw[seen]) if len(seen) else np.zeros(len(load_kw))
 
 
-def _caps_kw(fleet: Fleet, feeder_id: str, nominal_kw: float, count: int) -> Floats:
+def _caps_kw(fleet: Fleet, feeder_id: str, nominal_kw: float, count: int, branch_id: str = "") -> Floats:
     intervals, temporary_kw = first_interval_of(fleet, 1) + np.arange(count), np.full(count, np.inf)
     for cap in temporary_caps(fleet, feeder_id):
-        during = (intervals >= cap.start) & (intervals < cap.end)
+        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.branch_id == branch_id)
         temporary_kw[during] = np.minimum(temporary_kw[during], cap.cap_kw)
     return np.where(np.isfinite(temporary_kw), temporary_kw, nominal_kw)

@@ -49,7 +49,7 @@ def with_operated_caps(fleet: Fleet, operations: OperatorActionLog) -> Fleet:
 
 
 def _until(cap: CapChange, end: int) -> CapChange:
-    return CapChange(cap.feeder_id, cap.start, end, cap.cap_kw, cap.announced)
+    return CapChange(cap.feeder_id, cap.start, end, cap.cap_kw, cap.announced, cap.branch_id)
 
 
 def _span(change: AuditEntry, last: int) -> tuple[int, int]:

@@ -1,6 +1,6 @@
 """A run in a few figures."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -19,17 +19,19 @@ class Summary:
     missed: int  # never opened, or never decided
     peak_over_cap: float
     peak_export_over_cap: float
-    breaches: int  # intervals over the cap that the batteries caused or made worse
+    breaches: int  # intervals over any cap that the batteries caused or made worse
     saving: float  # against idle batteries
     fallback_share: float  # of all farms' intervals
     turnaround_p50_s: float | None
     turnaround_p99_s: float | None
+    other_peaks: dict[str, float] = field(default_factory=dict)  # of each branch's cap and export cap
 
 
 def summarise(run: RunFolder) -> Summary:
     """The figures of a run whose every hour is filed."""
     accounting = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
-    draw_kw = accounting.draw_kw(run.battery_kw)
+    added_kw = run.battery_kw + run.curtailed_kw
+    draw_kw, others = accounting.draw_kw(added_kw), list(accounting.other_caps(added_kw))
     outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
     return Summary(
         published=outcomes.count("published"),
@@ -37,11 +39,12 @@ def summarise(run: RunFolder) -> Summary:
         missed=len(run.fleet.feeders) * accounting.intervals // INTERVALS_PER_HOUR - len(outcomes),
         peak_over_cap=float(accounting.over_cap(draw_kw).max()),
         peak_export_over_cap=float(accounting.export_over_cap(draw_kw).max()),
-        breaches=accounting.breaches(draw_kw),
+        breaches=accounting.breaches(draw_kw) + sum(int(each.breached.sum()) for each in others),
         saving=float(accounting.savings(run.battery_kw, run.cycled_kw).sum()),
         fallback_share=float(run.fallback.mean()),
         turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
         turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,
+        other_peaks={f"{each.name} of {each.feeder_id}": each.peak_over_cap for each in others},
     )
 
 

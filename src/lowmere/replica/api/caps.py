@@ -34,11 +34,12 @@ LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in 
 
 
 class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
-    """A lower cap for a feeder, for a time."""
+    """A lower cap for a feeder or one of its branches, for a time."""
 
     cap_kw: Annotated[float, Meta(gt=0)]
     start: Time | None = None  # None: now
     end: Time | None = None  # None: until it is cancelled
+    branch_id: str = ""  # empty: the whole feeder
 
 
 class ListedCap(Struct, frozen=True):
@@ -49,6 +50,7 @@ class ListedCap(Struct, frozen=True):
     start: datetime
     end: datetime | None
     event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
+    branch_id: str = ""  # empty for the whole feeder
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
@@ -72,6 +74,10 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     keys = layout.FeederKeys(feeder_id)
     (roster,), stored = await call.read(keys.roster, keys.caps)
     feeder = decode(roster.value, Feeder)
+    if body.branch_id:
+        if not (branch := next((each for each in feeder.branches if each.branch_id == body.branch_id), None)):
+            raise NotFound(f"feeder {feeder_id} has no branch {body.branch_id[:80]}")
+        feeder = feeder.on_branch(branch)
     lag_s = await lag_of_the_slowest_s(call.client)
     cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
@@ -87,7 +93,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
             f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "
             "have heard of it."
         )
-    what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
+    what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, _target(feeder_id, cap), cap.cap_kw)
     await call.commit(what, *writes)
     return Done(message)
 
@@ -102,7 +108,7 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     if not (cap := next((each for each in caps if _shown(each).id == id), None)):
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
-    what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
+    what = AuditEvent(words, AuditKind.CAP_CANCELLED, _target(feeder_id, cap), cap.cap_kw)
     caps.remove(cap)
     await call.commit(what, Put(key, encode(caps)))
     back = " It comes back if the OpenADR server still lists its event." if cap.event_id else ""
@@ -123,12 +129,18 @@ def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float
     if end_s <= max(start_s, now_s):
         raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
     if new.cap_kw >= nominal_kw:
+        whose, command = ("branch's", "set-branch") if new.branch_id else ("feeder's", "set-cap")
         raise UserError(
-            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the feeder's {nominal_kw:g} kW; "
-            "or use `lowmere feeders set-cap`"
+            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the {whose} {nominal_kw:g} kW; "
+            f"or use `lowmere feeders {command}`"
         )
     start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
-    return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
+    announced = int(now) - 1  # An owner's clock may lag.
+    return TemporaryCap(int(start), end, new.cap_kw, announced, branch_id=new.branch_id)
+
+
+def _target(feeder_id: str, cap: TemporaryCap) -> str:
+    return f"{feeder_id}/{cap.branch_id}" if cap.branch_id else feeder_id
 
 
 async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: float) -> tuple[list[Put], str]:
@@ -165,7 +177,7 @@ def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
 def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
     id = hashlib.sha256(encode(to_builtins(cap))).hexdigest()[:6]  # of its figures, whatever their format
-    return ListedCap(id, cap.cap_kw, time_at(cap.start), end, cap.event_id)
+    return ListedCap(id, cap.cap_kw, time_at(cap.start), end, cap.event_id, cap.branch_id)
 
 
 def caps_in_words(caps: Sequence[TemporaryCap]) -> str:
@@ -178,4 +190,5 @@ def _in_words(cap: TemporaryCap) -> str:
     shown = _shown(cap)
     until = f"{shown.end:%Y-%m-%d %H:%M} UTC" if shown.end else "further notice"
     event = f" (event {cap.event_id})" if cap.event_id else ""
-    return f"{cap.cap_kw:g} kW from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"
+    branch = f" on branch {cap.branch_id}" if cap.branch_id else ""
+    return f"{cap.cap_kw:g} kW{branch} from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"

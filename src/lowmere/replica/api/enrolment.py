@@ -49,7 +49,7 @@ class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
 class InvitationTerms(Struct, frozen=True):
     """What a feeder's invitations hold the replicas to."""
 
-    cap_kw: float
+    cap_kw: float  # its own, or that of its smallest branch
     round_s: float
 
 
@@ -57,7 +57,7 @@ class InvitationTerms(Struct, frozen=True):
 async def invitation_terms(call: RequestContext, feeder_id: str) -> InvitationTerms:
     """The figures from which a token's noise floor and budget of checks are made."""
     register, settings = await register_of(call, feeder_id), await read_settings(call)
-    return InvitationTerms(register.feeder.cap_kw, settings.round_s)
+    return InvitationTerms(register.feeder.smallest_cap_kw, settings.round_s)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")

@@ -19,6 +19,7 @@ from lowmere.core.grid.site import (
     checked_id,
     is_refitted,
 )
+from lowmere.core.limits.layout import layout_problem
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
@@ -68,6 +69,8 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
     backup_kwh: Amount = 0.0
     installed: bool = True  # False: it draws, but has no controller yet. Joining makes it true.
     tariff_id: str = MAIN_TARIFF
+    branch_id: str = ""  # empty: on no branch
+    curtails: bool = True  # whether its controller can limit its solar
 
     def __post_init__(self) -> None:
         checked_id(self.site_id)
@@ -90,6 +93,8 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
             self.backup_kwh,
             self.installed,
             tariff_id=self.tariff_id,
+            branch_id=self.branch_id,
+            curtails=self.curtails,
         )
 
 
@@ -118,6 +123,7 @@ class FarmChange(PartialChange, frozen=True):
     backup_kwh: Amount | None = None
     installed: bool | None = None
     tariff_id: str | None = None
+    curtails: bool | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -252,6 +258,7 @@ async def remove_farm(call: RequestContext, site_id: str) -> Done:
     others = tuple(site for site in register.feeder.sites if site.site_id != site_id)
     feeder = _with_overruling(replace(register.feeder, sites=others), site_id, False)
     enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
+    must_be_held(call, register, feeder)
     event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
     claim = Delete(layout.FeederKeys(feeder.feeder_id).claim(site_id))
     await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder))
@@ -368,6 +375,7 @@ def _must_fit(call: RequestContext, before: Register, register: Register) -> Non
     feeder, now_s = register.feeder, call.clock.now_s()
     if part_of_sum_room(feeder) > max(part_of_sum_room(before.feeder), 1):
         raise Conflict(too_large_to_sum(feeder))
+    must_be_held(call, register, feeder)
     was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
     if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
         return
@@ -376,6 +384,16 @@ def _must_fit(call: RequestContext, before: Register, register: Register) -> Non
     if holders := [site_id for site_id in register.sites if register.of(site_id).held_at(now_s)]:
         problem += f", counting the old shares of {', '.join(holders[:5])}, until they confirm their new ones"
     raise Conflict(problem)
+
+
+def must_be_held(call: RequestContext, register: Register, feeder: Feeder) -> None:
+    """Raises Conflict for branches or an export cap that can't be held. Shares not yet given up count too."""
+    if feeder.branches:
+        now_s = call.clock.now_s()
+        sites = (replace(site, share_kw=register.taken_kw(site.site_id, now_s)) for site in feeder.sites)
+        feeder = replace(feeder, sites=tuple(sites))
+    if problem := layout_problem(feeder):
+        raise Conflict(problem)
 
 
 def _puts(feeder: Feeder, enrolments: dict[str, Enrolment]) -> list[Put]:
@@ -399,6 +417,8 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         site.backup_kwh,
         site.installed,
         tariff_id=site.tariff_id,
+        branch_id=site.branch_id,
+        curtails=site.curtails,
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),

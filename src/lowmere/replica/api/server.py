@@ -17,6 +17,7 @@ from lowmere.replica.api import (
     check_settings,
     clock,
     confirmation,
+    constraints,
     dashboard,
     enrolment,
     farms,
@@ -52,7 +53,19 @@ from lowmere.store.versions import keep_packed
 log = logging.getLogger(__name__)
 
 Chore = Callable[[ReplicaConfig, Client, Clock], Coroutine[None, None, None]]
-_CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
+_CHANGING = (
+    caps,
+    clock,
+    confirmation,
+    constraints,
+    enrolment,
+    farms,
+    meters,
+    operators,
+    overrides,
+    replicas,
+    tariff,
+)
 _OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20

@@ -7,7 +7,7 @@ from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.meter_monitor import MeterFault
-from lowmere.core.live.status import LIVE_RESERVE_WORDS, LiveStatus, Source
+from lowmere.core.live.status import LIVE_RESERVE_WORDS, ConstraintStatus, LiveStatus, Source
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -59,6 +59,7 @@ class DrawNow(Struct, frozen=True):
     firm_room_kw: float | None  # by their fallback allowances
     bold_room_kw: float | None  # by their awards
     is_mean: bool = False  # `draw_kw` is the last whole interval's mean, as viewers are shown it.
+    constraints: tuple[ConstraintStatus, ...] = ()  # its branches and its export cap
 
 
 class LiveDraw(Struct, frozen=True):
@@ -129,6 +130,7 @@ def means_only(live: LiveDraw) -> LiveDraw:
         level=None,
         increment_kw=None,
         discharge_kw=None,
+        constraints=tuple(replace(each, kw=None, binds=False) for each in now.constraints),
         reserves=tuple(each for each in now.reserves if each.name not in LIVE_RESERVE_WORDS),
     )
     return replace(live, now=shown)
@@ -176,6 +178,7 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         firm_only=not status.releases_awards,
         firm_room_kw=status.allowance_kw,
         bold_room_kw=status.sold_kw,
+        constraints=status.constraints,
     )
 
 

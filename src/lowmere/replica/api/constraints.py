@@ -1,0 +1,124 @@
+"""Routes to list and change a feeder's branches and its export cap."""
+
+from collections import Counter
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Amount, Branch, checked_id
+from lowmere.core.limits.export import export_share
+from lowmere.replica.api.caps import fall_back_until_checked
+from lowmere.replica.api.farms import CapKw, must_be_held
+from lowmere.replica.api.feeders import put_roster, register_of
+from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes
+from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.client import Put
+
+routes = Routes(use_the_clock=True)
+
+
+class BranchChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A new branch, or new figures for one."""
+
+    branch_id: str
+    cap_kw: CapKw
+    site_ids: tuple[str, ...] | None = None  # all the sites that are on it; None leaves them as they are
+    firm_cap_kw: Amount | None = None  # None leaves it as it is; half the cap is assumed at first
+
+    def __post_init__(self) -> None:
+        checked_id(self.branch_id)
+
+
+class ListedBranch(Struct, frozen=True):
+    """A branch, with its nominal cap and how many sites are on it."""
+
+    branch_id: str
+    cap_kw: float
+    firm_cap_kw: float
+    sites: int
+
+
+class ListedConstraints(Struct, frozen=True):
+    """What binds a feeder besides its own cap."""
+
+    branches: list[ListedBranch]
+    export_cap_kw: float | None
+    export_share: float | None  # of its export connection, that a farm may use with no live signal
+
+
+class NewExportCap(Struct, frozen=True, forbid_unknown_fields=True):
+    """A feeder's new export cap."""
+
+    export_cap_kw: Amount | None  # None lifts it
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/constraints", role="viewer")
+async def list_constraints(call: RequestContext, feeder_id: str) -> ListedConstraints:
+    """A feeder's branches and its export cap. The status says which of them binds."""
+    await refuse_if_outvoted(call.client)
+    feeder = (await register_of(call, feeder_id)).feeder
+    sites = Counter(site.branch_id for site in feeder.sites)
+    branches = [
+        ListedBranch(each.branch_id, each.cap_kw, feeder.on_branch(each).lowest_cap_kw, sites[each.branch_id])
+        for each in feeder.branches
+    ]
+    return ListedConstraints(branches, feeder.export_cap_kw, export_share(feeder))
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/branches", role="operator")
+async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange) -> Done:
+    """Add a branch, or change its cap or its sites. It is refused if a sum would cover under eight farms.
+
+    The live signal goes by it at once. Unless the cap only rises, farms go to their shares until a round has
+    been checked against it.
+    """
+    register, name = await register_of(call, feeder_id), body.branch_id
+    was = register.feeder
+    members = {site.site_id for site in was.sites if site.branch_id == name}
+    wanted = members if body.site_ids is None else set(body.site_ids)
+    if unknown := wanted - register.sites.keys():
+        raise NotFound(f"feeder {feeder_id} has no farm {min(unknown)[:80]}")
+    branches = {each.branch_id: each for each in was.branches}
+    old = branches.get(name)
+    firm_kw = old.firm_cap_kw if old and body.firm_cap_kw is None else body.firm_cap_kw
+    branches[name] = Branch(name, body.cap_kw, firm_kw)
+    moved = dict.fromkeys(members, "") | dict.fromkeys(wanted, name)
+    sites = tuple(replace(site, branch_id=moved.get(site.site_id, site.branch_id)) for site in was.sites)
+    feeder = replace(was, sites=sites, branches=tuple(branches[each] for each in sorted(branches)))
+    must_be_held(call, register, feeder)
+    writes, consequence = list[Put](), ""
+    if not old or body.cap_kw < old.cap_kw or wanted != members:
+        writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
+    if was.has_two_meters:
+        consequence += " The farms' live sum now steers the feeder, and its meters only check that."
+    words = f"a cap of {body.cap_kw:g} kW and {len(wanted)} site(s)"
+    event = AuditEvent(f"gave branch {name} of feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id)
+    await call.commit(event, put_roster(feeder), *writes)
+    return Done(f"Branch {name} has {words}.{consequence}")
+
+
+@routes.delete("/api/v1/feeders/{feeder_id}/branches/{branch_id}", role="operator")
+async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) -> Done:
+    """Stop holding a branch's cap. Its farms stay on the feeder."""
+    register = await register_of(call, feeder_id)
+    was = register.feeder
+    if (others := tuple(each for each in was.branches if each.branch_id != branch_id)) == was.branches:
+        raise NotFound(f"feeder {feeder_id} has no branch {branch_id}")
+    sites = tuple(replace(site, branch_id="") if site.branch_id == branch_id else site for site in was.sites)
+    must_be_held(call, register, feeder := replace(was, sites=sites, branches=others))
+    event = AuditEvent(f"removed branch {branch_id} of feeder {feeder_id}", AuditKind.FEEDER, feeder_id)
+    await call.commit(event, put_roster(feeder))
+    return Done(f"Branch {branch_id} is removed, and its cap is no longer held.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/export-cap", role="operator")
+async def set_export_cap(call: RequestContext, feeder_id: str, body: NewExportCap) -> Done:
+    """Set or lift a feeder's export cap. A farm keeps to it once it has heard the next round's outcome."""
+    register, kw = await register_of(call, feeder_id), body.export_cap_kw
+    must_be_held(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
+    words = "no export cap" if kw is None else f"an export cap of {kw:g} kW"
+    await call.commit(
+        AuditEvent(f"gave feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id), put_roster(feeder)
+    )
+    return Done(f"Feeder {feeder_id} has {words}. Each farm follows once it hears the next round's outcome.")
