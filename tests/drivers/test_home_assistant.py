@@ -9,10 +9,14 @@ import signal
 import pytest
 from pytest import approx
 
+from lowmere.devices.home_assistant import HomeAssistant as Client
+from lowmere.devices.home_assistant import Server
 from lowmere.farm.commissioning import check_installation
+from lowmere.farm.home_assistant import keep_showing
 from lowmere.runtime.clock import WallClock
 from tests.devices.home_assistant import SETPOINT, WATCHDOG, HomeAssistant
 from tests.drivers.rig import SITE, blocks, charging_process, driver_for, opened, read_until, until
+from tests.farm.farmer import farm_with_a_past
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
@@ -168,6 +172,28 @@ async def test_a_solar_limit_lapses_to_a_resting_value_that_is_within_the_fallba
         with pytest.raises(OSError, match="to 10 or less"):
             await driver.limit_solar(40, 5, 60)
         assert float(home.state(limit["entity"])) <= 20
+
+
+async def test_the_pages_figures_become_sensors_and_return_if_they_are_forgotten(home, tmp_path, monkeypatch):
+    def sensors():
+        return {each["entity_id"].removeprefix("sensor.lowmere_"): each for each in home.ask("states")}
+
+    monkeypatch.setattr("lowmere.farm.home_assistant.SHOW_EVERY_S", 0.2)
+    rig = await farm_with_a_past(tmp_path)
+    showing = asyncio.create_task(keep_showing(Client(Server(**home.table), "", tmp_path), rig.program.view))
+    try:
+        await until(lambda: "messages_sent" in sensors())
+        home.kill()
+        home.launch()
+        await asyncio.to_thread(home.wait_until_started)
+        await until(lambda: {"status", "plan", "saving_this_month"} <= sensors().keys())
+    finally:
+        showing.cancel()
+        await asyncio.wait([showing])
+    month = sensors()["saving_this_month"]
+    assert (month["state"], month["attributes"]["unit_of_measurement"]) == ("29.2", "EUR")
+    assert sensors()["status"]["state"].startswith("Charging while power is cheap")
+    assert sensors()["plan"]["attributes"]["plan"][0]["start"] == "2024-10-04T01:00:00+01:00"
 
 
 async def test_the_battery_is_stopped_when_home_assistant_shuts_down(home):

@@ -12,7 +12,7 @@ from lowmere.core.control.grant import long_lapsed
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Battery, Site, stored_after
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.protocol.messages import Open
 from lowmere.core.protocol.outcome import Outcome, sign
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -64,6 +64,7 @@ class Rig:
         self.commands: list[tuple[float, float]] = []
         self.draws_kw: list[float] = []
         self.is_closed = False
+        self.headroom = ALL_CLOSED  # that its outcomes say is for sale, which a day's plan counts on
         self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
 
     def now_s(self) -> float:
@@ -107,7 +108,7 @@ class Rig:
 
     def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
-        limit = SafetyLimits(now, 1000.0, 500.0, flat(1), flat(allowance))
+        limit = SafetyLimits(now, 1000.0, 500.0, flat(1), flat(allowance), headroom=self.headroom)
         policy = replace(STARTING_POLICY, allowance=flat(allowance))
         outcome = Outcome("feeder", round, now * 900, 3600, round, policy, limit)
         self.program.round_client.hear(sign(outcome, KEY))

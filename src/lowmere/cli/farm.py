@@ -123,6 +123,44 @@ def check(
 
 
 @farm.command()
+def page(config: FarmToml, json: Json = False) -> None:
+    """Switch the farmer's page on, and print a new password. The old one stops working at once."""
+    import socket
+
+    from lowmere.farm.config import PageConfig, read_farm_config
+    from lowmere.farm.page.login import new_password
+    from lowmere.runtime.files import writing
+
+    if is_new := not read_farm_config(config).page:
+        with writing(config), config.open("a") as file:
+            file.write(f"\n[page]\nport = {PageConfig().port}\n")
+    settings = read_farm_config(config).page
+    assert settings
+    host = (
+        f"{socket.gethostname().split('.')[0]}.local" if settings.host in ("0.0.0.0", "::") else settings.host
+    )
+    password = new_password(Path(settings.folder), host)
+    url = f"https://{f'[{host}]' if ':' in host else host}:{settings.port}"
+    restart = "\nRestart the controller to start the page." * is_new
+    show({"url": url, "password": password}, json, f"Address:  {url}\nPassword: {password}{restart}")
+
+
+@farm.command("keep-full")
+def keep_full(
+    config: FarmToml, hours: Annotated[float, typer.Option(help="For how long, up to 168. 0 ends it.")]
+) -> None:
+    """Fill the battery and keep it full, as before a storm. It still keeps to the co-op's limits."""
+    from lowmere.cli.farm_text import moment
+    from lowmere.farm.config import read_farm_config
+    from lowmere.farm.keep_full import set_keep_full
+
+    now_s = time.time()
+    until_s = now_s + 3600 * hours if hours else None
+    set_keep_full(Path(read_farm_config(config).data_dir), now_s, until_s)
+    typer.echo(f"Keep full is on until {moment(until_s)}." if until_s else "Keep full is off.")
+
+
+@farm.command()
 def rotate(
     config: FarmToml,
     wait_s: Annotated[float, typer.Option(help="How long to wait for the controller to do it.")] = 600,

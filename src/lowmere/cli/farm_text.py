@@ -2,37 +2,18 @@
 
 import time
 from collections.abc import Iterator
-from itertools import groupby
-from statistics import fmean
 from typing import Any
 
 from lowmere.core.grid.site import UNSTATED_KW
+from lowmere.farm.farmer_view import action_of, plan_spans
+from lowmere.farm.reason import IDLE_KW
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus
-from lowmere.farm.summary import FarmSummary
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.farm.summary import MESSAGE_MEANINGS, FarmSummary
 
-IDLE_KW = 0.5
 _STATES = {
     "running": "running",
     "not answering": "NOT ANSWERING: it is starting, which can take minutes the first time, or has hung",
     "stopped": "NOT RUNNING",
-}
-_MEANINGS = {
-    "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
-    "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
-    "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
-    "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
-    "MaskedShare": "its draw under each candidate, masked so that only the feeder's sum can be read",
-    "Sketch": "as a keeper, its part in checking other farms' proofs",
-    "MaskTotal": "as a keeper, the sum of other farms' masks",
-    "Ack": "that it has saved a round's outcome",
-    "SiteConfigAck": "that it has saved a changed share, battery or connection",
-    "Renew": "its name and public key, to renew its certificate or get one for a new key",
-    "NewerVersion": "the co-op's own signed outcome, given back after a restore",
-    "Stock": "shares of an hour's one-time pads for the live sum; no reading",
-    "Report": "its draw or battery power under a one-time pad, and any load beyond its connection",
-    "StockSketch": "as a keeper: its part in checking other farms' pads",
-    "TickAnswer": "as a keeper: its share of the live sum, with noise",
 }
 
 _LIMITS = {"firm": "fallback allowance", "bold": "award"}  # by their names in the JSON
@@ -62,6 +43,8 @@ def account_text(account: FarmSummary) -> str:
 
 
 def _now(live: RunningStatus) -> Iterator[str]:
+    if live.reason:
+        yield f"  {live.reason}"
     yield f"  link     {f'connected to {live.connected_to}' if live.connected_to else 'down'}"
     policy = f"version {live.version}, as of round {live.round}"
     if live.version is None:
@@ -98,7 +81,7 @@ def _measured(live: RunningStatus) -> str:
 
 
 def _power(battery_kw: float, idle_kw: float) -> str:
-    action = _action(battery_kw, idle_kw)
+    action = action_of(battery_kw, idle_kw)
     return action if action == "idle" else f"{action} at {abs(battery_kw):.1f} kW"
 
 
@@ -110,18 +93,13 @@ def _signal(limit: ImportLimit) -> str:
     return f"; the feeder takes back {1 - limit.signal:.0%} of the charging" if limit.signal < 1 else ""
 
 
-def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
-    return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
-
-
 def _plan(plan: list[PlannedStep]) -> Iterator[str]:
     if plan:
         yield f"\nPlan for the next day, if the load is as usual (times in {moment(plan[0].start_s, '%Z')})"
-    for action, group in groupby(plan, lambda step: _action(step.battery_kw)):
-        steps = list(group)
-        span = f"{moment(steps[0].start_s, '%a %H:%M')}-{moment(steps[-1].start_s + INTERVAL_S, '%H:%M')}"
-        rate = "" if action == "idle" else f"{abs(fmean(step.battery_kw for step in steps)):.1f} kW"
-        yield f"  {span}  {action:<10}{rate:>9}  price {fmean(step.import_price for step in steps):.3f}"
+    for span in plan_spans(plan):
+        times = f"{moment(span.start_s, '%a %H:%M')}-{moment(span.end_s, '%H:%M')}"
+        rate = "" if span.action == "idle" else f"{span.kw:.1f} kW"
+        yield f"  {times}  {span.action:<10}{rate:>9}  price {span.import_price:.3f}"
 
 
 def _sent(account: FarmSummary) -> Iterator[str]:
@@ -130,7 +108,7 @@ def _sent(account: FarmSummary) -> Iterator[str]:
         return
     yield f"\nWhat has left the farm since {moment(min(total.since_s for total in account.sent_totals))}"
     for total in account.sent_totals:
-        yield f"  {total.messages:>6} {total.kind:<13} {_MEANINGS.get(total.kind, '')}"
+        yield f"  {total.messages:>6} {total.kind:<13} {MESSAGE_MEANINGS.get(total.kind, '')}"
     yield "\nThe latest messages (--sent lists them all)"
     for sent in account.sent:
         when = moment(sent.time_s, "%d %b %H:%M:%S")

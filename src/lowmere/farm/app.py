@@ -10,17 +10,23 @@ from lowmere.client.connection import dialler
 from lowmere.client.renewal import expiry_trouble, keep_renewed
 from lowmere.core.control.dispatch import has_battery
 from lowmere.core.grid.site import DAY, Site
-from lowmere.core.grid.tariff import prices
+from lowmere.core.grid.tariff import RoundInputs, prices
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.messages import HealthReport
 from lowmere.devices.batteries import ReservingDriver
 from lowmere.devices.batteries.reloading import ReloadingDriver
+from lowmere.devices.home_assistant import HomeAssistant
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, ControlLoop
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
 from lowmere.farm.duplicate import DuplicateDetector
+from lowmere.farm.farmer_view import FarmerView, farmer_view
 from lowmere.farm.health import FaultFilter
+from lowmere.farm.home_assistant import keep_showing
+from lowmere.farm.keep_full import keep_full_until_s
+from lowmere.farm.page.server import FarmPage
+from lowmere.farm.reason import Situation, reason
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
@@ -48,6 +54,9 @@ class FarmApp:
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow)
+        self.page = config.page and FarmPage(config, config.page, clock, self.view)
+        self._keep_full_until_s: float | None = None
+        self._viewing = asyncio.Lock()  # Visitors get one thread between them.
 
     async def run(self) -> None:
         """Run the farm until cancelled, and then stop its battery."""
@@ -67,6 +76,11 @@ class FarmApp:
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._writer.keep_writing())
                 tasks.create_task(self.keep_reporting_health())
+                tasks.create_task(self._keep_following_switch())
+                if self.page:
+                    tasks.create_task(self.page.run())
+                if home := self._config.home_assistant:
+                    tasks.create_task(keep_showing(HomeAssistant(home, "home_assistant", Path()), self.view))
         finally:
             await self.stop()
 
@@ -90,9 +104,30 @@ class FarmApp:
                     HealthReport(software, flags, self.loop.battery.response.reported_s)
                 )
 
+    async def follow_switch(self) -> None:
+        """Take up the farmer's switch, which the page or a command may have turned."""
+        folder, now_s = Path(self._config.data_dir), self._clock.now_s()
+        self._keep_full_until_s = await asyncio.to_thread(keep_full_until_s, folder, now_s)
+        self.loop.battery.keeps_full = self._keep_full_until_s is not None
+
+    async def _keep_following_switch(self) -> None:
+        while True:
+            await self.follow_switch()
+            await asyncio.sleep(SAMPLE_S)
+
+    async def view(self) -> FarmerView:
+        """What the farmer is shown. To spare the disk it writes nothing, so money may be minutes old."""
+        async with self._viewing:
+            await self.follow_switch()
+            logbook = FarmDatabase(Path(self._config.data_dir))
+            return await asyncio.to_thread(farmer_view, self._status(), logbook, self._clock.now_s())
+
     async def describe(self) -> RunningStatus:
         """What the farm is doing now, for `lowmere farm status`."""
         await self._writer.write(4 * SEND_WAIT_S)  # The command reads savings and messages from the file.
+        return self._status()
+
+    def _status(self) -> RunningStatus:
         machine, loop, limit = self.round_client.machine, self.loop, self._import_limit()
         sample, command, bounds = loop.sample, loop.command, loop.command.bounds
         ceiling_kw = bounds and (bounds.award_kw if limit.kind == "bold" else bounds.allowance_kw)
@@ -120,8 +155,36 @@ class FarmApp:
             ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
             limit=limit,
             grant_kw=float(loop.battery.control_state["grant_kw"]) if command.bounds else None,
-            plan=self._plan(),
+            plan=[] if loop.battery.keeps_full else self._plan(),
+            reason="Shadow mode, so this is not really done: " * self._config.shadow
+            + self._reason(ceiling_kw, active.outlook),
+            keep_full_until_s=self._keep_full_until_s,
+            battery_kwh=machine.site.battery.kwh,
+            timezone=active.outlook.timezone if active.outlook else "UTC",
+            currency=active.outlook.currency if active.outlook else "",
         )
+
+    def _reason(self, ceiling_kw: float | None, outlook: RoundInputs | None) -> str:
+        battery, command, sample = self.loop.battery, self.loop.command, self.loop.sample
+        if not has_battery(battery.site):
+            return "This farm has no battery to run."
+        if self._faults().keys() & {"battery", "setpoint", "control"}:
+            return "The battery has a fault, and may not be doing what it is told."
+        if not command.bounds or ceiling_kw is None:
+            return "Idle, until it has readings and a clock that it can trust."
+        if (
+            battery.stored_kwh
+            <= battery.site.backup_kwh
+            < sample.stored_kwh - self.loop.backup.margin_kwh(battery.site)
+        ):
+            return "Waiting to see the battery's gauge move as it charges, to be sure of the backup."
+        targets, price = battery.inputs.targets, ""
+        if outlook and prices(outlook, self._interval(), 1):
+            price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"
+        grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw
+        limits = command.bounds, ceiling_kw, grant_kw
+        figures = load_kw, battery.stored_kwh, command.setpoint_kw
+        return reason(Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price))
 
     def _import_limit(self) -> ImportLimit:
         controller, bounds = self.round_client, self.loop.command.bounds

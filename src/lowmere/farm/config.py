@@ -20,6 +20,8 @@ from lowmere.core.protocol.settings import Seconds
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key
 from lowmere.core.secagg.noise import noise_for
 from lowmere.devices.batteries import DriverContext, ReservingDriver, open_driver
+from lowmere.devices.config import Host, Port
+from lowmere.devices.home_assistant import HomeAssistant, Server
 from lowmere.errors import UserError
 from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
@@ -37,6 +39,14 @@ class DiskFault(UserError):
     """The disk is full, read-only or failing. Unlike with a bad config, systemd tries again."""
 
     exit_code = 1
+
+
+class PageConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The [page] table: where the farmer's page is served."""
+
+    host: Host = "0.0.0.0"
+    port: Port = 8443
+    folder: str = "page"  # of its password and certificate
 
 
 class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,6 +74,10 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # changing the driver or the wiring. No journal entry covers it: see docs/drivers.md, "Before going live".
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see devices/batteries/
+    # Given, the farmer has a page for a phone. Off by default, since it is the only port that a farm opens.
+    # Turn it on with `lowmere farm page`. See journal/the-farmers-page.md.
+    page: PageConfig | None = None
+    home_assistant: Server | None = None  # where to show the page's figures too
 
     def key_files(self) -> KeyFiles:
         """The farm's private keys on disk."""
@@ -93,8 +107,12 @@ def read_farm_config(path: Path) -> FarmConfig:
     config, folder = read_config(path, FarmConfig), path.resolve().parent
     with naming(path):
         _refuse_nul("", to_builtins(config))
+    page, home = config.page, config.home_assistant
     return replace(
         config,
+        page=page and replace(page, folder=str(folder / page.folder)),
+        home_assistant=home
+        and replace(home, token_file=str(folder / home.token_file), ca=home.ca and str(folder / home.ca)),
         data_dir=str(folder / config.data_dir),
         secret=str(folder / config.secret),
         tls=config.tls.within(folder),
@@ -133,6 +151,8 @@ def check_farm(path: Path, config: FarmConfig) -> None:
             raise (DiskFault if is_passing else BadConfig)(
                 f"can't finish rotating the keys: {error}"
             ) from None
+        if config.home_assistant:
+            HomeAssistant(config.home_assistant, "home_assistant", path.parent)
         check_file("secret", config.secret, 32)
         check_tls("tls", config.tls)
         try:

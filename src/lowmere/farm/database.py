@@ -93,6 +93,17 @@ class Total(msgspec.Struct, frozen=True):
     since_s: float
 
 
+class Account(NamedTuple):
+    """The totals of a span of time, as far as it was measured."""
+
+    saving: float  # in money, against an idle battery and after wear
+    demand_kwh: float
+    solar_kwh: float
+    charged_kwh: float  # This and the next are net of each other within a quarter-hour.
+    discharged_kwh: float
+    measured_h: float
+
+
 class Imported(msgspec.Struct, frozen=True):
     """What an import did, in counts of intervals."""
 
@@ -188,6 +199,17 @@ class FarmDatabase:
         with self._open() as database:
             query = "SELECT total(saving) FROM measured WHERE interval >= ? AND shadow = ?"
             return float(database.execute(query, [first, shadow]).fetchone()[0])
+
+    def accounts(self, edges: Sequence[int], shadow: bool) -> list[Account]:
+        """The totals from each of these intervals until the next, in shadow mode or out of it."""
+        rates = "demand_kw", "solar_kw", "max(battery_kw, 0)", "max(-battery_kw, 0)", "1"
+        totals = ", ".join(f"total({rate} * covered_s) / 3600" for rate in rates)
+        query = f"SELECT total(saving), {totals} FROM measured WHERE interval >= ? AND interval < ?"
+        with self._open() as database:
+            return [
+                Account(*database.execute(f"{query} AND shadow = ?", [*span, shadow]).fetchone())
+                for span in itertools.pairwise(edges)
+            ]
 
     def messages(self, count: int | None) -> list[SentMessage]:
         """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""

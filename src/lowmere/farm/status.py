@@ -65,6 +65,11 @@ class RunningStatus(Struct, frozen=True):
     plan: list[PlannedStep]
     within_kw: float | None = None  # in fallback: the share, as any temporary cap scales it
     grant_kw: float | None = None  # the most that it may charge now; negative if it is asked to discharge
+    reason: str = ""  # what the battery is doing and why, for the farmer
+    keep_full_until_s: float | None = None
+    battery_kwh: float = 0.0
+    timezone: str = "UTC"
+    currency: str = ""
 
 
 def claim(folder: Path) -> int:

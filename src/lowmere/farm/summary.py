@@ -12,6 +12,24 @@ from lowmere.farm.database import FarmDatabase, SentMessage, Total
 from lowmere.farm.status import RunningStatus, ask, is_claimed
 from lowmere.runtime.clock import INTERVAL_S
 
+MESSAGE_MEANINGS = {
+    "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
+    "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
+    "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
+    "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
+    "MaskedShare": "its draw under each candidate, masked so that only the feeder's sum can be read",
+    "Sketch": "as a keeper, its part in checking other farms' proofs",
+    "MaskTotal": "as a keeper, the sum of other farms' masks",
+    "Ack": "that it has saved a round's outcome",
+    "SiteConfigAck": "that it has saved a changed share, battery or connection",
+    "Renew": "its name and public key, to renew its certificate or get one for a new key",
+    "NewerVersion": "the co-op's own signed outcome, given back after a restore",
+    "Stock": "shares of an hour's one-time pads for the live sum; no reading",
+    "Report": "its draw or battery power under a one-time pad, and any load beyond its connection",
+    "StockSketch": "as a keeper: its part in checking other farms' pads",
+    "TickAnswer": "as a keeper: its share of the live sum, with noise",
+}
+
 
 class Saving(Struct, frozen=True):
     """Money saved against an idle battery, after wear. Energy that is still stored counts as a cost."""

@@ -1,0 +1,82 @@
+"""What the farmer is shown, on the page and in Home Assistant: local times, and money by day and month."""
+
+from datetime import date, datetime, time, timedelta
+from itertools import groupby
+from statistics import fmean
+from typing import NamedTuple
+from zoneinfo import ZoneInfo
+
+from lowmere.core.grid.time import INTERVAL_S, local_time
+from lowmere.farm.database import Account, FarmDatabase, Total
+from lowmere.farm.reason import IDLE_KW
+from lowmere.farm.status import PlannedStep, RunningStatus
+
+MONTHS = 13
+DAYS = 7
+
+
+class Span(NamedTuple):
+    """A part of the plan in which the battery does one thing."""
+
+    start_s: float
+    end_s: float
+    action: str
+    kw: float  # the mean, with no sign
+    import_price: float
+
+
+class FarmerView(NamedTuple):
+    """One moment's figures. Days and months are local, newest first, and a month is its first day."""
+
+    live: RunningStatus
+    now: datetime
+    days: dict[date, Account]
+    months: dict[date, Account]
+    sent: list[Total]
+    problems: list[str]
+
+
+def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> FarmerView:
+    """The view of a running farm. If its logbook can't be read, that is a problem, and there is no money."""
+    now, troubles = local_time(now_s, live.timezone), dict(live.troubles)
+    days = [now.date() + timedelta(offset) for offset in range(1 - DAYS, 2)]
+    months = [_month_after(now.date(), offset) for offset in range(1 - MONTHS, 2)]
+    try:
+        figures = _accounts(live, logbook, days), _accounts(live, logbook, months), logbook.totals()
+    except OSError as error:
+        figures, troubles["logbook"] = ({}, {}, []), str(error)
+    if live.fallback:
+        troubles["fallback"] = live.fallback
+    return FarmerView(live, now, *figures, [f"{part}: {sentence}" for part, sentence in troubles.items()])
+
+
+def days_of_month(live: RunningStatus, logbook: FarmDatabase, month: date) -> dict[date, Account]:
+    """Each day of a month, newest first. Raises OSError."""
+    count = (_month_after(month, 1) - month).days
+    return _accounts(live, logbook, [month + timedelta(offset) for offset in range(count + 1)])
+
+
+def action_of(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
+    """The word for a battery's power: charge, discharge or idle."""
+    return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
+
+
+def plan_spans(plan: list[PlannedStep]) -> list[Span]:
+    """The plan, with neighbouring steps of one action joined."""
+    spans = []
+    for action, group in groupby(plan, lambda step: action_of(step.battery_kw)):
+        steps = list(group)
+        kw, price = fmean(step.battery_kw for step in steps), fmean(step.import_price for step in steps)
+        spans.append(Span(steps[0].start_s, steps[-1].start_s + INTERVAL_S, action, abs(kw), price))
+    return spans
+
+
+def _month_after(day: date, months: int) -> date:
+    year, month = divmod(12 * day.year + day.month - 1 + months, 12)
+    return date(year, month + 1, 1)
+
+
+def _accounts(live: RunningStatus, logbook: FarmDatabase, edges: list[date]) -> dict[date, Account]:
+    zone = ZoneInfo(live.timezone)
+    intervals = [int(datetime.combine(day, time(), zone).timestamp() // INTERVAL_S) for day in edges]
+    return dict(reversed(list(zip(edges, logbook.accounts(intervals, live.shadow), strict=False))))

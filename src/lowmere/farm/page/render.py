@@ -1,0 +1,169 @@
+"""The page's HTML, and the monthly statement. Pure: figures go in, and text comes out."""
+
+import csv
+import io
+from collections.abc import Iterable
+from datetime import date, timedelta
+from html import escape
+
+from lowmere.core.grid.time import local_time
+from lowmere.farm.database import Account
+from lowmere.farm.farmer_view import FarmerView, action_of, plan_spans
+from lowmere.farm.keep_full import LONGEST_S
+from lowmere.farm.status import RunningStatus
+from lowmere.farm.summary import MESSAGE_MEANINGS
+from lowmere.runtime.tables.writing import as_text_cell
+
+FORM_TIME = "%Y-%m-%dT%H:%M"
+REFRESH_S = 120
+_DOING = {"charge": "charging", "discharge": "discharging", "idle": "battery power"}
+
+
+def home(site_id: str, view: FarmerView) -> str:
+    """The whole page."""
+    sections = {
+        "Now": _now(view),
+        "Needs attention": "".join(f'<p class="problem">{escape(each)}</p>' for each in view.problems),
+        "Keep the battery full": _switch(view) if view.live.battery_kwh and not view.live.shadow else "",
+        "The next 24 hours": _plan(view.live),
+        "Saving": _saving(view) if view.days else "",
+        "What has left the farm": _sent(view) if view.days else "",
+    }
+    body = "".join(f"<section><h2>{title}</h2>{html}</section>" for title, html in sections.items() if html)
+    return _document(
+        f"<header><h1>{escape(site_id)}</h1>"
+        f'<p>As of {view.now:%a %H:%M %Z}. <a href="/">Refresh</a></p></header>'
+        f"<main>{body}</main>"
+        '<form method="post" action="/logout"><button class="quiet">Log out</button></form>',
+        f'<meta http-equiv="refresh" content="{REFRESH_S}">',
+    )
+
+
+def login(complaint: str = "") -> str:
+    """The login form. It says nothing about the farm."""
+    problem = f'<p class="problem" role="alert">{escape(complaint)}</p>' if complaint else ""
+    return _document(
+        f'<section class="alone"><h1>Your battery</h1>{problem}<form method="post" action="/login">'
+        '<label>Password <input name="password" type="password" autocomplete="current-password" required>'
+        "</label><button>Log in</button></form><small>Your installer can make a new one.</small></section>"
+    )
+
+
+def notice(sentence: str) -> str:
+    """A page with one sentence."""
+    return _document(
+        f'<section class="alone"><p role="alert">{escape(sentence)}</p><a href="/">Back</a></section>'
+    )
+
+
+def statement(site_id: str, live: RunningStatus, days: dict[date, Account]) -> str:
+    """A month as CSV: a row for each day, and their total."""
+    writer = csv.writer(text := io.StringIO())
+    writer.writerow(["farm", "day", "mode", "currency", *Account._fields])
+    total = Account(*map(sum, zip(*days.values(), strict=True)))
+    for day, account in [*sorted(days.items()), ("total", total)]:
+        names = as_text_cell(site_id), day, "shadow" if live.shadow else "live", as_text_cell(live.currency)
+        writer.writerow([*names, *(f"{figure:z.2f}" for figure in account)])
+    return text.getvalue()
+
+
+def _document(body: str, head: str = "") -> str:
+    return (
+        '<!doctype html><html lang="en"><meta charset="utf-8"><title>Your battery</title>'
+        '<meta name="viewport" content="width=device-width, initial-scale=1"><link rel="icon" href="data:,">'
+        f'<link rel="stylesheet" href="/page.css">{head}<body>{body}</body></html>'
+    )
+
+
+def _now(view: FarmerView) -> str:
+    live, gauge, figures = view.live, "", {}
+    if live.stored_kwh is not None and live.battery_kwh:
+        part = live.stored_kwh / live.battery_kwh
+        gauge = f'<meter aria-label="Charge" value="{part:.3f}"></meter>'
+        figures[f"full, {live.stored_kwh:.0f} kWh"] = f"{part:.0%}"
+    if live.battery_kw is not None:
+        figures[_DOING[action_of(live.battery_kw)]] = f"{abs(live.battery_kw):.1f} kW"
+    if live.load_kw is not None:
+        figures["farm's load" if live.load_kw >= 0 else "spare solar"] = f"{abs(live.load_kw):.1f} kW"
+    backup = f"<small>{live.backup_kwh:g} kWh are kept for power cuts.</small>" if live.backup_kwh else ""
+    return f'<p class="reason">{escape(live.reason)}</p>{gauge}{_figures(figures)}{backup}'
+
+
+def _switch(view: FarmerView) -> str:
+    form, zone = '<form method="post" action="/keep-full">', view.live.timezone
+    if until_s := view.live.keep_full_until_s:
+        return (
+            f'<p class="reason">On until {local_time(until_s, zone):%a %d %b, %H:%M}.</p>'
+            f'{form}<button name="until" value="off">Go back to saving</button></form>'
+        )
+    latest = local_time(view.now.timestamp() + LONGEST_S, zone)
+    return (
+        f'{form}<label>Until <input name="until" type="datetime-local" required min="{view.now:{FORM_TIME}}" '
+        f'max="{latest:{FORM_TIME}}" value="{view.now + timedelta(1):{FORM_TIME}}"></label>'
+        "<button>Keep full</button></form><small>As before a storm. It charges at any price, but only as "
+        "fast as the feeder has room for, so start early.</small>"
+    )
+
+
+def _plan(live: RunningStatus) -> str:
+    if not live.plan:
+        return f"<p>There is no plan {'while keep full is on' if live.keep_full_until_s else 'yet'}.</p>"
+    rows = [
+        (
+            f"{local_time(span.start_s, live.timezone):%a %H:%M}",
+            f'<b class="{span.action}">{span.action}</b>' + f" {span.kw:.0f} kW" * (span.action != "idle"),
+            f"{span.import_price:.3f}",
+        )
+        for span in plan_spans(live.plan)
+    ]
+    table = _table(("From", "Battery", f"{escape(live.currency) or 'Price'}/kWh"), rows)
+    return f"{table}<small>If the load is as usual, and the feeder has room.</small>"
+
+
+def _saving(view: FarmerView) -> str:
+    def money(account: Account) -> str:
+        return f"{account.saving:z,.2f} {escape(view.live.currency)}" if account.measured_h else "no readings"
+
+    today = view.now.date()
+    months = [
+        (f"{month:%b %Y}", f'<a href="/statement/{month:%Y-%m}.csv">Save</a>', money(account))
+        for month, account in view.months.items()
+        if account.measured_h
+    ]
+    days = [
+        (f"{day:%a %d %b}", f"{each.discharged_kwh:.0f} kWh", money(each)) for day, each in view.days.items()
+    ]
+    return (
+        '<p class="problem">In shadow mode these are estimates, and nothing is really saved.</p>'
+        * view.live.shadow
+        + _figures({"today": money(view.days[today]), "this month": money(view.months[today.replace(day=1)])})
+        + _table(("Day", "Battery gave", "Saving"), days)
+        + _table(("Month", "Statement", "Saving"), months)
+        + "<small>Against an idle battery, after wear. Energy counts as a cost until it is used, so the "
+        "figure dips while the battery charges.</small>"
+    )
+
+
+def _sent(view: FarmerView) -> str:
+    if not view.sent:
+        return "<p>No message has left the farm.</p>"
+    since = local_time(min(total.since_s for total in view.sent), view.live.timezone)
+    kinds = "".join(
+        f"<li><b>{escape(total.kind)}</b> ({total.messages:,}): "
+        f"{escape(MESSAGE_MEANINGS.get(total.kind, ''))}"
+        for total in view.sent
+    )
+    return (
+        f"<p>{sum(total.messages for total in view.sent):,} messages to the co-op since {since:%d %B}. "
+        f"Your meter's history stays here.</p>"
+        f"<details><summary>What they hold</summary><ul>{kinds}</ul></details>"
+    )
+
+
+def _figures(by_name: dict[str, str]) -> str:
+    return f"<dl>{''.join(f'<div><dt>{name}<dd>{value}</div>' for name, value in by_name.items())}</dl>"
+
+
+def _table(headings: Iterable[str], rows: Iterable[Iterable[str]]) -> str:
+    body = "".join(f"<tr><td>{'<td>'.join(row)}" for row in rows)
+    return f"<table><tr><th>{'<th>'.join(headings)}{body}</table>"

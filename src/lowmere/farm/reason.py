@@ -1,0 +1,103 @@
+"""Why the battery is doing what it does, in one sentence for the farmer. Pure: one turn's figures go in."""
+
+import math
+from typing import NamedTuple
+
+from lowmere.core.control.planner import Targets
+from lowmere.core.control.step import REFILL_SLACK, Bounds
+from lowmere.core.grid.site import Site
+
+IDLE_KW = 0.5
+_NEAR = 0.02  # of the battery's kWh or kW: a level or a limit that is this near has been reached
+
+
+class Situation(NamedTuple):
+    """What the control step went by, and what it decided."""
+
+    site: Site
+    targets: Targets
+    bounds: Bounds
+    limit_kw: float  # of the two import limits, the one in force
+    grant_kw: float  # the most that it may charge; negative if it is asked to discharge
+    load_kw: float
+    stored_kwh: float
+    setpoint_kw: float
+    keeps_full: bool
+    price: str  # in words; empty if none is known
+
+    @property
+    def usable_kwh(self) -> float:
+        """What is stored above the backup."""
+        return self.stored_kwh - self.site.backup_kwh
+
+    @property
+    def near_kwh(self) -> float:
+        """A difference in charge that is too small to speak of."""
+        return _NEAR * self.site.battery.kwh
+
+
+def reason(now: Situation) -> str:
+    """A sentence that begins with Charging, Discharging or Idle. It holds no figure that keeps changing."""
+    if now.setpoint_kw < -IDLE_KW:
+        return f"Discharging {_why_discharging(now)}."
+    purpose, limit = _why_it_would_charge(now), _what_limits_charging(now)
+    if now.setpoint_kw > IDLE_KW:
+        held = f" It is held back, as {limit}." if limit else ""
+        return f"Charging {purpose or 'to reach the level that it planned'}.{held}"
+    if purpose and limit:
+        return f"Idle. It would charge {purpose}, but {limit}."
+    return f"Idle: {_why_idle(now)}."
+
+
+def _why_discharging(now: Situation) -> str:
+    if now.usable_kwh > now.targets.keep_kwh:
+        return f"to run the farm, since grid power costs more now ({now.price}) than what it has stored"
+    if now.grant_kw < 0 or now.targets.required_discharge:
+        return "to relieve the feeder, whose load is over its cap"
+    if math.isfinite(now.bounds.share_kw):
+        return "to keep the farm within its fixed share of the feeder"
+    return "to give back this quarter-hour's charge, since the farm's draw went over the co-op's limit"
+
+
+def _why_it_would_charge(now: Situation) -> str:
+    """Empty if it has no wish to."""
+    battery, targets = now.site.battery, now.targets
+    near_kwh = 0.0 if now.setpoint_kw > IDLE_KW else now.near_kwh
+    if now.usable_kwh < -REFILL_SLACK * battery.kwh:
+        return "to refill the backup for power cuts"
+    if now.keeps_full:
+        return "because keep full is on" if now.stored_kwh < battery.kwh - near_kwh else ""
+    is_spare = now.load_kw < -IDLE_KW and now.setpoint_kw <= IDLE_KW - now.load_kw
+    if is_spare and now.usable_kwh < targets.from_surplus_kwh - near_kwh:
+        return "from the farm's spare solar power"
+    if max(now.usable_kwh, 0.0) < targets.from_grid_kwh - near_kwh:
+        return f"while power is cheap ({now.price}), to use when it is dear"
+    return ""
+
+
+def _what_limits_charging(now: Situation) -> str:
+    """Empty if nothing is seen to."""
+    if now.limit_kw == -math.inf:
+        return "the co-op has not opened charging at this time"
+    draw_kw = now.load_kw + now.setpoint_kw + max(_NEAR * now.site.battery.kw, IDLE_KW)
+    if draw_kw >= now.bounds.import_kw:
+        return "the farm's connection can take no more"
+    if draw_kw >= min(now.limit_kw, now.bounds.share_kw):
+        return "the farm is drawing all that the co-op's limit allows"
+    if now.grant_kw < min(now.setpoint_kw + IDLE_KW, now.site.battery.kw):
+        return "the feeder has granted it no more room for now"
+    return ""
+
+
+def _why_idle(now: Situation) -> str:
+    is_full = now.stored_kwh >= now.site.battery.kwh - now.near_kwh
+    if now.keeps_full:
+        return "keep full is on" + ", and the battery is full" * is_full
+    if not now.price:
+        return "the co-op has sent no prices to plan by"
+    if now.usable_kwh <= now.near_kwh:
+        left = "only the backup for power cuts is left" if now.site.backup_kwh else "the battery is empty"
+        return f"{left}, and it is waiting for a better time to charge"
+    if now.load_kw <= IDLE_KW:
+        return "the farm needs nothing from the grid" + ", and the battery is full" * is_full
+    return f"its charge is worth more later than power costs now ({now.price})"

@@ -1,0 +1,45 @@
+"""The farmer's page in a real browser, over HTTPS. Screenshots are left in the test's folder."""
+
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.farm.farmer import served_farm
+
+pytestmark = [pytest.mark.cluster, pytest.mark.tools]
+
+
+@pytest.mark.parametrize("width", [360, 1280])
+def test_a_farmer_logs_in_reads_the_page_keeps_the_battery_full_and_saves_a_statement(page, tmp_path, width):
+    page.set_viewport_size({"width": width, "height": 800})
+    with served_farm(tmp_path) as farm:
+        page.goto(farm.url)
+        for password, answer in (
+            ("moo", "not the password"),
+            (farm.password, "Charging while power is cheap (0.100 EUR"),
+        ):
+            page.get_by_label("Password").fill(password)
+            page.get_by_role("button", name="Log in").click()
+            expect(page.locator("body")).to_contain_text(answer)
+        expect(page.get_by_role("row", name="Fri 01:00")).to_contain_text("charge")
+        expect(page.get_by_role("row", name="Thu 03 Oct")).to_contain_text("9.60 EUR")
+        page.get_by_text("What they hold").click()
+        expect(page.get_by_text("masked so that only the feeder's sum")).to_be_visible()
+        page.screenshot(path=tmp_path / "page.png", full_page=True)
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+        with page.expect_download() as saved:
+            page.get_by_role("row", name="September 2024").get_by_role("link").click()
+        assert "dairy,total,live,EUR,288.00" in Path(saved.value.path()).read_text()
+
+        page.get_by_label("Until").fill("2024-10-05T08:30")
+        page.get_by_role("button", name="Keep full").click()
+        expect(page.get_by_text("On until Sat 05 Oct, 08:30")).to_be_visible()
+        expect(page.get_by_text("Charging because keep full is on")).to_be_visible()
+        assert farm.do(farm.program.describe()).keep_full_until_s == farm.time_s - 6 + 31.5 * 3600
+        page.get_by_role("button", name="Go back to saving").click()
+        expect(page.get_by_label("Until")).to_be_visible()
+
+        page.get_by_role("button", name="Log out").click()
+        expect(page.get_by_label("Password")).to_be_visible()
