@@ -77,6 +77,9 @@ class FarmHistory:
         row = data.fleet.row(site_id)
         self._load_kw = data.fleet.demand_kw[row] - data.fleet.solar_kw[row]
         self._battery_kw = np.full(data.rounds * INTERVALS_PER_HOUR, np.nan)  # NaN with no record
+        self._curtails = data.fleet.feeder_of(site_id).export_cap_kw is not None
+        self._sun_kw = np.nan_to_num(data.fleet.solar_kw[row]) * self._curtails  # that it may throw away
+        self._curtailed_kw = np.full_like(self._battery_kw, np.nan if self._curtails else 0.0)
         self._round = 1  # The history is whole before this one.
         self._sealed = 0  # the last round that it knows to be sealed
         self._rules, self._highest = Rules(report, self._feeder_id), Ack(0, 0)
@@ -102,7 +105,10 @@ class FarmHistory:
         """Completes the observations. Call it once, after the farm's last event."""
         self._blind_until(self._data.rounds)
         self._shares.testify()
-        self._observed.battery_kw = self._observed.battery_kw + self._known_battery_kw()
+        added_kw = self._known_battery_kw() + self._curtailed_kw
+        self._observed.battery_kw = self._observed.battery_kw + added_kw
+        if self._curtails or self._site.branch_id:
+            self._observed.added_kw[self._site_id] = added_kw
         self._observed.steps_kw = self._observed.steps_kw + self._steps_kw
         if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.
             self._account_for_absences()
@@ -133,6 +139,7 @@ class FarmHistory:
             self._interval = event.interval + 1
             self._dispatches.judge(event, self._data.round_at(event.interval), self._rules)
             self._battery_kw[event.interval - self._data.first_interval] = event.dispatch.battery_kw
+            self._curtailed_kw[event.interval - self._data.first_interval] = event.dispatch.curtailed_kw
             self._round = self._data.round_at(event.interval + 1)
         elif isinstance(event, Sent):
             self._sent(event)
@@ -169,7 +176,8 @@ class FarmHistory:
             step_kw = (high_kw - low_kw) / TOP_LEVEL + SLACK_KW
             if is_honest:
                 true_kw = (min(max(a + b, low_kw), high_kw) for a in loads_kw for b in self._recent_kw)
-                holds = any(abs(each - kw) <= step_kw for each in true_kw)
+                sun_kw = self._sun_kw[column - 1 : column + 1].max() if is_draw and self._curtails else 0.0
+                holds = any(-step_kw <= kw - each <= step_kw + sun_kw for each in true_kw)
                 if not holds and is_draw and self._seems_dead():  # It then reports more, and never less.
                     holds = kw + step_kw >= min(min(loads_kw) + min(self._recent_kw), high_kw)
                 self._expect(Invariant.REPORT, holds, self._round, "tick {} has {:.1f} kW", report.tick, kw)
