@@ -30,7 +30,7 @@ def test_a_farmer_logs_in_reads_the_page_keeps_the_battery_full_and_saves_a_stat
         assert page.evaluate("document.documentElement.scrollWidth") <= width
 
         with page.expect_download() as saved:
-            page.get_by_role("row", name="September 2024").get_by_role("link").click()
+            page.get_by_role("row", name="Sep 2024").get_by_role("link").click()
         assert "dairy,total,live,EUR,288.00" in Path(saved.value.path()).read_text()
 
         page.get_by_label("Until").fill("2024-10-05T08:30")
