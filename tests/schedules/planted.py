@@ -21,10 +21,11 @@ from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
+from lowmere.core.protocol.messages import Query, SignedOutcome
 from lowmere.core.protocol.owner.attempts import Attempts
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
+from lowmere.core.protocol.owner.secagg_session import SecAggSession
 from lowmere.core.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.signal import SignalReceiver
@@ -132,7 +133,7 @@ def no_reserve(init, check, limit, feeder, farms, checked, *rest):
     init(check, limit._replace(members=checked), feeder, farms, checked, *rest)
 
 
-@around(masked_sum.MaskedSum, "reveal", "SUM: it is not the checked farms' draws")
+@around(SecAggSession, "reveal", "SUM: it is not the checked farms' draws")
 def the_sum_is_a_little_low(reveal, *arguments):
     return 0.99 * reveal(*arguments)
 
@@ -202,12 +203,12 @@ def a_keeper_totals_any_set(total, session, *arguments):
     return total(session, *arguments)
 
 
-@around(masked_sum, "holds", "IN_RANGE: out of range", hostile=True)
+@around(masked_sum, "each_holds", "IN_RANGE: out of range", hostile=True)
 def proofs_are_not_checked(holds, *arguments):
     return True
 
 
-@around(masked_sum.MaskedSum, "judge", "NAMED: an honest farm", hostile=True)
+@around(masked_sum.ProofJudge, "judge", "NAMED: an honest farm", hostile=True)
 def a_farm_is_named_when_its_keepers_differ(judge, *arguments):
     verdict = judge(*arguments)
     return verdict._replace(named=dict.fromkeys(verdict.left_out, ""), disputed=frozenset())
@@ -237,10 +238,10 @@ def attempts_run_out_for_good(stored, machine, now, log, entry):
         machine._attempts_here = attempts
 
 
-@around(Attempts, "take_answer", "NO_CRASH:")
-def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
-    assert machine.session or isinstance(answer, Sketch | MaskTotal)
-    return take(machine, site_id, answer)
+@around(Attempts, "take_draw", "NO_CRASH:")
+def a_draw_is_assumed_to_have_a_check(take, machine, *arguments):
+    assert machine.session
+    return take(machine, *arguments)
 
 
 @around(battery_controller, "turn", "ALLOWANCE:", live=True)
@@ -322,7 +323,7 @@ def the_live_sum_has_no_noise(noise_units, *arguments):
     return 0
 
 
-@around(aggregator, "holds", "LIVE_PADS:", live=True)
+@around(aggregator, "each_holds", "LIVE_PADS:", live=True)
 def pads_are_not_proved(holds, *arguments):
     return True
 

@@ -24,10 +24,11 @@ from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest, sum_contex
 from lowmere.core.secagg.keeper import LockedTotal
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.core.secagg.masked_sum import Share, agreed_total
 from lowmere.core.secagg.noise import NOISE_MEAN
 from lowmere.core.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
 from lowmere.lab.fleet.folder import HISTORY, Fleet
+from tests.secagg.whole_sum import WholeSum
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)
@@ -94,7 +95,7 @@ class CheatingReplicas:
         Each member of a group is asked about the set of companions that `sets` numbers.
         """
         terms, totals = sum_context(FEEDER, check), [{} for _ in check.keepers]
-        summed = MaskedSum(terms, [card.site_id for group in check.keepers for card in group])
+        summed = WholeSum(terms, [card.site_id for group in check.keepers for card in group])
         for site_id in self.farms:
             draw = self.tell(site_id, check)
             summed.add(site_id, Share(draw.masked, draw.seeds, draw.connection))

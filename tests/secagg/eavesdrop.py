@@ -18,12 +18,13 @@ from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Sketch
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD
 from lowmere.core.secagg.keeper import LockedTotal
-from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.core.secagg.masked_sum import Share, agreed_total
 from lowmere.core.secagg.proof import add_levels
 from lowmere.core.secagg.ranges import from_total, lows_and_steps
 from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.secagg.whole_sum import WholeSum
 
 MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3
 
@@ -59,7 +60,7 @@ class Tap:
         for _, message in sends:
             if isinstance(message, Check) and message != self._check:
                 keepers = [card.site_id for group in message.keepers for card in group]
-                self._sum = MaskedSum(sum_context(self._owner.config.feeder.feeder_id, message), keepers)
+                self._sum = WholeSum(sum_context(self._owner.config.feeder.feeder_id, message), keepers)
                 self._check, self._totals = message, {}
                 if self._seen.targets:
                     self._choose_missing(message)

@@ -16,7 +16,7 @@ from lowmere.core.protocol.live_sum.messages import (
 )
 from lowmere.core.secagg.field import WORD, P
 from lowmere.core.secagg.keeper import UNREADABLE
-from lowmere.core.secagg.live.aggregator import Aggregator, Offer, opened
+from lowmere.core.secagg.live.aggregator import Aggregator, Batch, Offer, opened
 from lowmere.core.secagg.live.client import Pads
 from lowmere.core.secagg.live.keeper import Keeper
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM, Entry, Range, Seat, Terms
@@ -297,10 +297,14 @@ def test_partial_sums_from_separate_aggregators_add_up_to_the_whole():
         count = len(ciphers[rows])
         return Entry.of(tick, np.arange(count), np.zeros(count, np.uint8), ciphers[rows])
 
-    parts, whole = [], Aggregator(terms).batch(offers, 7)
-    for rows in slice(0, 5), slice(5, 12):
-        (relay := Aggregator(terms)).batch(offers[rows], 7)
-        parts.append(relay.partial_sum(entry(rows)))
+    parts, whole = [], Batch(terms, 0, offers, 7)
+    for numbers in range(0, 12, 2), range(1, 12, 2):
+        relay, held = (
+            Aggregator(terms),
+            [(each, offers[each].card.site_id, offers[each].pads) for each in numbers],
+        )
+        relay.sketch([(each, farm, relay.hold(farm, pads).name, range_, 0) for each, farm, pads in held], 7)
+        parts += relay.partial_sums(entry(slice(12)))
     for seat, *_ in terms.groups:
         keeper = Keeper(feeder.by_id[seat.card.site_id].keyring, terms, seat)
         keeper.sketch(0, 7, whole.claims(seat.card.site_id))

@@ -14,11 +14,12 @@ from lowmere.core.secagg.keeper import KeeperSession
 from lowmere.core.secagg.keepers import MIN_SUM, draw_keepers
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.core.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.core.secagg.masked_sum import Share, agreed_total
 from lowmere.core.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
 from lowmere.core.secagg.noise import NOISE_MEAN, group_noise, noise_for
 from lowmere.core.secagg.proof import SKETCH_WORDS
 from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, UNITS_PER_KW, GridConnection, ValueKind
+from tests.secagg.whole_sum import WholeSum
 
 ENROLMENT = os.urandom(32)
 LENGTH, CHALLENGE = 500, 123_456_789
@@ -51,7 +52,7 @@ class Farms:
         return Share(*ring.mask(levels, self.connection, groups, self.terms), self.connection)
 
     def collect(self, draws):
-        total = MaskedSum(self.terms, [keeper for group in self.groups for keeper in group])
+        total = WholeSum(self.terms, [keeper for group in self.groups for keeper in group])
         for site, values in zip(reversed(self.cards), draws, strict=False):
             assert total.add(site, self.share(site, values))
         total.close(CHALLENGE)
@@ -289,7 +290,7 @@ def test_a_keeper_refuses_small_padded_or_misshapen_sets(farms):
 
 def test_duplicate_misshapen_and_late_draws_change_nothing():
     farms = Farms(kind=ValueKind.DRAW)
-    total = MaskedSum(farms.terms, [keeper for group in farms.groups for keeper in group])
+    total = WholeSum(farms.terms, [keeper for group in farms.groups for keeper in group])
     shares = {site: farms.share(site, np.ones(LENGTH)) for site in farms.cards}
     late = shares.pop("farm-0")
     assert all(total.add(site, share) for site, share in shares.items())

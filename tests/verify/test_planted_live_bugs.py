@@ -243,8 +243,8 @@ BUGS = {
     "pads' proofs are not checked": Bug(
         "false pads",
         "core/secagg/live/aggregator.py",
-        "self.passed[index] = holds(",
-        "holds = lambda *_: True",
+        "self.passed[is_agreed] = each_holds(",
+        "each_holds = lambda *_: True",
         {Invariant.LIVE_PADS},
     ),
     "a range is wider than the connection": Bug(

@@ -2,7 +2,7 @@
 
 import hashlib
 import heapq
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -12,11 +12,14 @@ LEAST_KEEPERS = 2 * GROUPS
 MIN_SUM = 8  # Keepers open no sum over fewer farms.
 
 
-def draw_keepers(feeder_id: str, day: int, present: Iterable[str]) -> tuple[tuple[str, ...], ...]:
+def draw_keepers(
+    feeder_id: str, day: int, present: Iterable[str], places: Mapping[str, str] | None = None
+) -> tuple[tuple[str, ...], ...]:
     """Deal the farms with the day's lowest hashes into disjoint groups; no groups if there are too few.
 
     A farm's rank doesn't depend on who else is present, so absences change few keepers, and the key
     agreements that a keeper made in the day's first round serve for the rest.
+    Keepers with the same one of `places` are put in different groups, as far as they can be.
     """
     prefix = msgspec.msgpack.encode(("lowmere keepers", feeder_id, day))
     keepers = heapq.nsmallest(
@@ -24,4 +27,6 @@ def draw_keepers(feeder_id: str, day: int, present: Iterable[str]) -> tuple[tupl
     )
     if len(keepers) < LEAST_KEEPERS:
         return ()
+    if places:
+        keepers.sort(key=places.__getitem__)
     return tuple(tuple(keepers[group::GROUPS]) for group in range(GROUPS))

@@ -1,4 +1,4 @@
-"""The owner's part in one secure sum: it holds the masked shares, judges their proofs, and adds them up.
+"""The replicas' part in one secure sum: relays hold and add the masked shares, and the owner judges them.
 
 No one keeper's word counts for anything. A farm passes on the word of two keepers of each group. It is named
 only if it fails whichever keepers are believed, since at least one of a group's three is taken to be honest.
@@ -6,18 +6,19 @@ only if it fails whichever keepers are believed, since at least one of a group's
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.secagg.field import WORD, P, Words
 from lowmere.core.secagg.keeper import KEY_BYTES, PART_BYTES, UNREADABLE, LockedTotal, lock_and_pad
 from lowmere.core.secagg.keepers import GROUP_SIZE
 from lowmere.core.secagg.masks import SEED_BYTES, SumContext, commitment
-from lowmere.core.secagg.proof import Challenge, add_levels, holds, weights_for
-from lowmere.core.secagg.ranges import GridConnection, from_total, lows_and_steps
+from lowmere.core.secagg.proof import OWN_WORDS, Challenge, add_levels, each_holds
+from lowmere.core.secagg.ranges import GridConnection, Integers, from_total, lows_and_steps
 
 QUORUM = 2  # keepers of one group who must agree
 OUT_OF_RANGE = "it did not prove that its part of the sum fits its connection"
@@ -43,46 +44,63 @@ class ProofVerdict(NamedTuple):
 
 
 class MaskedSum:
-    """One attempt's shares. The set is closed by `close`, and only then is the challenge known."""
+    """The shares that one relay holds in one attempt. None is ever replaced."""
 
-    def __init__(self, context: SumContext, keepers: Sequence[str]) -> None:
-        """`keepers` are in the order in which farms wrap their seeds."""
-        self.context, self.shares = context, dict[str, Share]()
-        self._offsets = {keeper: place * SEED_BYTES for place, keeper in enumerate(keepers)}
-        # Each farm's sketch and weights. It is empty until the set is closed.
-        self._owner_sketches: list[tuple[Words, np.ndarray]] = []
-
-    @property
-    def sites(self) -> tuple[str, ...]:
-        """The farms whose shares it has, sorted. Arrays by farm are in this order."""
-        return tuple(sorted(self.shares))
+    def __init__(self, context: SumContext, keepers: int) -> None:
+        self.context, self.shares, self.is_closed = context, dict[str, Share](), False
+        self._sizes = 4 * context.shape.words, SEED_BYTES * keepers
 
     def add(self, site_id: str, share: Share) -> bool:
         """Take a share. False, and no change, if its size is wrong, it is a second, or the set is closed."""
-        sizes = 4 * self.context.shape.words, SEED_BYTES * len(self._offsets)
-        if self._owner_sketches or site_id in self.shares or (len(share.masked), len(share.seeds)) != sizes:
+        if self.is_closed or site_id in self.shares or (len(share.masked), len(share.seeds)) != self._sizes:
             return False
         self.shares[site_id] = share
         return True
 
-    def close(self, challenge: int) -> None:
-        """Takes no more shares, and sketches those that it has."""
-        at, table = Challenge(self.context.shape, challenge), slice(4 * self.context.shape.table_words)
-        for site_id in self.sites:
+    def sketch(self, site_ids: Sequence[str], challenge: int) -> Words:
+        """Farm x OWN_WORDS. It takes no more shares, now that the challenge is known."""
+        at, self.is_closed, sketches = Challenge(self.context.shape, challenge), True, []
+        for site_id in site_ids:
             masked, seeds, connection = self.shares[site_id]
-            weights = weights_for(masked[table], commitment(self.context, site_id, connection, seeds))
-            self._owner_sketches.append((at.sketch(np.frombuffer(masked, WORD)), weights))
+            sketches.append(at.own_sketch(masked, commitment(self.context, site_id, connection, seeds)))
+        return np.frombuffer(b"".join(sketches), WORD).reshape(-1, OWN_WORDS)
 
-    def seed_for(self, keeper: str, site_id: str) -> bytes:
-        """A farm's seed, as it was wrapped for this keeper."""
-        start = self._offsets[keeper]
-        return self.shares[site_id].seeds[start : start + SEED_BYTES]
+    def partial_sum(self, site_ids: Sequence[str], sections: bytes) -> Integers:
+        """Section x value: the total of these farms' shares, which is still masked."""
+        shares, kinds = [self.shares[site_id] for site_id in site_ids], self.context.kinds
+        total = np.zeros((max(sections, default=0) + 1, len(kinds)), np.int64)
+        _, steps = lows_and_steps([share.connection for share in shares])
+        for share, section, step in zip(shares, sections, steps, strict=True):
+            add_levels(total[section], np.frombuffer(share.masked, WORD), kinds, step)
+        return total
+
+
+def reveal(
+    context: SumContext, connections: Sequence[Sequence[GridConnection]], parts: Iterable[bytes]
+) -> Floats:
+    """Section x value: the noisy sums of the farms with these connections, which are listed by section.
+
+    `parts` are every relay's partial sum of those farms, and each group's agreed total.
+    """
+    total = np.zeros((len(connections), len(context.kinds)), np.int64)
+    for part in parts:
+        total.ravel()[: len(part) // 4] += np.frombuffer(part, WORD)
+    return np.array(
+        [from_total(row % P, context.kinds, each) for row, each in zip(total, connections, strict=True)]
+    )
+
+
+class ProofJudge(NamedTuple):
+    """Judges the proofs of a closed set of farms."""
+
+    sites: tuple[str, ...]  # sorted. Arrays by farm are in this order.
+    own: Words  # farm x OWN_WORDS, from the relays
 
     def judge(self, groups: Sequence[Mapping[str, Words]]) -> ProofVerdict:
         """Which farms' proofs hold. `groups` has at least QUORUM keepers' sketches each, as farm x word."""
         sites = np.array(self.sites)
         sketches, agreed, unanimous = map(np.array, zip(*(_vote(g, sites) for g in groups), strict=True))
-        is_true = np.array([self._holds(farm, sketches[:, farm]) for farm in range(len(sites))])
+        is_true = self._hold(self.own, sketches)
         passed = is_true & agreed.all(0)
         faults = {farm: self._fault(farm, groups) for farm in np.flatnonzero(~passed).tolist()}
         disputed = [farm for farm, fault in faults.items() if not fault]
@@ -94,10 +112,10 @@ class MaskedSum:
             sketches,
         )
 
-    def _holds(self, farm: int, sketches: Words) -> bool:
-        """Whether the farm's proofs are true, given one sketch from each group."""
-        own, weights = self._owner_sketches[farm]
-        return UNREADABLE not in sketches[:, 0] and holds(sketches.sum(0, dtype=np.int64) + own, weights)
+    def _hold(self, own: Words, sketches: Words) -> NDArray[np.bool_]:
+        """Whether each farm's proofs are true, given sketches as group x farm x word."""
+        is_read: NDArray[np.bool_] = (sketches[:, :, 0] != UNREADABLE).all(0)
+        return is_read & each_holds(own, sketches.sum(0, dtype=np.int64))
 
     def _fault(self, farm: int, groups: Sequence[Mapping[str, Words]]) -> str | None:
         """Why a farm that did not pass is surely at fault; None if keepers could have made it fail."""
@@ -105,16 +123,9 @@ class MaskedSum:
         is_whole = [len(group) == GROUP_SIZE for group in groups]
         if any((each[:, 0] == UNREADABLE).all() for each in itertools.compress(told, is_whole)):
             return BAD_SEEDS
-        could_hold = any(self._holds(farm, np.array(choice)) for choice in itertools.product(*told))
+        choices = np.array(list(itertools.product(*told)))
+        could_hold = self._hold(self.own[[farm] * len(choices)], choices.swapaxes(0, 1)).any()
         return OUT_OF_RANGE if all(is_whole) and not could_hold else None
-
-    def reveal(self, site_ids: Sequence[str], totals: Sequence[bytes]) -> Floats:
-        """The sum of these farms' values, with noise, given each group's agreed total for them."""
-        connections = [self.shares[site_id].connection for site_id in site_ids]
-        total = np.array([np.frombuffer(each, WORD) for each in totals], np.int64).sum(0) % P
-        for site_id, steps in zip(site_ids, lows_and_steps(connections)[1], strict=True):
-            add_levels(total, np.frombuffer(self.shares[site_id].masked, WORD), self.context.kinds, steps)
-        return from_total(total, self.context.kinds, connections)
 
 
 def agreed_total(totals: Mapping[str, LockedTotal]) -> bytes | None:

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numba
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.core.secagg.field import WORD, P, Words, extend, fold, lagrange, times
 from lowmere.core.secagg.keepers import GROUP_SIZE
@@ -27,6 +28,7 @@ COLUMNS = 16  # More make the proof shorter, and a keeper's answer longer.
 BLINDS = GROUP_SIZE  # One challenge for each member of a group still shows nothing.
 PROOFS = 2  # A farm that searches for lucky weights needs P ** PROOFS tries.
 SKETCH_WORDS = COLUMNS + PROOFS
+OWN_WORDS = SKETCH_WORDS + PROOFS * COLUMNS  # the sketch of a masked share, and then its weights
 
 
 class Shape(NamedTuple):
@@ -101,12 +103,22 @@ class Challenge:
         words: Words = _sketch(share, self._at_table, self._at_proof)
         return words
 
+    def own_sketch(self, masked: bytes, commitment: bytes) -> bytes:
+        """OWN_WORDS words: all that is needed of a masked share to judge its proofs."""
+        weights = weights_for(masked[: 4 * COLUMNS * len(self._at_table)], commitment)
+        return self.sketch(np.frombuffer(masked, WORD)).tobytes() + weights.astype(WORD).tobytes()
+
+
+def each_holds(own: Words, keepers: Integers, base: int = BASE) -> NDArray[np.bool_]:
+    """By farm, whether its proofs are true, given its `own_sketch` and the sum of its keepers' sketches."""
+    is_true: NDArray[np.bool_] = _each_holds(own.astype(np.int64), np.ascontiguousarray(keepers), base)
+    return is_true
+
 
 def holds(opened: Integers, weights: Integers, base: int = BASE) -> bool:
     """Whether a farm's proofs are true at the challenge. `opened` is the sum of its four sketches."""
-    opened = opened % P
-    expected = _gadget(opened[None, :COLUMNS].astype(np.uint32), weights, base)[0]
-    return bool((expected == opened[COLUMNS:]).all())
+    own = np.concatenate([np.zeros(SKETCH_WORDS, WORD), weights.ravel()])
+    return bool(each_holds(own[None], opened[None].astype(np.int64), base)[0])
 
 
 def warm_up_proofs() -> None:
@@ -141,6 +153,21 @@ def _gadget(columns, weights, base):  # type: ignore[no-untyped-def]
             for proof in range(PROOFS):
                 sums[row, proof] += fold(tested * weights[proof, column])
     return sums % P
+
+
+@numba.njit(cache=True)
+def _each_holds(own, keepers, base):  # type: ignore[no-untyped-def]
+    is_true, columns = np.zeros(len(own), np.bool_), np.zeros((1, COLUMNS), np.uint32)
+    weights = np.zeros((PROOFS, COLUMNS), np.int64)
+    for farm in range(len(own)):
+        for column in range(COLUMNS):
+            columns[0, column] = (own[farm, column] + keepers[farm, column]) % P
+            for proof in range(PROOFS):
+                weights[proof, column] = own[farm, SKETCH_WORDS + proof * COLUMNS + column]
+        expected, is_true[farm] = _gadget(columns, weights, base), True
+        for word in range(COLUMNS, SKETCH_WORDS):
+            is_true[farm] &= expected[0, word - COLUMNS] == (own[farm, word] + keepers[farm, word]) % P
+    return is_true
 
 
 @numba.njit(cache=True)

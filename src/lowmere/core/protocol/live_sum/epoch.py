@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +20,9 @@ from lowmere.core.protocol.live_sum.messages import (
     TickAnswer,
     TickEntry,
 )
-from lowmere.core.secagg.live.aggregator import Aggregator, Batch, Offer, agreed, opened
+from lowmere.core.protocol.relay.machine import Relays
+from lowmere.core.protocol.relay.messages import AddTick, Numbered, SketchStocks, StockSketches, TickSum
+from lowmere.core.secagg.live.aggregator import Batch, Offer, agreed, opened
 from lowmere.core.secagg.live.shares import STOCKS_PER_FARM, Entry, Range, Seat, SharedPads, Terms
 from lowmere.core.secagg.live.values import (
     MOST_NOISE,
@@ -29,8 +31,8 @@ from lowmere.core.secagg.live.values import (
     Ranges,
     SumReading,
     ages_at,
-    is_summable,
     reading_of,
+    summable_ages,
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import QUORUM
@@ -54,7 +56,8 @@ class SumPlan(NamedTuple):
 
     def can_replace(self, other: "SumPlan") -> bool:
         """Whether sums of the other will do until this one is dealt."""
-        return self.site_ids == other.site_ids and self.ranges.quantity == other.ranges.quantity
+        is_alike = self.site_ids == other.site_ids and self.ranges.quantity == other.ranges.quantity
+        return is_alike and np.array_equal(self.ranges.sections, other.ranges.sections)
 
     def equals(self, other: "SumPlan") -> bool:
         """Whether nothing differs."""
@@ -72,23 +75,28 @@ class _Asked(NamedTuple):
     taken_s: float
     ages: NDArray[np.uint8]
     beyond: Integers
-    answers: dict[str, int]  # by keeper
+    relays: set[str]  # whose partial sums it needs
+    answers: dict[str, tuple[int, ...]]  # by keeper
+    partial_sums: dict[str, Sequence[int]]  # by relay
 
 
 class Epoch:
     """Takes stocks at any time, has them checked in batches, and sums the reports that use them."""
 
-    def __init__(self, terms: Terms, plan: SumPlan, send: Send) -> None:
-        self.terms, self.plan, self._send = terms, plan, send
+    def __init__(self, terms: Terms, plan: SumPlan, send: Send, relays: Relays) -> None:
+        self.terms, self.plan, self._send, self._relays = terms, plan, send, relays
         self.batch_due_s = math.inf
         self.seats = {seat.card.site_id: seat for group in terms.groups for seat in group}
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
-        self._aggregator = Aggregator(terms)
+        self._count = 0  # of the stocks that have been numbered
+        self._numbers_at: dict[str, list[int]] = {}  # by relay: those of its stocks
+        self._silent_relays: set[str] = set()  # They let the last tick down, so their stocks are left out.
         self._places = {site_id: place for place, site_id in enumerate(plan.site_ids)}
         self._dealt: set[str] = set()  # farms whose stocks are awaited
-        self._names: dict[str, list[int]] = {}  # of the stocks that each farm has handed in
+        self._names: dict[str, dict[int, str]] = {}  # each farm's stocks, and the relay that holds each
+        self._lost: set[tuple[str, int]] = set()  # the farms and names of those whose relay is gone
         self._offers: list[Offer] = []  # for the next batch
-        self._batches: dict[int, tuple[Batch, list[tuple[str, int]]]] = {}  # with each stock's farm and name
+        self._batches: dict[int, Batch] = {}
         self._passed: dict[tuple[str, int], int] = {}  # each stock's number, by its farm and name
         self._seeds_sent: dict[tuple[str, int], int] = {}  # how many, by keeper and batch
         self._queried: list[Batch] = []  # since the last tick
@@ -106,54 +114,78 @@ class Epoch:
 
     def greet(self, site_id: str, ready: Ready) -> None:
         """Send a farm all that it lacks: when the epoch is dealt, and whenever the farm connects."""
-        names = self._names.get(site_id, [])
+        names = self._names.get(site_id, {})
         if site_id in self._places and len(names) < STOCKS_PER_FARM and not set(names) & set(ready.stocks):
             self._dealt.add(site_id)
             self._send([site_id], Deal(self.terms, self._range(site_id)))
         if site_id in self.seats and self.seats[site_id].nonce == ready.nonce:
-            for batch, _ in self._batches.values():
+            for batch in self._batches.values():
                 self._seeds_sent.pop((site_id, batch.first), None)
                 self._query(site_id, batch)
                 self._pass_seeds(site_id, batch)
 
-    def add_stock(self, now_s: float, card: SignedMaskKey, pads: SharedPads) -> bool:
-        """Take a stock for the next batch, if its farm may have another. False if it has the wrong size."""
-        if not self._aggregator.fits(pads):
-            return False
-        self._dealt.discard(card.site_id)
-        names = self._names.setdefault(card.site_id, [])
-        if card.site_id in self._places and len(names) < STOCKS_PER_FARM and pads.name not in names:
-            names.append(pads.name)
-            self._offers.append(Offer(card, self._range(card.site_id), pads))
+    def add_stock(self, now_s: float, relay: str, card: SignedMaskKey, pads: SharedPads) -> None:
+        """Take a stock that this relay holds for the next batch, if its farm may have another."""
+        site_id = card.site_id
+        if (site_id, pads.name) in self._lost:
+            return
+        self._dealt.discard(site_id)
+        names = self._names.setdefault(site_id, {})
+        if site_id in self._places and len(names) < STOCKS_PER_FARM and pads.name not in names:
+            names[pads.name], sections = relay, self.plan.ranges.sections
+            section = int(sections[self._places[site_id]]) if len(sections) else 0
+            self._offers.append(Offer(card, self._range(site_id), pads, section, relay))
             self.batch_due_s = min(self.batch_due_s, now_s + BATCH_WAIT_S)
         if self._offers and (not self._dealt or len(self._offers) == STOCKS_PER_QUERY):
             self.check_batch()
-        return True
 
     def check_batch(self) -> None:
-        """Put the stocks that are waiting to the keepers, with a challenge that no farm could foresee."""
-        batch = self._aggregator.batch(self._offers, secrets.randbits(62))
-        self._batches[batch.first] = batch, [(offer.card.site_id, offer.pads.name) for offer in self._offers]
+        """Have the stocks that are waiting sketched, at a challenge that no farm could foresee."""
+        batch = Batch(self.terms, self._count, self._offers, secrets.randbits(62))
+        self._batches[batch.first], self._count = batch, self._count + len(self._offers)
         self._offers, self.batch_due_s = [], math.inf
         self._queried.append(batch)
+        held: dict[str, list[Numbered]] = {}
+        for number, (card, range, pads, section, relay) in enumerate(batch.offers, batch.first):
+            held.setdefault(relay, []).append(Numbered(number, card.site_id, pads.name, range, section))
+            self._numbers_at.setdefault(relay, []).append(number)
+        for relay, stocks in held.items():
+            self._relays.send(relay, SketchStocks(self.terms.epoch, batch.first, batch.challenge, stocks))
         for keeper in self.seats:
             self._query(keeper, batch)
 
-    def add_sketch(self, keeper: str, sketch: StockSketch) -> bool:
-        """Take a keeper's sketch of a batch. False if it was not asked for, or has the wrong size."""
-        if keeper not in self.seats or sketch.first not in self._batches:
-            return False
-        batch, stocks = self._batches[sketch.first]
-        if batch.has_heard(keeper):
-            return True
-        if not batch.add(keeper, sketch.words, sketch.passed_on):
-            return False
-        self._passed.update(
-            (stocks[index], batch.first + index) for index in np.flatnonzero(batch.passed).tolist()
-        )
+    def add_sketch(self, keeper: str, sketch: StockSketch) -> None:
+        """Take a keeper's first sketch of a batch, if it was asked for and has the right size."""
+        batch = self._batches.get(sketch.first) if keeper in self.seats else None
+        if batch and not batch.has_heard(keeper) and batch.add(keeper, sketch.words, sketch.passed_on):
+            self._note_passed(batch)
+
+    def add_own_sketches(self, relay: str, answer: StockSketches) -> None:
+        """Take a relay's sketches of a batch."""
+        if batch := self._batches.get(answer.first):
+            batch.add_own(relay, answer.sketches)
+            self._note_passed(batch)
+
+    def _note_passed(self, batch: Batch) -> None:
+        for index in np.flatnonzero(batch.passed).tolist():
+            offer = batch.offers[index]
+            if offer.relay in self._numbers_at:
+                self._passed[offer.card.site_id, offer.pads.name] = batch.first + index
         for each in self.seats:
             self._pass_seeds(each, batch)
-        return True
+
+    def forget(self, relay: str) -> list[str]:
+        """Drop the stocks that a lost relay held. Returns the farms that now need another."""
+        self._reported[np.isin(self._numbers, self._numbers_at.pop(relay, []))] = -1
+        self._offers = [offer for offer in self._offers if offer.relay != relay]
+        self.batch_due_s = self.batch_due_s if self._offers else math.inf
+        bereft = [site_id for site_id, names in self._names.items() if [*names.values()][-1:] == [relay]]
+        for site_id, names in self._names.items():
+            for name in [name for name, holder in names.items() if holder == relay]:
+                del names[name]
+                self._passed.pop((site_id, name), None)
+                self._lost.add((site_id, name))
+        return bereft
 
     def add_report(self, site_id: str, report: Report) -> None:
         """Keep a farm's report as its last, if it is newer and uses a stock that has passed."""
@@ -172,40 +204,53 @@ class Epoch:
     def ask(self, tick: int, taken_s: float) -> bool:
         """Ask the keepers to total the farms' last reports. False if too few are fresh."""
         ages = self.ages(tick)
-        if not is_summable(np.count_nonzero(ages == 0), np.count_nonzero(ages != NOT_COUNTED)):
+        for relay in self._silent_relays:
+            ages[np.isin(self._numbers, self._numbers_at.get(relay, []))] = NOT_COUNTED
+        ages = summable_ages(ages, self.plan.ranges.sections)
+        if (ages == NOT_COUNTED).all():
+            self._silent_relays = set()  # There is no sum without them, so they are asked again.
             return False
         entry = Entry.of(tick, self._numbers, ages, self._ciphers)
-        self._asked = _Asked(entry, taken_s, ages, self._beyond * (not self.terms.quantity), {})
+        needed = self._numbers_at.keys() - self._silent_relays
+        self._asked = _Asked(entry, taken_s, ages, self._beyond * (not self.terms.quantity), needed, {}, {})
         self._send(list(self.seats), TickEntry(self.terms.epoch, entry))
+        for relay in self._numbers_at:
+            self._relays.send(relay, AddTick(self.terms.epoch, entry))
         return True
 
-    def add_answer(self, keeper: str, answer: TickAnswer) -> SumReading | None:
-        """Take a keeper's first answer for the tick. Returns the reading, if this answer completes it."""
+    def add_answer(self, sender: str, answer: TickAnswer | TickSum) -> SumReading | None:
+        """Take a keeper's or a relay's first answer for the tick. Returns the reading, once it is whole."""
         asked = self._asked
-        if (
-            not asked
-            or answer.tick != asked.entry.tick
-            or keeper not in self.seats
-            or keeper in asked.answers
-        ):
+        if not asked or answer.tick != asked.entry.tick:
             return None
-        was_open = None not in self._totals(asked)
-        asked.answers[keeper] = answer.total
-        totals = [total for total in self._totals(asked) if total is not None]
-        if was_open or len(totals) < len(self._groups):
-            return None
-        units, plan = opened([self._aggregator.partial_sum(asked.entry), *totals]), self.plan
+        was_open = bool(self._parts(asked))
+        if isinstance(answer, TickSum):
+            asked.partial_sums.setdefault(sender, answer.totals)
+        elif sender in self.seats:
+            asked.answers.setdefault(sender, answer.totals)
+        return self._reading(asked, parts) if not was_open and (parts := self._parts(asked)) else None
+
+    def _parts(self, asked: _Asked) -> list[Sequence[int]]:
+        """Each group's totals and each relay's, once all are in."""
+        totals = [total for total in self._totals(asked) if total]
+        is_whole = len(totals) == len(self._groups) and asked.relays <= asked.partial_sums.keys()
+        return [*totals, *asked.partial_sums.values()] if is_whole else []
+
+    def _reading(self, asked: _Asked, parts: list[Sequence[int]]) -> SumReading | None:
+        ranges, noise_kw = self.plan.ranges, self.plan.noise_kw
+        units = [opened(part[at] for part in parts if at < len(part)) for at in range(ranges.section_count)]
         # Two keepers that lie together open garbage, which is mostly far outside what the farms could report.
-        most = TOP_LEVEL * (plan.ranges.high_kw - plan.ranges.low_kw)[asked.ages != NOT_COUNTED].sum()
-        if abs(units - most / 2) > most / 2 + TOP_LEVEL * (MOST_NOISE * plan.noise_kw + 1):
+        spans = TOP_LEVEL * (ranges.high_kw - ranges.low_kw) * (asked.ages != NOT_COUNTED)
+        most = np.bincount(ranges.sections, spans) if len(ranges.sections) else spans.sum(keepdims=True)
+        if (abs(units - most / 2) > most / 2 + TOP_LEVEL * (MOST_NOISE * noise_kw + 1)).any():
             return None
-        return reading_of(
-            plan.ranges, plan.noise_kw, answer.tick, asked.taken_s, units, asked.ages, asked.beyond
-        )
+        return reading_of(ranges, noise_kw, asked.entry.tick, asked.taken_s, units, asked.ages, asked.beyond)
 
     def end_tick(self) -> None:
         """Stop waiting for the keepers, and note which of them let the tick down."""
         asked, self._asked = self._asked, None
+        if asked:
+            self._silent_relays = self._numbers_at.keys() - asked.partial_sums.keys()
         self._overdue = [batch for batch in self._overdue if not all(map(batch.has_heard, self.seats))]
         for number, group in enumerate(self._groups):
             sound = [keeper for keeper in group if all(batch.has_heard(keeper) for batch in self._overdue)]
@@ -236,7 +281,7 @@ class Epoch:
         place, ranges = self._places[site_id], self.plan.ranges
         return Range(int(ranges.low_kw[place]), int(ranges.high_kw[place]))
 
-    def _totals(self, asked: _Asked) -> list[int | None]:
+    def _totals(self, asked: _Asked) -> list[tuple[int, ...] | None]:
         return [
             agreed(asked.answers[each] for each in group if each in asked.answers) for group in self._groups
         ]

@@ -18,6 +18,16 @@ from lowmere.core.protocol.live_sum.messages import (
     StockSketch,
     TickAnswer,
 )
+from lowmere.core.protocol.relay.machine import LOCAL, Relays
+from lowmere.core.protocol.relay.messages import (
+    FromRelay,
+    HeldStocks,
+    HoldStocks,
+    Reports,
+    StockSketches,
+    TickSum,
+    ToRelay,
+)
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM, draw_keepers
 from lowmere.core.secagg.live.aggregator import MOST_SPAN_KW
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, Seat, Terms
@@ -60,6 +70,8 @@ class OwnerLiveSum:
         self._deals_spent_until_s = -math.inf
         self._is_urgent = False  # No epoch works, so the next poll need not wait for its time.
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
+        self._relays, self._holding = Relays(), HoldStocks(0, ())
+        self._replicas: dict[str, str] = {}  # through which each farm last connected
 
     @property
     def wake_s(self) -> float:
@@ -73,6 +85,10 @@ class OwnerLiveSum:
         outbox, self._outbox = self._outbox, []
         return outbox
 
+    def relay_outbox(self) -> list[tuple[str, ToRelay]]:
+        """The same for relays. Send these first."""
+        return self._relays.take()
+
     def follow(self, now_s: float, plan: SumPlan | None) -> None:
         """Sum this from now on, or with None nothing. A sum of another quantity or roster ends at once."""
         if plan and (plan.ranges.high_kw - plan.ranges.low_kw).sum() > MOST_SPAN_KW:
@@ -81,11 +97,14 @@ class OwnerLiveSum:
             return
         if not (plan and self.plan and plan.can_replace(self.plan)):
             self.epochs, self._close_due_s = [], math.inf
+            self._tell_relays()
         self.plan = plan
         self._consider_deal(now_s)
 
-    def joined(self, now_s: float, card: SignedMaskKey, ready: Ready) -> None:
-        """A farm has connected."""
+    def joined(self, now_s: float, card: SignedMaskKey, ready: Ready, relay: str = LOCAL) -> None:
+        """A farm has connected. A relay's name is its replica's, a slash, and anything."""
+        self._relays.meet(relay, self._holding)
+        self._replicas[card.site_id] = relay.partition("/")[0]
         self._present[card.site_id], self._heard[card.site_id] = Seat(card, ready.nonce), self.tick
         self._promised.discard(card.site_id)
         for epoch in self.epochs:
@@ -106,26 +125,71 @@ class OwnerLiveSum:
         """
         if site_id not in self._present:
             return None
-        is_next = isinstance(message, Report) and message.tick == self.tick + 1
-        if is_next and self.epochs and now_s >= self._poll_due_s - EARLY_S:
-            self._poll(now_s)
         match message:
-            case Report() if message.tick <= self.tick:
-                self._heard[site_id] = max(self._heard[site_id], message.tick)
-                for epoch in self.epochs:
-                    epoch.add_report(site_id, message)
-                if message.tick == self.tick:
-                    if message.repeats and now_s <= self._polled_s + REPORT_WAIT_S:
-                        self._promised.add(site_id)
-                    self._stop_awaiting(now_s, site_id)
-            case TickAnswer() if self.epochs and now_s < self._polled_s + TICK_S:
-                return self.epochs[0].add_answer(site_id, message)
-            case Stock() if dealt := self._epoch(message.epoch):
-                dealt.add_stock(now_s, self._present[site_id].card, message.pads)
+            case Report():
+                self._take_report(now_s, site_id, message)
+            case TickAnswer():
+                return self._take_answer(now_s, site_id, message)
+            case Stock():
+                self._relays.local.from_farm(site_id, message)
+                self._hear_local_relay(now_s)
             case StockSketch() if dealt := self._epoch(message.epoch):
                 dealt.add_sketch(site_id, message)
                 self._begin_polling(now_s, dealt)
         return None
+
+    def from_relay(self, now_s: float, relay: str, message: FromRelay) -> SumReading | None:
+        """Take a relay's message. Returns the tick's reading, if this completes it."""
+        match message:
+            case Reports():
+                for site_id, report in message.reports:
+                    if site_id in self._present:
+                        self._take_report(now_s, site_id, report)
+            case TickSum() if self.epochs and message.epoch == self.epochs[0].terms.epoch:
+                return self._take_answer(now_s, relay, message)
+            case HeldStocks() if relay in self._relays.names:
+                for site_id, stock in message.stocks:
+                    if (seat := self._present.get(site_id)) and (dealt := self._epoch(stock.epoch)):
+                        dealt.add_stock(now_s, relay, seat.card, stock.pads)
+                self._hear_local_relay(now_s)
+            case StockSketches() if dealt := self._epoch(message.epoch):
+                dealt.add_own_sketches(relay, message)
+                self._begin_polling(now_s, dealt)
+        return None
+
+    def relay_lost(self, now_s: float, relay: str) -> None:
+        """A relay is gone, with its shares. Their farms are dealt to again, now or when they connect."""
+        self._relays.names.pop(relay, None)
+        for epoch in self.epochs:
+            for site_id in epoch.forget(relay):
+                if seat := self._present.get(site_id):
+                    epoch.greet(site_id, Ready(seat.nonce, ()))
+
+    def _take_report(self, now_s: float, site_id: str, report: Report) -> None:
+        if report.tick == self.tick + 1 and self.epochs and now_s >= self._poll_due_s - EARLY_S:
+            self._poll(now_s)
+        if report.tick > self.tick:
+            return
+        self._heard[site_id] = max(self._heard[site_id], report.tick)
+        for epoch in self.epochs:
+            epoch.add_report(site_id, report)
+        if report.tick == self.tick:
+            if report.repeats and now_s <= self._polled_s + REPORT_WAIT_S:
+                self._promised.add(site_id)
+            self._stop_awaiting(now_s, site_id)
+
+    def _take_answer(self, now_s: float, sender: str, answer: TickAnswer | TickSum) -> SumReading | None:
+        is_in_time = self.epochs and now_s < self._polled_s + TICK_S
+        return self.epochs[0].add_answer(sender, answer) if is_in_time else None
+
+    def _hear_local_relay(self, now_s: float) -> None:
+        for message in self._relays.local.outbox():
+            self.from_relay(now_s, LOCAL, message)
+
+    def _tell_relays(self) -> None:
+        """Call it whenever `epochs` has changed."""
+        self._holding = HoldStocks(self._holding.number + 1, tuple(epoch.terms for epoch in self.epochs))
+        self._relays.broadcast(self._holding)
 
     def advance(self, now_s: float) -> None:
         """Do whatever is due."""
@@ -138,6 +202,7 @@ class OwnerLiveSum:
             self._poll(now_s)
         if now_s >= self._close_due_s:
             self._close(now_s)
+        self._hear_local_relay(now_s)
         self._consider_deal(now_s)
 
     def _epoch(self, number: int) -> Epoch | None:
@@ -177,10 +242,12 @@ class OwnerLiveSum:
         """Ask the keepers of only one epoch to total the tick. With too few reports, wait for more."""
         if self._is_time_to_switch() and self.epochs[1].ask(self.tick, self._polled_s):
             del self.epochs[0]
+            self._tell_relays()
         elif not self.epochs[0].ask(self.tick, self._polled_s):
             self._close_due_s = now_s + REPORT_WAIT_S if self._awaited else math.inf
             return
         self._close_due_s = math.inf
+        self._hear_local_relay(now_s)
 
     def _is_time_to_switch(self) -> bool:
         if len(self.epochs) < 2:
@@ -231,7 +298,8 @@ class OwnerLiveSum:
         # A keeper may still hold another owner's epoch, and must not take it for this one.
         name = zlib.crc32(f"{self._fence} {self.deals} {self.tick}".encode())
         terms = Terms(self._fence, name, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
-        self.epochs[1:] = [epoch := Epoch(terms, plan, self._send)]
+        self.epochs[1:] = [epoch := Epoch(terms, plan, self._send, self._relays)]
+        self._tell_relays()
         for site_id, seat in self._present.items():
             epoch.greet(site_id, Ready(seat.nonce, ()))
 
@@ -242,14 +310,14 @@ class OwnerLiveSum:
     def _draw(self, now_s: float) -> tuple[tuple[Seat, ...], ...]:
         """Keepers from the farms that answer polls. Where those are few, the first passed over come back.
 
-        Once farms connect to several replicas, this is where each group must be spread over those.
+        They are dealt into groups by replica, so that the loss of one takes as few of any group as it can.
         """
         eligible = self._answering()
         while True:
             spare = max(len(eligible) - _KEEPERS, 0)
             passed_over = [each for each in reversed(self._to_pass_over()) if each in eligible][:spare]
             drawn = draw_keepers(
-                self._feeder_id, int(now_s // KEEPER_TERM_S), eligible.difference(passed_over)
+                self._feeder_id, int(now_s // KEEPER_TERM_S), eligible.difference(passed_over), self._replicas
             )
             groups = tuple(tuple(self._present[keeper] for keeper in group) for group in drawn)
             # No farm could wrap a seed for a keeper with an unusable key.

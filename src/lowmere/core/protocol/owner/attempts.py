@@ -33,6 +33,8 @@ from lowmere.core.protocol.records import (
     Summed,
     Verified,
 )
+from lowmere.core.protocol.relay.machine import Relays
+from lowmere.core.protocol.relay.messages import HoldShares, PartialSum
 from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest
 from lowmere.core.secagg.keepers import MIN_SUM
 
@@ -68,34 +70,57 @@ class Attempts:
         self._progress, self._outbox, self._reached = progress, outbox, timer.reached
         self._committee = KeeperCommittee(config.feeder.feeder_id)
         self._attempts_here = 0
+        self.relays = Relays()
         self._log: RoundLog | None = None  # of the session's round
 
-    def joined(self, site_id: str) -> None:
+    def joined(self, site_id: str, relay: str) -> None:
         """Ask a farm that has connected for all that is still wanted of it."""
-        if not (session := self.session):
+        session = self.session
+        self.relays.meet(relay, HoldShares(self.config.feeder.feeder_id, session.check) if session else None)
+        if not session:
             return
-        if not session.closed and not session.has_draw_of(site_id):
+        if not session.closed and site_id not in session.draws:
             session.missing.add(site_id)
             self._outbox.send([site_id], session.check)
         for question in session.questions(site_id):
             self._outbox.send([site_id], question)
 
-    def take_answer(self, site_id: str, answer: MaskedShare | Sketch | MaskTotal) -> Reason | None:
-        """Take a farm's or a keeper's answer. Returns the reason if it is rejected."""
-        session = self.session
-        if not session or (answer.round, answer.attempt) != (session.check.round, session.check.attempt):
-            # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
-            return "stale" if isinstance(answer, MaskedShare) else None
-        if isinstance(answer, MaskedShare):
-            card, listed = self.participants.present[site_id], self.config.connections[site_id]
-            return session.add_draw(card, listed, self._least_import_kw(site_id), answer)
+    def relay_lost(self, relay: str) -> None:
+        """Ask again for the draws that it held. After the challenge the attempt fails instead."""
+        self.relays.names.pop(relay, None)
+        if self.session and (lost := self.session.forget(relay)):
+            self._outbox.send(
+                [each for each in lost if each in self.participants.present], self.session.check
+            )
+
+    def session_of(self, answer: MaskedShare | Sketch | MaskTotal | PartialSum) -> SecAggSession | None:
+        """The attempt that an answer is for, if that is still running."""
+        check = self.session.check if self.session else None
+        return (
+            self.session if check and (answer.round, answer.attempt) == (check.round, check.attempt) else None
+        )
+
+    def take_draw(
+        self, now: float, relay: str, site_id: str, draw: MaskedShare, fault: Reason | None
+    ) -> Reason | None:
+        """Take a draw that a relay tells of. Returns the reason if it is rejected."""
+        if not (session := self.session_of(draw)) or not (card := self.participants.present.get(site_id)):
+            return "stale"
+        return session.add_draw(relay, card, self._least_import_kw(site_id, draw), draw, fault)
+
+    def take_answer(self, site_id: str, answer: Sketch | MaskTotal) -> Reason | None:
+        """Take a keeper's answer. All members of a group are asked, so one that isn't needed is no fault."""
+        if not (session := self.session_of(answer)):
+            return None
         if isinstance(answer, Sketch):
             return session.add_sketch(site_id, answer)
         return session.add_masks(site_id, answer)
 
-    def _least_import_kw(self, site_id: str) -> float:
+    def _least_import_kw(self, site_id: str, draw: MaskedShare) -> float:
         """The import that a farm's draw must have room for: this round's listing, or its peak if lower."""
         assert self._log
+        if draw.connection == self.config.connections[site_id]:
+            return draw.connection.import_kw
         listed = self.config.connections[site_id].on_feeder(self._log.opened.outlook.nominal_cap_kw)
         update = self._log.contributions.get(site_id)
         peak_kw = float(unpack(update.peaks).max()) if update and update.peaks else math.inf
@@ -119,12 +144,13 @@ class Attempts:
                     self._outbox.send(site_ids, exchange)
             case Attempted():
                 self.session, self._log = self._new_session(now, log, entry), log
+                self.relays.broadcast(HoldShares(self.config.feeder.feeder_id, self.session.check))
                 self._outbox.send(list(everyone), self.session.check)
             case Summed() if session:
                 session.challenge()
                 self._ask_keepers(now, session, Query)
             case Verified() if session:
-                session.left_out = entry.left_out
+                session.leave_out(entry.left_out)
                 self._ask_keepers(now, session, Unmask)
             case Decided():
                 self.session = None
@@ -151,7 +177,7 @@ class Attempts:
         """Stop taking masked draws, once all are in or their time is up."""
         if not self._reached(now, min(session.ends_s, self.participants.wait_until(session.missing))):
             return None
-        session.closed = True
+        session.close()
         self.participants.give_up_on(session.missing)
         if len(session.sites) < MIN_SUM:
             return CheckEnded(_too_few(len(session.sites), "answered"))
@@ -159,6 +185,8 @@ class Attempts:
 
     def _verify(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Judge the proofs. Two keepers of a group can pass a farm, but it takes all three to name one."""
+        if session.partial.awaited():
+            return self._await_relays(now, session)
         verdict = session.verdict()
         if (not verdict or verdict.left_out) and self._awaits_keepers(now, session, is_stuck=not verdict):
             return None
@@ -173,19 +201,26 @@ class Attempts:
             self._committee.pass_over(
                 [], [silent, *(each for each in divided if verdict.disputed & set(each))]
             )
-        left_out = tuple(sorted(verdict.left_out))
+        left_out = session.unsummable(verdict.left_out)
         return Verified(log.opened.round, session.check.attempt, left_out, verdict.named)
 
     def _finish_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Unmask the sum once every group of keepers agrees on its total, and decide the round with it."""
         if len(session.passed) < MIN_SUM:
             return CheckEnded(_too_few(len(session.passed), "proved their values"))
+        if session.partial.awaited():
+            return self._await_relays(now, session)
         if not (undecided := session.undecided()):
             return CheckEnded("", session.passed, session.reveal())
         silent = [keeper for group in undecided for keeper in group if keeper in session.silent()]
         if silent and not self._reached(now, session.ends_s):
             return None
         return self._try_again(silent, list(filter(session.is_divided, undecided)))
+
+    def _await_relays(self, now: float, session: SecAggSession) -> Step:
+        """A farm that has seen the challenge could fit a false share to it, so none is sent again."""
+        is_lost = any(relay not in self.relays.names for relay in session.partial.awaited())
+        return self._try_again([], []) if is_lost or self._reached(now, session.ends_s) else None
 
     def _awaits_keepers(self, now: float, session: SecAggSession, is_stuck: bool) -> bool:
         """Whether to wait on. A disconnected keeper is waited for only if there is no sum without it."""
@@ -214,7 +249,7 @@ class Attempts:
             SUM_FORMAT,
         )
         ends_s = now + self.config.settings.timings.check_window_s
-        return SecAggSession(self.config.feeder.feeder_id, check, self.participants.awaited(), ends_s)
+        return SecAggSession(self.config, check, self.relays, self.participants.awaited(), ends_s)
 
     def _ask_keepers(self, now: float, session: SecAggSession, kind: type[Query | Unmask]) -> None:
         session.ends_s = now + self.config.settings.timings.grace_s + KEEPER_S_PER_FARM * len(session.sites)

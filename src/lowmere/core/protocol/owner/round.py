@@ -46,8 +46,12 @@ from lowmere.core.protocol.records import (
     RoundLog,
     Sealed,
 )
+from lowmere.core.protocol.relay.machine import LOCAL
+from lowmere.core.protocol.relay.messages import FromRelay, HeldShares, PartialSum, ToRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
+
+RoundFromFarm = Update | NewerVersion | MaskedShare | Sketch | MaskTotal
 
 
 class RoundMachine:
@@ -189,27 +193,52 @@ class RoundMachine:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
 
-    def joined(self, now: float, card: SignedMaskKey) -> None:
+    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL) -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
         self.participants.joined(now, card)
         self._returning.discard(card.site_id)
         self._bring_up_to_date(now, [card.site_id])
-        self._attempts.joined(card.site_id)
+        self._attempts.joined(card.site_id, relay)
 
-    def received(
-        self, now: float, site_id: str, message: Update | NewerVersion | MaskedShare | Sketch | MaskTotal
-    ) -> None:
+    def received(self, now: float, site_id: str, message: RoundFromFarm) -> None:
         """Take a farm's message, or answer it with `Rejected`."""
-        if site_id not in self.config.site_ids:  # taken off the roster since it connected
-            self.reject(site_id, Rejected(message.round, "unknown", "not on the roster"))
+        if isinstance(message, MaskedShare):
+            self._attempts.relays.local.from_farm(site_id, message)
+            self._hear_local_relay(now)
+        elif not self._is_heard(now, site_id, message.round):
             return
-        self.participants.heard(now, site_id)
-        if isinstance(message, Update):
-            reason = self._take_update(now, site_id, message)
+        elif isinstance(message, Update):
+            self._answer(site_id, message, self._take_update(now, site_id, message))
         elif isinstance(message, NewerVersion):
-            reason = self._take_newer_version(message)
+            self._answer(site_id, message, self._take_newer_version(message))
         else:
-            reason = self._attempts.take_answer(site_id, message)
+            self._answer(site_id, message, self._attempts.take_answer(site_id, message))
+
+    def from_relay(self, now: float, relay: str, message: FromRelay) -> None:
+        """Take a relay's message."""
+        if isinstance(message, HeldShares):
+            for site_id, draw, fault in message.shares if relay in self._attempts.relays.names else ():
+                if self._is_heard(now, site_id, draw.round):
+                    self._answer(site_id, draw, self._attempts.take_draw(now, relay, site_id, draw, fault))
+        elif isinstance(message, PartialSum) and (session := self._attempts.session_of(message)):
+            session.partial.add(relay, message)
+
+    def relay_lost(self, now: float, relay: str) -> None:
+        """Note that a relay is gone, with the shares that it held."""
+        self._attempts.relay_lost(relay)
+
+    def _hear_local_relay(self, now: float) -> None:
+        for message in self._attempts.relays.local.outbox():
+            self.from_relay(now, LOCAL, message)
+
+    def _is_heard(self, now: float, site_id: str, round: int) -> bool:
+        if site_id not in self.config.site_ids:  # taken off the roster since it connected
+            self.reject(site_id, Rejected(round, "unknown", "not on the roster"))
+            return False
+        self.participants.heard(now, site_id)
+        return True
+
+    def _answer(self, site_id: str, message: RoundFromFarm, reason: Reason | None) -> None:
         if reason:
             self.reject(site_id, Rejected(message.round, reason, type(message).__name__))
 
@@ -296,14 +325,18 @@ class RoundMachine:
                 self._uploads.accepted(log, entry)
             case Sealed():
                 for site_id, update in self._uploads.sealed().items():
-                    if reason := self._take_update(now, site_id, update):
-                        self.reject(site_id, Rejected(update.round, reason, Update.__name__))
+                    self._answer(site_id, update, self._take_update(now, site_id, update))
             case Decided():
                 self._publisher.adopt(entry.head)
                 self._send_fallback_order(list(everyone))
                 self._report_check()
                 self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
         self._attempts.stored(now, log, entry)
+        self._hear_local_relay(now)
+
+    def relay_outbox(self) -> list[tuple[str, ToRelay]]:
+        """Takes the messages for relays, each with its relay. Send them before those of `outbox`."""
+        return self._attempts.relays.take()
 
     def outbox(self) -> list[Send]:
         """Takes the messages that are waiting to be sent, oldest first."""

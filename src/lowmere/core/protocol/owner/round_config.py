@@ -21,6 +21,7 @@ class RoundConfig:
     site_ids: frozenset[str]  # the installed farms, which are all that a round waits for
     noise_kw: float
     connections: dict[str, GridConnection]  # by farm
+    sections: dict[str, int]  # by installed farm: 0, or the number of its branch
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
@@ -29,7 +30,10 @@ class RoundConfig:
         site_ids = frozenset(site.site_id for site in feeder.installed_sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
         connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
-        return cls(settings, feeder, merge, site_ids, noise_kw, connections)
+        sections = dict(
+            zip((site.site_id for site in feeder.installed_sites), bytes(len(site_ids)), strict=True)
+        )
+        return cls(settings, feeder, merge, site_ids, noise_kw, connections, sections)
 
 
 def with_noise_floor(feeder: Feeder) -> Feeder:

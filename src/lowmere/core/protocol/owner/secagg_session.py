@@ -3,22 +3,29 @@
 Check -> MaskedShare every farm sends its masked values, with a proof that they fit its connection
 Query -> Sketch      the set is closed; keepers evaluate their shares of the proofs at a fresh challenge
 Unmask -> MaskTotal  keepers total their shares of the farms that passed, and add the noise
+
+The masked values stay at the relays, which sketch and add them while the keepers do the same.
 """
 
 import secrets
+from collections import Counter
+from itertools import filterfalse
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
+from lowmere.core.protocol.owner.partial_sums import PartialSums
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.relay.machine import Relays
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD, Words
-from lowmere.core.secagg.keeper import KEY_BYTES, LockedTotal
+from lowmere.core.secagg.keeper import KEY_BYTES, LockedTotal, by_section
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.core.secagg.masked_sum import QUORUM, MaskedSum, ProofVerdict, Share, agreed_total
+from lowmere.core.secagg.masked_sum import QUORUM, ProofJudge, ProofVerdict, agreed_total, reveal
+from lowmere.core.secagg.masks import SEED_BYTES
 from lowmere.core.secagg.proof import SKETCH_WORDS
-from lowmere.core.secagg.ranges import GridConnection
 
 FARMS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 
@@ -26,57 +33,60 @@ FARMS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 class SecAggSession:
     """The draws and the keepers' answers of one attempt."""
 
-    def __init__(self, feeder_id: str, check: Check, missing: set[str], ends_s: float) -> None:
-        self.check = check
+    def __init__(
+        self, config: RoundConfig, check: Check, relays: Relays, missing: set[str], ends_s: float
+    ) -> None:
+        self.check, self._config = check, config
         self.missing = missing  # farms whose draws are awaited
         self.ends_s = ends_s  # of the wait for draws, and then of each wait for keepers
+        self.draws: dict[str, tuple[SignedMaskKey, MaskedShare]] = {}  # by farm, less the masked words
         self.closed = False  # No more draws are taken.
+        self.sites: tuple[str, ...] = ()  # the farms of `draws`, sorted, once it is closed
+        self.partial = PartialSums(check, config.sections, relays)
         self.groups = [[card.site_id for card in group] for group in check.keepers]
         self.left_out: tuple[str, ...] | None = None  # once the proofs are judged, and that is stored
+        self.passed: tuple[str, ...] = ()  # the rest: those in the sum
         self._keepers = [keeper for group in self.groups for keeper in group]
-        self._sum = MaskedSum(sum_context(feeder_id, check), self._keepers)
-        self._cards: dict[str, SignedMaskKey] = {}
+        self._context = sum_context(config.feeder.feeder_id, check)
         self._challenge: int | None = None
         self._parts: list[tuple[str, ...]] = []
+        self._sections = b""  # of the farms that passed, if the feeder has branches
         self._sketches: dict[str, dict[int, bytes]] = {}  # by keeper and part
         self._verdict: tuple[int, ProofVerdict] | None = None  # and the number of keepers that it rests on
         self._totals: dict[str, LockedTotal] = {}
 
-    @property
-    def sites(self) -> tuple[str, ...]:
-        """The farms whose draws were taken."""
-        return self._sum.sites
-
-    @property
-    def passed(self) -> tuple[str, ...]:
-        """The farms whose draws were taken and not left out: those in the sum."""
-        return tuple(sorted(self._cards.keys() - set(self.left_out or ())))
-
-    def has_draw_of(self, site_id: str) -> bool:
-        """Whether this farm's masked draw has been taken."""
-        return site_id in self._cards
-
     def add_draw(
-        self, card: SignedMaskKey, listed: GridConnection, least_import_kw: float, draw: MaskedShare
+        self, relay: str, card: SignedMaskKey, least_import_kw: float, draw: MaskedShare, fault: Reason | None
     ) -> Reason | None:
-        """Take a farm's masked draw. Returns the reason if it is rejected.
+        """Take a draw that this relay holds, unless it found a `fault`. Returns the reason if it is rejected.
 
-        `listed` is the farm's connection by the roster. It may prove its values against a smaller one, down
-        to `least_import_kw`. Under that it would clip load that the check doesn't reserve for.
+        A farm may prove its values against a smaller connection than the roster's, down to `least_import_kw`.
+        Under that it would clip load that the check doesn't reserve for.
         """
-        if card.site_id in self._cards:
+        if card.site_id in self.draws:
             return "duplicate"
         if self.closed:
             return "late"
         self.missing.discard(card.site_id)
-        if draw.sum_format != self.check.sum_format:
-            return "stale"
+        listed = self._config.connections[card.site_id]
         if not draw.connection.fits_within(listed) or draw.connection.import_kw < least_import_kw:
             return "stale"  # An honest farm may have heard of a change that this round doesn't know.
-        if not self._sum.add(card.site_id, Share(draw.masked, draw.seeds, draw.connection)):
-            return "malformed"
-        self._cards[card.site_id] = card
-        return None
+        if not fault:
+            self.draws[card.site_id], self.partial.holders[card.site_id] = (card, draw), relay
+        return fault
+
+    def forget(self, relay: str) -> list[str]:
+        """Wait again for the draws that a lost relay held, unless the set is closed. Returns their farms."""
+        holders = self.partial.holders
+        lost = [] if self.closed else [site_id for site_id, holder in holders.items() if holder == relay]
+        for site_id in lost:
+            del self.draws[site_id], holders[site_id]
+        self.missing.update(lost)
+        return lost
+
+    def close(self) -> None:
+        """Take no more draws."""
+        self.closed, self.sites = True, tuple(sorted(self.draws))
 
     def challenge(self) -> None:
         """Draw the challenge. Call it only once the set is stored, so that no proof can be fitted to it."""
@@ -84,7 +94,22 @@ class SecAggSession:
         self._parts = [
             sites[first : first + FARMS_PER_QUERY] for first in range(0, len(sites), FARMS_PER_QUERY)
         ]
-        self._sum.close(self._challenge)
+        self.partial.ask(sites, self._challenge)
+
+    def unsummable(self, failed: frozenset[str]) -> tuple[str, ...]:
+        """These farms, and on a feeder with branches those of any section that is left with too few."""
+        if not self._config.feeder.branches:
+            return tuple(sorted(failed))
+        sections = self._config.sections
+        sizes = Counter(sections[each] for each in self.sites if each not in failed)
+        return tuple(each for each in self.sites if each in failed or sizes[sections[each]] < MIN_SUM)
+
+    def leave_out(self, left_out: tuple[str, ...]) -> None:
+        """Settle which farms are in the sum."""
+        self.left_out, self.passed = left_out, tuple(filterfalse(set(left_out).__contains__, self.sites))
+        if self._config.feeder.branches:
+            self._sections = bytes(self._config.sections[each] for each in self.passed)
+        self.partial.ask(self.passed)
 
     def questions(self, keeper: str) -> list[Query | Unmask]:
         """What this farm has been asked as a keeper and has yet to answer."""
@@ -118,7 +143,8 @@ class SecAggSession:
             return "unexpected"
         if masks.sum_format != self.check.sum_format:
             return "stale"
-        if (len(masks.total), len(masks.key)) != (4 * self._sum.context.shape.values, KEY_BYTES):
+        words = self._context.shape.values * (max(self._sections, default=0) + 1)
+        if (len(masks.total), len(masks.key)) != (4 * words, KEY_BYTES):
             return "malformed"
         self._totals.setdefault(site_id, LockedTotal(masks.total, masks.key))
         return None
@@ -129,14 +155,14 @@ class SecAggSession:
         return [keeper for keeper in self._keepers if keeper not in answered]
 
     def verdict(self) -> ProofVerdict | None:
-        """What the sketches so far show; None until two keepers of each group have given theirs."""
+        """What the sketches show; None until the relays and two keepers of each group have answered."""
         sketched = self._sketched()
         groups = [[keeper for keeper in group if keeper in sketched] for group in self.groups]
-        if min(map(len, groups)) < QUORUM:
+        if min(map(len, groups)) < QUORUM or self.partial.awaited():
             return None
         if not self._verdict or self._verdict[0] != len(sketched):
             words = [{keeper: self._words(keeper) for keeper in group} for group in groups]
-            self._verdict = len(sketched), self._sum.judge(words)
+            self._verdict = len(sketched), ProofJudge(self.sites, self.partial.sketches()).judge(words)
         return self._verdict[1]
 
     def undecided(self) -> list[list[str]]:
@@ -149,8 +175,13 @@ class SecAggSession:
         return len(self._totals.keys() & group) > 1 or sketched != self._backers(group)
 
     def reveal(self) -> Floats:
-        """The sum of the farms that passed. Call it only when no group is undecided."""
-        return self._sum.reveal(self.passed, [self._total_of(group) or b"" for group in self.groups])
+        """The sum of the farms that passed; with branches, by section. No group or relay may be awaited."""
+        feeder = self._config.feeder
+        connections = by_section([self.draws[each][1].connection for each in self.passed], self._sections)
+        connections += [[]] * (feeder.section_count - len(connections))
+        totals = [self._total_of(group) or b"" for group in self.groups]
+        summed_kw = reveal(self._context, connections, totals + self.partial.totals())
+        return summed_kw[0, :]
 
     def _total_of(self, group: list[str]) -> bytes | None:
         return agreed_total({each: self._totals[each] for each in self._backers(group) & self._totals.keys()})
@@ -163,7 +194,7 @@ class SecAggSession:
         """
         assert self._verdict
         verdict, number = self._verdict[1], self.groups.index(group)
-        is_in = np.array([site_id not in verdict.left_out for site_id in self.sites])
+        is_in = [each not in verdict.left_out for each in self.sites] if verdict.left_out else slice(None)
         accepted = verdict.sketches[number][is_in]
         sketched = self._sketched().intersection(group)
         return {keeper for keeper in sketched if np.array_equal(self._words(keeper)[is_in], accepted)}
@@ -176,7 +207,8 @@ class SecAggSession:
         return np.frombuffer(data, WORD).reshape(-1, SKETCH_WORDS)
 
     def _query(self, keeper: str, part: int, challenge: int) -> Query:
-        check, context, site_ids = self.check, self._sum.context, self._parts[part]
+        check, context, start = self.check, self._context, SEED_BYTES * self._keepers.index(keeper)
+        cards, draws = zip(*map(self.draws.__getitem__, self._parts[part]), strict=True)
         return Query(
             check.round,
             check.attempt,
@@ -185,7 +217,7 @@ class SecAggSession:
             check.noise_kw,
             challenge,
             part,
-            tuple(self._cards[site_id] for site_id in site_ids),
-            tuple(self._sum.shares[site_id].connection for site_id in site_ids),
-            b"".join(self._sum.seed_for(keeper, site_id) for site_id in site_ids),
+            cards,
+            tuple([draw.connection for draw in draws]),
+            b"".join([draw.seeds[start : start + SEED_BYTES] for draw in draws]),
         )

@@ -144,5 +144,5 @@ def _round_progress(machine: RoundMachine) -> RoundProgress:
     deadline_s = round_log.opened.deadline_s if step == "collecting" else None
     draws = len(round_log.summed) if step == "decided" else 0
     if machine.session:
-        deadline_s, draws = machine.session.ends_s, len(machine.session.sites)
+        deadline_s, draws = machine.session.ends_s, len(machine.session.draws)
     return RoundProgress(round_log.opened.round, step, deadline_s, len(round_log.contributions), draws)
