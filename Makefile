@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo merge-table test test-all lint lock clean
+.PHONY: setup demo docs merge-table test test-all lint lock clean
 
 # Bytecode is compiled here, since a replica is four processes and PYTHONDONTWRITEBYTECODE may be set.
 setup: .venv/installed
@@ -38,6 +38,10 @@ merge-table: setup
 	$(BIN)/lowmere fleet $(TABLE)/drift $(TABLE_FLEET) --drift
 	$(BIN)/lowmere compare $(TABLE)/window $(TABLE)/market $(TABLE)/drift --out $(TABLE) \
 		--faults $(TABLE)/window/faults.json --seeds $(SEEDS) $(if $(RULES),--rules $(RULES))
+
+docs: setup
+	$(BIN)/mkdocs build --strict
+	@echo "Open out/site/index.html. To search it too, run $(BIN)/mkdocs serve"
 
 lint: setup
 	$(BIN)/ruff check .

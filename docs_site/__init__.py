@@ -1,0 +1,1 @@
+"""Builds the parts of the documentation site that are not written by hand."""

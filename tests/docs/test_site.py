@@ -1,0 +1,32 @@
+"""The documentation site builds with no broken link, and needs no network."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.slow
+def test_the_site_builds_strictly_and_loads_nothing_from_the_network(tmp_path):
+    command = [sys.executable, "-m", "mkdocs", "build", "--strict", "--site-dir", tmp_path]
+    built = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert built.returncode == 0, built.stderr
+
+    for page in tmp_path.rglob("*.html"):
+        html = page.read_text()
+        assert not re.search(r'<(script|link|img)\b[^>]*(src|href)="(https?:)?//', html), page
+        assert "<!-- generated:" not in html, page
+        if not {"journal", "source"} & set(page.relative_to(tmp_path).parts):
+            prose = re.sub(r"<pre.*?</pre>", "", html.partition("<article")[2], flags=re.DOTALL)
+            assert not re.search(r"\|---|^ *(-|\d+\.) \S", prose, re.MULTILINE), (
+                f"{page}: a raw table or list"
+            )
+
+
+def test_the_readme_links_to_files_that_exist():
+    for path in re.findall(r"\]\(([^)\s:#]+)[)#]", (ROOT / "README.md").read_text()):
+        assert (ROOT / path).exists(), path
