@@ -5,7 +5,7 @@ use_directory_urls: false  # so that the built site can be read from disk
 hooks: [docs_site/hooks.py]
 watch: [journal, src]
 validation:
-  omitted_files: warn
+  omitted_files: info
   absolute_links: warn
   unrecognized_links: warn
   anchors: warn
@@ -26,9 +26,9 @@ markdown_extensions:
 
 nav:
   - Home: README.md
-  - Tutorial: tutorial.md
+  - Tutorials: [installing.md, tutorial.md, trial.md]
   - How-to guides:
-      - Set up a co-op: [deployment.md, enrolment.md, rolling-out.md, openadr.md, monitoring.md]
+      - Set up a co-op: [deployment.md, enrolment.md, rolling-out.md, tariffs.md, openadr.md, monitoring.md]
       - Operate it: [operating.md, page.md, runbook.md, replicas.md, backup.md, proof.md]
       - Install at a farm or substation: [farm.md, drivers.md, home-assistant.md, feeder-meter.md]
       - Extend and test: [adding-a-modbus-device.md, writing-a-driver.md, writing-a-rule.md, separate-machines.md]

@@ -9,19 +9,19 @@ from pathlib import Path
 import msgspec
 import typer
 
-from lowmere.replica.api.openapi import FAILURES, describe
-from lowmere.replica.api.server import ROUTES
 from lowmere.alarms import AlarmKind
 from lowmere.cli.main import app
-from lowmere.replica.coordinator.config import ApiConfig, OpenAdrConfig, ReplicaConfig
-from lowmere.store.etcd.config import MemberConfig
-from lowmere.farm.config import FarmConfig
 from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.folder import FleetSettings
 from lowmere.meter.config import MeterConfig
-from lowmere.runtime.pki.tls import TlsFiles
-from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.provision.operator import OperatorConfig
+from lowmere.replica.api.openapi import FAILURES, describe
+from lowmere.replica.api.server import ROUTES
+from lowmere.replica.coordinator.config import ApiConfig, OpenAdrConfig, ReplicaConfig
+from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.store.etcd.config import MemberConfig
 
 ROOT = Path(__file__).parents[1]
 SETTINGS = {
