@@ -108,6 +108,7 @@ class Run:
     manifest: dict[str, Any]
     battery_kw: Floats  # site x interval
     cycled_kw: Floats  # likewise: what went both in and out within the interval
+    curtailed_kw: Floats  # likewise: the solar that was thrown away
     fallback_share: Floats  # of the farms, by interval
     rounds: list[dict[str, Any]]  # the rows of rounds.parquet
     measured: Measured
@@ -140,12 +141,20 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
         rounds = pq.read_table(path / "rounds.parquet").to_pylist()
     except (OSError, pa.ArrowInvalid) as error:
         raise UserError(f"{path} is damaged: {error}") from None
-    battery_kw, cycled_kw, fallback_share = _grids(path, dispatch, fleet)
+    battery_kw, cycled_kw, curtailed_kw, fallback_share = _grids(path, dispatch, fleet)
     measured = read_measured(path, fleet, battery_kw.shape[1])
     if is_older(manifest) and not _gives_summary(fleet, battery_kw, cycled_kw, manifest["summary"]):
         raise another_fleet(path, fleet)
     return Run(
-        fleet, manifest, battery_kw, cycled_kw, fallback_share, rounds, measured, stored_operations(path)
+        fleet,
+        manifest,
+        battery_kw,
+        cycled_kw,
+        curtailed_kw,
+        fallback_share,
+        rounds,
+        measured,
+        stored_operations(path),
     )
 
 
@@ -167,7 +176,7 @@ def _columns(table: pa.Table, fleet: Fleet) -> NDArray[np.int64]:
     return times_s // INTERVAL_S - first_interval_of(fleet, 1)
 
 
-def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats, Floats]:
+def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats, Floats, Floats]:
     site_ids, modes = (dispatch[name].combine_chunks() for name in ("site_id", "mode"))
     names = site_ids.dictionary.to_pylist()
     columns = _columns(dispatch, fleet)
@@ -183,9 +192,10 @@ def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats
     battery_kw[rows, columns] = dispatch["battery_kw"].to_numpy()
     if np.isnan(battery_kw).any():
         raise UserError(f"{path} is damaged: dispatch.parquet has gaps")
-    cycled_kw = np.zeros(battery_kw.shape)
-    if "cycled_kw" in dispatch.column_names:
-        cycled_kw[rows, columns] = np.nan_to_num(dispatch["cycled_kw"].to_numpy())
+    cycled_kw, curtailed_kw = np.zeros((2, *battery_kw.shape))
+    for name, kw in ("cycled_kw", cycled_kw), ("curtailed_kw", curtailed_kw):
+        if name in dispatch.column_names:
+            kw[rows, columns] = np.nan_to_num(dispatch[name].to_numpy())
     is_fallback = np.array([mode == "fallback" for mode in modes.dictionary.to_pylist()])
     fallback = is_fallback[modes.indices.to_numpy()]
-    return battery_kw, cycled_kw, np.bincount(columns, fallback) / len(names)
+    return battery_kw, cycled_kw, curtailed_kw, np.bincount(columns, fallback) / len(names)

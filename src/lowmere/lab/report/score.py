@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.lab.run.accounting import Held
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import floors_kw
@@ -34,6 +35,7 @@ class Score:
     saving_by_farm: Floats  # over the whole run
     saving: Floats  # by interval of the scored span
     optimum: Floats  # likewise
+    other_caps: tuple[Held, ...] = ()  # of branches and of export. Their breaches are among `breaches`.
 
     @property
     def farms_worse_off(self) -> int:
@@ -56,15 +58,22 @@ def scored(intervals: int) -> slice:
 
 
 def score(
-    accounts: Accounting, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
+    accounts: Accounting,
+    battery_kw: Floats,
+    cycled_kw: Floats | None = None,
+    curtailed_kw: Floats | float = 0.0,
+    *,
+    span: slice | None = None,
 ) -> Score:
     """The score of battery kW (site x interval). `span` is what to set against the optimum."""
-    draw_kw, savings = accounts.draw_kw(battery_kw), accounts.savings(battery_kw, cycled_kw)
+    draw_kw, savings = accounts.draw_kw(battery_kw + curtailed_kw), accounts.savings(battery_kw, cycled_kw)
+    others = tuple(accounts.other_caps(battery_kw + curtailed_kw))
     late = span or scored(accounts.intervals)
     return Score(
         draw_kw=draw_kw,
         peak_over_cap=float(accounts.over_cap(draw_kw).max()),
-        breaches=accounts.breaches(draw_kw),
+        breaches=accounts.breaches(draw_kw) + sum(int(each.breached.sum()) for each in others),
+        other_caps=others,
         saving_by_farm=savings.sum(1),
         saving=savings[:, late].sum(0),
         optimum=optimum(accounts, battery_kw, late, cycled_kw=cycled_kw),
@@ -122,7 +131,7 @@ class Findings:
 def examine(run: Run) -> Findings:
     """Scores a run and its rivals."""
     accounts = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
-    lowmere, part = score(accounts, run.battery_kw, run.cycled_kw), safe_part(run.fleet)
+    lowmere, part = score(accounts, run.battery_kw, run.cycled_kw, run.curtailed_kw), safe_part(run.fleet)
     alone_kw, uncoordinated_kw = (
         accounts.draw_kw(each(accounts)) for each in (planning_alone, uncoordinated)
     )
@@ -136,7 +145,7 @@ def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
     """What the floors of farms' ranges added to the live sums. No owner can know that, but the traces do."""
     if not run.measured.reserves_kw:
         return {}
-    draw_kw, lifted_kw = accounts.load_kw + run.battery_kw, np.zeros(accounts.cap_kw.shape)
+    draw_kw, lifted_kw = accounts.load_kw + run.battery_kw + run.curtailed_kw, np.zeros(accounts.cap_kw.shape)
     for number, feeder in enumerate(run.fleet.feeders):
         if not feeder.has_two_meters:
             rows = [run.fleet.row(site.site_id) for site in feeder.installed_sites]

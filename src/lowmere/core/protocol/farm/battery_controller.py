@@ -123,6 +123,8 @@ class BatteryController:
         if (share_kw := self.export_share_kw) is None:
             return inputs
         bounds = inputs.bounds._replace(export_share_kw=share_kw, export_kw=self.site.connection_kw[1])
+        if -math.inf < bounds.award_kw < 0:  # Curtailment raises the draw, which must not use up the award.
+            bounds = bounds._replace(award_kw=0.0)
         return inputs._replace(bounds=bounds)
 
     def fresh_signal(self, uptime_s: float) -> HeardSignal | None:
