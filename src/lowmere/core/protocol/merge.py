@@ -17,7 +17,7 @@ from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
-from lowmere.learning.rules import rule_named
+from lowmere.learning.rules import Rule, rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
 
@@ -44,10 +44,11 @@ class CheckedMerge:
     """A rule and the cap check, joined into policies. No rule can get an allowance past the check."""
 
     def __init__(
-        self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0, check: bool = True
+        self, feeder: Feeder, rule: str | Rule = "default", noise_kw: float = 100.0, check: bool = True
     ) -> None:
         """`check=False` is for studies only: it shows what a rule would do with nothing to refuse it."""
-        self._feeder, self._rule, self._noise_kw, self._is_checked = feeder, rule_named(rule), noise_kw, check
+        self._feeder, self._noise_kw, self._is_checked = feeder, noise_kw, check
+        self._rule = rule_named(rule) if isinstance(rule, str) else rule
 
     def propose(
         self,

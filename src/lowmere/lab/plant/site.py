@@ -51,7 +51,7 @@ _HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
     len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams, HeardSignal)
 )
-_RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, _COLUMNS = np.cumsum(
+_RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, ROW_LENGTH = np.cumsum(
     [_HIDDEN + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
 ).tolist()
 # A real meter's last digit moves. Without that, a trace's steady load would be tested as a stuck meter.
@@ -155,13 +155,12 @@ class SimulatedSite:
 
 def warm_up_sites() -> None:
     """Compile a site's `step`, so that forked farms share one copy."""
-    row = np.ones(_COLUMNS)
+    row = np.ones(ROW_LENGTH)
     _obey(row, _figures(row, 0.0)[0], True)
     _curtail(row, 0.0)
 
 
-# It is not cached: numba would keep an old `turn` inside it after that function's own file had changed.
-@numba.njit
+@numba.njit(cache=True)
 def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignore[no-untyped-def]
     """One step of every site, given its controller's state and the `HeardSignal` that it holds.
 

@@ -21,6 +21,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from lowmere.alarms import only_alarms, only_notices
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch
@@ -128,16 +129,15 @@ class RunFolder:
 
     def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
         """File one farm's dispatch for each interval of a round."""
-        cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
-        columns = zip(*dispatches, strict=True)
-        (
-            self.battery_kw[cells],
-            versions,
-            self.fallback[cells],
-            self.cycled_kw[cells],
-            self.curtailed_kw[cells],
-        ) = columns
-        self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
+        self.add_hours([site_id], round, np.array([dispatches], float))
+
+    def add_hours(self, site_ids: Sequence[str], round: int, dispatches: Floats) -> None:
+        """The same for several farms, as farm x interval x the fields of `Dispatch`. None is NaN."""
+        hour = slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
+        cells = [self.fleet.row(site_id) for site_id in site_ids], hour
+        self.battery_kw[cells], versions, self.fallback[cells], *rest = np.moveaxis(dispatches, 2, 0)
+        self.cycled_kw[cells], self.curtailed_kw[cells] = rest
+        self._version[cells] = np.nan_to_num(versions, nan=_NO_VERSION)
 
     def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
         """File a feeder's readings and live signal in one interval."""

@@ -1,24 +1,32 @@
 """A study's farms: the real farm machine, with pipes between a few processes instead of sockets."""
 
+import gc
+import mmap
 import multiprocessing
 import os
 import pickle
 import signal
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from copy import deepcopy
+from functools import partial
 from multiprocessing.connection import Connection
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 
+from lowmere.core.control.dispatch import has_battery
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
 from lowmere.core.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
-from lowmere.lab.fleet.faults import Faults, SiteFaults
+from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
-from lowmere.lab.plant.site import SimulatedSite, battery_lag_s
+from lowmere.lab.plant.site import ROW_LENGTH, SimulatedSite, battery_lag_s
+from lowmere.learning.model import Model
 from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")
@@ -67,20 +75,28 @@ class StudyFarm:
 
 
 class FarmBatch:
-    """The farms of one process."""
+    """The farms of one process. Each keeps its site's row in `rows`, which all processes share."""
 
-    def __init__(self, fleet: Fleet, identities: Sequence[Identity], faults: Faults) -> None:
+    def __init__(
+        self, fleet: Fleet, faults: Faults, model: Model | None, rows: Floats, identities: Sequence[Identity]
+    ) -> None:
         self.farms = {each.card.site_id: StudyFarm(fleet, each, faults) for each in identities}
+        self.rows, self._fleet = rows, fleet
+        for farm in self.farms.values() if model else ():
+            farm.machine.battery.model = cast(Model, deepcopy(model))
 
-    def call(self, method: Callable[..., list[T]], *arguments: object) -> list[T]:
+    def call(self, method: Callable[..., T], *arguments: object) -> Iterator[T]:
         """As `ForkedBatches.call`, for a study that has no other process."""
-        return method(self, *arguments)
+        return iter([method(self, *arguments)])
 
-    def begin(self, round: int, faults: dict[str, SiteFaults]) -> list[None]:
+    def tell(self, method: Callable[..., None], *arguments: object) -> None:
+        """As `ForkedBatches.tell`."""
+        method(self, *arguments)
+
+    def begin(self, round: int, faults: Faults) -> None:
         """Give each farm its faults for a round."""
         for site_id, farm in self.farms.items():
-            farm.faults.begin(round, faults[site_id])
-        return []
+            farm.faults.begin(round, faults.for_site(site_id, round))
 
     def deliver(self, now_s: float, mail: Mail) -> list[FarmAnswer]:
         """The answers of this process's farms to their mail."""
@@ -96,37 +112,52 @@ class FarmBatch:
             FarmAnswer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()
         ]
 
-    def plan(self, interval: int) -> list[tuple[str, bytes]]:
-        """Each farm's row for an interval. Bytes cross a pipe ten times as fast as small arrays."""
+    def plan(self, interval: int) -> None:
+        """Write each farm's row for an interval."""
         moment = Clocks(interval * INTERVAL_S, interval * INTERVAL_S)
-        farms = self.farms.items()
-        return [
-            (site_id, farm.site.plan(farm.machine, moment, interval).tobytes()) for site_id, farm in farms
-        ]
+        for site_id, farm in self.farms.items():
+            self.rows[self._fleet.row(site_id)] = farm.site.plan(farm.machine, moment, interval)
 
-    def end(self, interval: int, rows: dict[str, bytes]) -> list[None]:
+    def end(self, interval: int) -> None:
         """Give each farm its row as the interval's steps have left it."""
         for site_id, farm in self.farms.items():
-            farm.site.end(farm.machine, interval, np.frombuffer(rows[site_id]))
-        return []
+            farm.site.end(farm.machine, interval, self.rows[self._fleet.row(site_id)].copy())
 
-    def take_hour(self) -> list[tuple[str, tuple[Dispatch, ...]]]:
-        """What each farm did in the hour."""
-        return [(site_id, farm.site.take_hour()) for site_id, farm in self.farms.items()]
+    def take_hour(self) -> tuple[list[str], Floats]:
+        """The farms, and each one's `Dispatch` in each interval of the hour."""
+        return list(self.farms), np.array([farm.site.take_hour() for farm in self.farms.values()], float)
 
 
 class ForkedBatches:
     """The processes that hold a study's farms."""
 
-    def __init__(self, pipes: Sequence[Connection]) -> None:
-        self._pipes = pipes
+    def __init__(self, pipes: Sequence[Connection], rows: Floats) -> None:
+        self._pipes, self.rows = pipes, rows
 
-    def call(self, method: Callable[..., list[T]], *arguments: object) -> list[T]:
-        """Call a method of FarmBatch in every process at once, and join what they return."""
-        request = pickle.dumps((method, arguments))
+    def call(self, method: Callable[..., T], *arguments: object) -> Iterator[T]:
+        """Call a method of FarmBatch in every process at once. Read all the answers before the next call."""
+        self._send(method, arguments, True)
+        return map(_answer, self._pipes)
+
+    def tell(self, method: Callable[..., None], *arguments: object) -> None:
+        """The same with no answer, and so with no wait."""
+        self._send(method, arguments, False)
+
+    def _send(self, *request: object) -> None:
+        data = pickle.dumps(request)
         for pipe in self._pipes:
-            pipe.send_bytes(request)
-        return [each for pipe in self._pipes for each in pipe.recv()]
+            with suppress(ConnectionError):  # Its last answer says why it ended.
+                pipe.send_bytes(data)
+
+
+def _answer(pipe: Connection) -> Any:
+    try:
+        answer = pipe.recv()
+    except (EOFError, ConnectionError):
+        raise RuntimeError("a process of the study's farms was killed; memory may have run out") from None
+    if isinstance(answer, RuntimeError):
+        raise answer
+    return answer
 
 
 FarmBatches = FarmBatch | ForkedBatches
@@ -134,42 +165,48 @@ FarmBatches = FarmBatch | ForkedBatches
 
 @contextmanager
 def farm_batches(
-    fleet: Fleet, identities: Sequence[Identity], faults: Faults, count: int
+    fleet: Fleet, identities: Sequence[Identity], faults: Faults, model: Model | None, count: int
 ) -> Iterator[FarmBatches]:
     """Share the farms among `count` processes. If that is over one, fork them, and kill them on leaving."""
+    rows = np.frombuffer(mmap.mmap(-1, 8 * ROW_LENGTH * len(fleet.site_ids))).reshape(-1, ROW_LENGTH)
+    batch_of, count = partial(FarmBatch, fleet, faults, model, rows), min(count, len(identities))
     if count == 1:
-        yield FarmBatch(fleet, identities, faults)
+        yield batch_of(identities)
         return
     warm_up()
+    # Farms with a battery take most of the time, so they are dealt out evenly.
+    identities = sorted(identities, key=lambda each: not has_battery(fleet.site(each.card.site_id)))
     context, pipes, processes = multiprocessing.get_context("fork"), list[Any](), []
+    gc.freeze()  # Or each collector would walk, and so copy, all that the processes share.
     try:
         for index in range(count):
             ours, theirs = context.Pipe()
             pipes.append(ours)
-            arguments = theirs, pipes, fleet, identities[index::count], faults
+            arguments = theirs, pipes, partial(batch_of, identities[index::count])
             processes.append(context.Process(target=_serve, args=arguments))
             processes[-1].start()
             theirs.close()
-        yield ForkedBatches(pipes)
+        yield ForkedBatches(pipes, rows)
     finally:
+        gc.unfreeze()
         for process in processes:
             process.kill()
+        for process in processes:
             process.join()
 
 
-def _serve(
-    pipe: Connection,
-    inherited: list[Connection],
-    fleet: Fleet,
-    identities: Sequence[Identity],
-    faults: Faults,
-) -> None:
+def _serve(pipe: Connection, inherited: list[Connection], make_batch: Callable[[], FarmBatch]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for other in inherited:
         other.close()  # Or we would never see the study die.
-    batch = FarmBatch(fleet, identities, faults)
-    with suppress(EOFError, ConnectionError):
+    try:
+        batch = make_batch()
         while True:
-            method, arguments = pipe.recv()
-            pipe.send(method(batch, *arguments))
-    os._exit(0)
+            method, arguments, is_awaited = pipe.recv()
+            answer = method(batch, *arguments)
+            if is_awaited:
+                pipe.send(answer)
+    except Exception:  # It may be from a researcher's own model. If the study has died, nobody is told.
+        pipe.send(RuntimeError(f"a farm of the study failed:\n{traceback.format_exc()}"))
+    finally:
+        os._exit(0)

@@ -5,6 +5,7 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -39,6 +40,8 @@ from lowmere.lab.run.scenario import (
 from lowmere.lab.run.summary import Summary, summarise
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
 from lowmere.lab.study.live_feeder import LiveFeeder
+from lowmere.learning.model import Model
+from lowmere.learning.rules import Rule
 from lowmere.runtime.clock import INTERVAL_S
 
 
@@ -47,12 +50,13 @@ class StudyOptions:
     """The options of `lowmere study`."""
 
     rounds: int | None = None
-    rule: str = "default"
+    rule: str | Rule = "default"
     seed: int = 0
     check: bool = (
         True  # False publishes whatever the rule wants and sends no signal, to show what both prevent
     )
     processes: int | None = None
+    model: Model | None = None  # of which each farm gets a copy, in place of the one that ships
 
 
 class Study:
@@ -60,13 +64,18 @@ class Study:
 
     def __init__(self, fleet: Fleet, out: Path, options: StudyOptions, faults: Faults = NO_FAULTS) -> None:
         """Raises UserError if anything is amiss."""
-        check_request(fleet, options.rule, options.rounds)
+        named = options.rule if isinstance(options.rule, str) else "default"
+        check_request(fleet, named, options.rounds)
         self.rounds = options.rounds or fleet.rounds
         self._fleet, self._options, self._faults = fleet, options, faults
         manifest = vars(options) | {"rounds": self.rounds, "faults": msgspec.to_builtins(faults)}
+        manifest |= {
+            "rule": named if named == options.rule else "custom",
+            "model": options.model and type(options.model).__name__,
+        }
         self.folder = self._run = RunFolder(out.resolve(), fleet, self.rounds, manifest)
         self._tariffs = price_book(fleet)
-        self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
+        self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=named)
         self._now = time.time()  # A wait takes no time here: it only moves this on.
         self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
         self._identities = {site_id: self._identity(site_id, enrolment) for site_id in fleet.site_ids}
@@ -77,6 +86,10 @@ class Study:
         self.live = {
             feeder_id: LiveFeeder(each.feeder, faults, loads[feeder_id], each.noise_kw, options.seed)
             for feeder_id, each in terms.items()
+        }
+        self._rows_of = {
+            feeder.feeder_id: np.array([fleet.row(site.site_id) for site in feeder.installed_sites], int)
+            for feeder in fleet.feeders
         }
         for live in self.live.values():
             live.is_steered = options.check
@@ -92,7 +105,7 @@ class Study:
         """Play every round, calling `on_round` with 0 and then after each, and return the summary."""
         identities = list(self._identities.values())
         processes = self._options.processes or _processes(len(identities))
-        with farm_batches(self._fleet, identities, self._faults, processes) as batches:
+        with farm_batches(self._fleet, identities, self._faults, self._options.model, processes) as batches:
             self.farms = batches.farms if isinstance(batches, FarmBatch) else {}
             on_round(0)
             for round in range(1, self.rounds + 1):
@@ -105,8 +118,8 @@ class Study:
         return summary
 
     def _begin(self, batches: FarmBatches, round: int) -> None:
+        batches.tell(FarmBatch.begin, round, self._faults)
         faults = self._faults.for_fleet(self._fleet, round)
-        batches.call(FarmBatch.begin, round, faults)
         for site_id, each in faults.items():
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
@@ -141,15 +154,14 @@ class Study:
         first = first_interval_of(self._fleet, round)
         for interval in range(first, first + INTERVALS_PER_HOUR):
             self._announce_caps(batches, round, interval)
-            planned = dict(batches.call(FarmBatch.plan, interval))
+            list(batches.call(FarmBatch.plan, interval))
             for feeder_id, live in self.live.items():
-                site_ids = [site.site_id for site in live.sites]
-                rows = np.array([np.frombuffer(planned[site_id]) for site_id in site_ids], ndmin=2)
-                self._run.add_signal(feeder_id, interval, live.run_interval(interval, rows[: len(site_ids)]))
-                planned |= {site_id: row.tobytes() for site_id, row in zip(site_ids, rows, strict=False)}
-            batches.call(FarmBatch.end, interval, planned)
-        for site_id, hour in batches.call(FarmBatch.take_hour):
-            self._run.add_hour(site_id, round, hour)
+                rows = batches.rows[self._rows_of[feeder_id]]
+                self._run.add_signal(feeder_id, interval, live.run_interval(interval, rows))
+                batches.rows[self._rows_of[feeder_id]] = rows
+            batches.tell(FarmBatch.end, interval)
+        for site_ids, hours in batches.call(FarmBatch.take_hour):
+            self._run.add_hours(site_ids, round, hours)
 
     def _announce_caps(self, batches: FarmBatches, round: int, interval: int) -> None:
         """Do for a cap that is announced in mid-round what `lowmere caps add` and the owner would."""
@@ -172,7 +184,8 @@ class Study:
         for live in self.live.values():
             mail[:0], live.to_tell = [([site_id], encode(absence)) for site_id, absence in live.to_tell], []
         now_s = interval * INTERVAL_S
-        for site_id, messages, reconnects in batches.call(FarmBatch.deliver, now_s, mail) if mail else ():
+        answers = batches.call(FarmBatch.deliver, now_s, mail) if mail else ()
+        for site_id, messages, reconnects in chain.from_iterable(answers):
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
             for message in map(from_farm, messages):
@@ -190,13 +203,10 @@ class Study:
         return Identity(card, secret, *keys, self._settings.timetable, self._own.replica_list, floor_kw)
 
     def _terms(self, feeder: Feeder) -> RoundConfig:
-        rule = self._options.rule
-        terms = RoundConfig.of(self._settings, feeder)
-        if self._options.check:
-            return terms
-        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, check=False))
+        terms, options = RoundConfig.of(self._settings, feeder), self._options
+        return replace(terms, merge=CheckedMerge(feeder, options.rule, terms.noise_kw, options.check))
 
 
 def _processes(farms: int) -> int:
-    """Beyond 16, more processes cost more memory than they save time, unless the fleet is very large."""
-    return max(1, min(len(os.sched_getaffinity(0)), max(16, farms // 200), farms // 8))
+    """Beyond 32, more processes cost more memory than they save time, unless the fleet is very large."""
+    return max(1, min(len(os.sched_getaffinity(0)), max(32, farms // 200), farms // 8))

@@ -1,0 +1,233 @@
+"""Studies from Python: make a fleet, run it under your own merge rule or model, and get tables back.
+
+    from lowmere import research
+
+    result = research.study(research.generate_fleet(sites=30, days=9))
+    print(result.score, result.farms)
+
+It needs the `research` extra. Bad input raises `UserError`. docs/research.md is the guide.
+"""
+
+import contextlib
+import dataclasses
+import os
+import tempfile
+import warnings
+from collections.abc import Callable, Iterable, Mapping
+from itertools import product
+from numbers import Integral
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pandas as pd
+from msgspec.structs import replace
+
+from lowmere.errors import UserError
+from lowmere.lab.fleet import folder as fleet_folder
+from lowmere.lab.fleet import synthetic
+from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
+from lowmere.lab.fleet.folder import Fleet, write_fleet
+from lowmere.lab.report.result import Result, Totals
+from lowmere.lab.study.study import Study, StudyOptions
+from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.rules import Rule, rule_named, rule_names
+from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.update import PARAMETERS
+
+__all__ = [
+    "PARAMETERS",
+    "Fleet",
+    "Model",
+    "Result",
+    "Rule",
+    "ScenarioPlanner",
+    "Strategy",
+    "Totals",
+    "UserError",
+    "compare",
+    "generate_fleet",
+    "make_rule",
+    "read_fleet",
+    "read_run",
+    "rule_names",
+    "study",
+    "write_fleet",
+]
+
+T = TypeVar("T")
+
+
+def generate_fleet(
+    sites: int = 900,
+    days: int = 21,
+    *,
+    feeders: int = 1,
+    seed: int = 0,
+    market: bool = False,
+    drift: bool = False,
+    spiky: bool = False,
+) -> Fleet:
+    """A synthetic fleet of dairy farms, the same as `lowmere fleet` writes.
+
+    Args:
+        sites: Farms in all. Each adds 50 kW of cap. A feeder needs 8 to publish anything.
+        days: Days of traces. The first 7 are history, and each later hour is a round.
+        feeders: How many feeders, of uneven sizes.
+        seed: The same seed gives the same fleet.
+        market: Day-ahead prices, in place of a cheap window at night.
+        drift: Load grows, and moves later in the day.
+        spiky: Load switches on and off, and follows the weather.
+    """
+    sites, days = _whole("sites", sites, 1), _whole("days", days, synthetic.HISTORY_DAYS + 1)
+    feeders, seed = _whole("feeders", feeders, 1), _whole("seed", seed, 0)
+    if feeders > sites:
+        raise UserError(f"feeders is {feeders}; expected no more than the {sites} sites")
+    made = synthetic.generate(sites, feeders, days, seed, market=market, drift=drift, spiky=spiky)
+    return fleet_folder.with_connections(made)
+
+
+def read_fleet(folder: Path | str) -> Fleet:
+    """The fleet in a folder. A likely mistake in it gives a warning."""
+    fleet = fleet_folder.read_fleet(folder)
+    for warning in fleet_folder.review_fleet(fleet, Path(folder)).conclude(insist=True):
+        warnings.warn(warning, stacklevel=2)
+    return fleet
+
+
+def make_rule(base: str | Rule = "default", **parts: Any) -> Rule:
+    """The `base` rule, with some of its parts replaced. Those are the fields of `Rule` and of `Strategy`."""
+    rule, known = _rule(base), (*Rule._fields, *Strategy._fields)
+    if unknown := parts.keys() - known:
+        raise UserError(f"a rule has no part called {min(unknown)!r}; its parts are {', '.join(known)}")
+    of_strategy = {name: parts.pop(name) for name in Strategy._fields if name in parts}
+    rule = rule._replace(**parts)
+    return rule._replace(strategy=rule.strategy._replace(**of_strategy))
+
+
+def study(
+    fleet: Fleet,
+    rule: str | Rule = "default",
+    *,
+    model: Model | None = None,
+    rounds: int | None = None,
+    seed: int = 0,
+    faults: Path | str | Mapping[str, object] | None = None,
+    meters: bool | None = None,
+    check: bool = True,
+    processes: int | None = None,
+    out: Path | str | None = None,
+    on_round: Callable[[int], None] = lambda round: None,
+) -> Result:
+    """Runs the real farm and coordinator code on a fleet, with no network, as `lowmere study` does.
+
+    Args:
+        fleet: From `generate_fleet` or `read_fleet`.
+        rule: One of `rule_names()`, or a rule from `make_rule`.
+        model: Your own `Model`. Each farm gets a deep copy.
+        rounds: Hours to run. The default is all that the traces hold.
+        seed: For the farms' own randomness. The same inputs and seed give the same result.
+        faults: A faults file, or a dictionary of the same form. Faults of replicas are ignored.
+        meters: True puts two meters on every feeder, and False none. The default is as the fleet says.
+        check: False publishes whatever the rule likes and sends no signal, to show what both prevent.
+        processes: How many share the farms. It does not change the result. The default is by cores.
+        out: A run folder to keep. The default is to keep none.
+        on_round: Called with 0 at the start, and then with each round's number as it ends.
+    """
+    fleet, chosen = _fleet(fleet), _rule(rule)
+    if meters is not None:
+        feeders = tuple(replace(each, metered=bool(meters), meters=2) for each in fleet.feeders)
+        fleet = dataclasses.replace(fleet, feeders=feeders, folder=None)
+    if not isinstance(faults, str | os.PathLike | Mapping | None):
+        raise UserError(f"faults is {faults!r}; expected a file's path, or a dictionary")
+    planned = NO_FAULTS if faults is None else read_faults(faults, fleet, None)
+    options = StudyOptions(
+        None if rounds is None else _whole("rounds", rounds, 1),
+        rule if isinstance(rule, str) else chosen,
+        _whole("seed", seed, 0),
+        bool(check),
+        None if processes is None else _whole("processes", processes, 1),
+        _model(model),
+    )
+    with contextlib.ExitStack() as stack:
+        folder = Path(out or stack.enter_context(tempfile.TemporaryDirectory(prefix="lowmere-")))
+        experiment = Study(fleet, folder, options, planned)
+        stack.callback(experiment.folder.release)
+        experiment.run(on_round)
+        return Result(folder, fleet)
+
+
+def read_run(folder: Path | str, fleet: Fleet | None = None) -> Result:
+    """The result in a run folder, from `study`, `lowmere study` or `lowmere simulate`.
+
+    Args:
+        folder: The run folder.
+        fleet: Its fleet. The default is to read the fleet folder that the run names.
+    """
+    return Result(Path(folder), None if fleet is None else _fleet(fleet))
+
+
+def compare(
+    fleets: Fleet | Mapping[str, Fleet],
+    rules: Iterable[str] | Mapping[str, str | Rule] = ("default",),
+    *,
+    models: Mapping[str, Model | None] | None = None,
+    seeds: Iterable[int] = (0,),
+    **options: Any,
+) -> pd.DataFrame:
+    """Studies every combination, and returns a row for each: fleet, rule, model, seed, and its `Totals`.
+
+    Args:
+        fleets: One fleet, or several by the names that the table is to show.
+        rules: Some of `rule_names()`, or rules by name.
+        models: Models by name. None stands for the one that ships.
+        seeds: For the farms' own randomness.
+        options: Any others of `study`.
+    """
+    if isinstance(rules, str | Rule):
+        raise UserError("rules must be a list of names, or a dictionary such as {'mine': make_rule(...)}")
+    named_rules = rules if isinstance(rules, Mapping) else {name: name for name in rules}
+    cases = product(
+        _each("fleets", fleets if isinstance(fleets, Mapping) else {"fleet": fleets}, _fleet),
+        _each("rules", named_rules, _rule),
+        _each("models", {"default": None} if models is None else models, _model),
+        [_whole("a seed", seed, 0) for seed in seeds],
+    )
+    rows = []
+    for (fleet_name, fleet), (rule_name, rule), (model_name, model), seed in cases:
+        totals = study(fleet, rule, model=model, seed=seed, **options).score
+        rows.append((fleet_name, rule_name, model_name, seed, *totals))
+    return pd.DataFrame(rows, columns=["fleet", "rule", "model", "seed", *Totals._fields])
+
+
+def _each(name: str, given: object, checked: Callable[[Any], T]) -> list[tuple[str, T]]:
+    if not (isinstance(given, Mapping) and given):
+        raise UserError(f"{name} is {given!r}; expected at least one, by name")
+    return [(key, checked(value)) for key, value in given.items()]
+
+
+def _whole(name: str, value: object, least: int) -> int:
+    if not isinstance(value, Integral) or int(value) < least:
+        raise UserError(f"{name} is {value!r}; expected a whole number, {least} or more")
+    return int(value)
+
+
+def _fleet(fleet: object) -> Fleet:
+    if not isinstance(fleet, Fleet):
+        raise UserError(f"the fleet is {fleet!r}; expected one from read_fleet or generate_fleet")
+    return fleet
+
+
+def _rule(rule: object) -> Rule:
+    if not isinstance(rule, str | Rule):
+        raise UserError(f"the rule is {rule!r}; expected a rule's name, or one from make_rule")
+    try:
+        return rule_named(rule) if isinstance(rule, str) else rule
+    except ValueError as error:
+        raise UserError(str(error)) from None
+
+
+def _model(model: Model | None) -> Model | None:
+    is_whole = all(hasattr(model, name) for name in ("train", "plan", "claim"))
+    if model is not None and (isinstance(model, type) or not is_whole):
+        raise UserError(f"the model is {model!r}; expected an instance that has train, plan and claim")
+    return model

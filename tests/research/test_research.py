@@ -1,0 +1,86 @@
+"""`lowmere.research`, as a researcher uses it."""
+
+import runpy
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from lowmere import research
+
+EXAMPLES = Path(__file__).parents[2] / "examples/research"
+FLEET = research.generate_fleet(sites=16, days=8)
+
+
+@pytest.fixture(scope="module")
+def result():
+    return research.study(FLEET, rounds=4, meters=True, processes=1)
+
+
+def test_the_tables_agree_with_each_other_and_the_score(result):
+    feeder = result.feeders.set_index("time")
+    assert np.allclose(feeder.draw_kw - feeder.load_kw, result.battery_kw.sum(axis=1))
+    assert result.weights.shape == (4, 16) and result.battery_kw.any(axis=None)
+    assert result.score.saving == pytest.approx(result.farms.saving.sum())
+    assert result.score.peak_over_cap == pytest.approx((feeder.draw_kw / feeder.cap_kw).max())
+    assert list(result.parameters["round"]) == list(result.rounds.version) == [1, 2, 3, 4]
+    assert (result.weights.sum(axis=1) <= 1 + 1e-6).all() and result.weights.notna().all(axis=None)
+
+
+def test_a_kept_run_on_more_processes_is_the_same(result, tmp_path):
+    kept = research.study(FLEET, rounds=4, meters=True, processes=2, out=tmp_path)
+    assert research.read_run(tmp_path, kept.fleet).battery_kw.equals(result.battery_kw)
+
+
+def test_a_rule_and_a_model_that_cannot_be_pickled_are_used_and_leave_nothing_behind(result):
+    class NoClaim(research.ScenarioPlanner):
+        def claim(self, parameters, site, week):
+            return np.zeros(96)
+
+    rule = research.make_rule("frozen", aggregate=lambda parameters, steps, weights: parameters + 0.01)
+    ruled = research.study(FLEET, rule, rounds=2, processes=1)
+    assert np.allclose(ruled.parameters[list(research.PARAMETERS)], [[0.01], [0.02]])
+    options = {"rounds": 4, "meters": True, "processes": 2}
+    assert not research.study(FLEET, model=NoClaim(), **options).battery_kw.equals(result.battery_kw)
+    assert research.study(FLEET, **options).battery_kw.equals(result.battery_kw)
+
+
+def test_an_error_in_a_model_reaches_the_caller_from_another_process():
+    class Broken(research.ScenarioPlanner):
+        def claim(self, parameters, site, week):
+            raise ZeroDivisionError("in my model")
+
+    with pytest.raises(RuntimeError, match="ZeroDivisionError: in my model"):
+        research.study(FLEET, model=Broken(), rounds=1, processes=2)
+
+
+def test_compare_gives_a_row_for_each_combination():
+    table = research.compare(FLEET, ["default", "frozen"], seeds=[0, 1], rounds=1, processes=1)
+    assert table[["rule", "seed"]].to_numpy().tolist() == [
+        [r, s] for r in ("default", "frozen") for s in (0, 1)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("call", "message"),
+    [
+        (lambda: research.generate_fleet(10, days=7), "days is 7; expected a whole number, 8 or more"),
+        (lambda: research.study("folder"), "expected one from read_fleet"),
+        (lambda: research.study(FLEET, "best"), "no merge rule is called 'best'"),
+        (lambda: research.study(FLEET, rounds=25), "the traces end after 24"),
+        (lambda: research.study(FLEET, model=research.ScenarioPlanner), "expected an instance"),
+        (lambda: research.study(FLEET, faults={"sites": {"late": 2}}), "the faults, at sites.late"),
+        (lambda: research.make_rule(average=min), "no part called 'average'"),
+        (lambda: research.compare(FLEET, "default"), "rules must be a list"),
+    ],
+)
+def test_bad_input_is_named(call, message):
+    with pytest.raises(research.UserError, match=message):
+        call()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["first_study", "own_rule", "own_model"])
+def test_the_example_runs(name, capsys):
+    runpy.run_path(str(EXAMPLES / f"{name}.py"))
+    assert "of_optimum" in capsys.readouterr().out
