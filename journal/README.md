@@ -18,6 +18,8 @@ older ones describe designs and files that have since been replaced. [The manual
 | Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
 | The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
+| With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
+| Devices are data, and the farmer has a page | [batteries that farms own](batteries-that-farms-own.md), [the farmer's page](the-farmers-page.md) |
 | Real and simulated farms run one controller | [one battery controller](one-battery-controller.md), [lockstep by counting messages](lockstep-by-counting-messages.md) |
 | Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [checking the closed loop](checking-the-closed-loop.md) |
 | Stored data is converted as it is read, and input files have one reader | [stored format 2](stored-format-2.md), [one reader for tables](one-reader-for-tables.md) |

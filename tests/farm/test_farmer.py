@@ -5,20 +5,27 @@ import http.client
 import json
 import socket
 import ssl
+import subprocess
+import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 from pytest import approx
 from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm as commands
+from lowmere.farm import status
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.keep_full import keep_full_until_s, set_keep_full
 from lowmere.farm.page.login import SESSION_S, Login, new_password
 from lowmere.farm.page.server import CONNECTIONS
-from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from tests.deployment.coop import eventually
+from tests.devices.sunspec import SunSpecFarm
 from tests.farm.farmer import served_farm
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, SITE, Rig, farm_toml
 
@@ -140,3 +147,27 @@ def test_a_statement_goes_by_local_days_across_a_change_of_clocks(tmp_path):
     assert len(rows) == 32 and short["day"] == "2024-03-31"
     assert [row["saving"] for row in (usual, short, total)] == ["9.60", "9.20", "297.20"]
     assert (short["measured_h"], short["charged_kwh"], total["currency"]) == ("23.00", "92.00", "EUR")
+
+
+@pytest.mark.cluster
+def test_the_real_program_runs_without_its_page_while_the_port_is_taken_and_then_serves_it(tmp_path):
+    path = farm_toml(tmp_path)
+    with claim_ports() as port, SunSpecFarm() as devices, socket.create_server((LOOPBACK, port)) as other:
+        tables = {"driver": devices.driver_table, "page": {"host": LOOPBACK, "port": port}}
+        path.write_bytes(path.read_bytes() + msgspec.toml.encode(tables))
+        made = json.loads(CliRunner().invoke(commands, ["page", str(path), "--json"]).stdout)
+        farm = SimpleNamespace(config=read_farm_config(path), password=made["password"])
+
+        def is_troubled():
+            live = status.ask(Path(farm.config.data_dir))
+            return "page" in live.troubles if live and live.load_kw else None
+
+        with subprocess.Popen([Path(sys.executable).with_name("lowmere"), "farm", "run", path]) as program:
+            try:
+                eventually(is_troubled, 300)
+                other.close()
+                eventually(lambda: is_troubled() is False, 120)
+                assert "full, 100 kWh" in ask(farm, "/", Cookie=log_in(farm)).text
+            finally:
+                program.terminate()
+        assert program.returncode == 0

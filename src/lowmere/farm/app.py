@@ -34,6 +34,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
+_ASK_FOR_SOLAR = "sunspec", "mqtt", "home_assistant"  # kinds of driver
 ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left
 
 
@@ -254,7 +255,9 @@ class FarmApp:
         link, machine, troubles = self.round_client.link, self.round_client.machine, self._faults()
         if not link.owner:
             troubles["link"] = expiry_trouble(self._config.tls) or link.trouble or "not connected yet"
-        if (driver := self._config.driver or {}).get("kind") in ("sunspec", "mqtt") and "solar" not in driver:
+        if self.page and self.page.trouble:
+            troubles["page"] = self.page.trouble
+        if (driver := self._config.driver or {}).get("kind") in _ASK_FOR_SOLAR and "solar" not in driver:
             troubles["config"] = (
                 "farm.toml does not say whether the farm has solar panels, so the co-op may keep no room "
                 'for a cloud: add a [driver.solar] table, or `solar = "none"` under [driver]'

@@ -249,4 +249,5 @@ def warm_up() -> None:
     farm.history.demand_rise(now, now)
     warm_up_live_sum()
     inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
+    forecast(farm, now, 1.0, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL)
