@@ -3,6 +3,7 @@
 import pytest
 
 from lowmere.core.protocol.messages import MaskedShare, Update
+from lowmere.core.protocol.owner.stragglers import LINGER_S
 from lowmere.core.protocol.records import Attempted, Opened, Summed
 from tests.protocol.world import SETTINGS, World, of_type
 
@@ -49,7 +50,7 @@ def send_draw(world: World) -> None:
 def test_one_farm_holds_a_check_no_longer_than_by_keeping_silent(act, withheld):
     world = World()
     begin_check(world, withheld)
-    assert wait_s(world, act) == pytest.approx(GRACE_S)
+    assert wait_s(world, act) == pytest.approx(LINGER_S if len(withheld) == 1 else GRACE_S)
 
 
 @pytest.mark.parametrize("act", [keep_silent, repeat_update, reconnect])

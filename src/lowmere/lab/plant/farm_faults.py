@@ -15,9 +15,11 @@ from lowmere.core.protocol.messages import (
     Check,
     FromFarm,
     MaskedShare,
+    MaskTotal,
     Open,
     Query,
     SignedOutcome,
+    Sketch,
     ToFarm,
     Update,
 )
@@ -66,7 +68,9 @@ class FarmFaults:
 
     def instead_of(self, message: FromFarm) -> FromFarm | None:
         """What is really sent. None if it is held back, to be late, or never sent."""
-        if isinstance(message, MaskedShare) and (self._faults.silent or self._faults.spoil == "false_peaks"):
+        if isinstance(message, MaskedShare | Sketch | MaskTotal) and self._faults.silent:
+            return None
+        if isinstance(message, MaskedShare) and self._faults.spoil == "false_peaks":
             return None
         if not isinstance(message, Update) or message.round != self._round:
             return message

@@ -24,6 +24,7 @@ from lowmere.core.protocol.owner.phases import (
 )
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.owner.secagg_session import SecAggSession
+from lowmere.core.protocol.owner.stragglers import Stragglers, lingered_s
 from lowmere.core.protocol.records import (
     Attempted,
     Decided,
@@ -37,6 +38,7 @@ from lowmere.core.protocol.relay.machine import Relays
 from lowmere.core.protocol.relay.messages import HoldShares, PartialSum
 from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest
 from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.masked_sum import ProofVerdict
 
 MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
@@ -70,7 +72,8 @@ class Attempts:
         self._progress, self._outbox, self._reached = progress, outbox, timer.reached
         self._committee = KeeperCommittee(config.feeder.feeder_id)
         self._attempts_here = 0
-        self.relays = Relays()
+        self.relays, self._stragglers = Relays(), Stragglers()
+        self._queried_s = self._judged_s = math.inf  # when keepers were asked, and when enough had answered
         self._log: RoundLog | None = None  # of the session's round
 
     def joined(self, site_id: str, relay: str) -> None:
@@ -104,7 +107,9 @@ class Attempts:
         self, now: float, relay: str, site_id: str, draw: MaskedShare, fault: Reason | None
     ) -> Reason | None:
         """Take a draw that a relay tells of. Returns the reason if it is rejected."""
-        if not (session := self.session_of(draw)) or not (card := self.participants.present.get(site_id)):
+        session, grace_s = self.session_of(draw), self.config.settings.timings.grace_s
+        self._stragglers.answered(now, site_id, draw.round, draw.attempt, grace_s)
+        if not session or not (card := self.participants.present.get(site_id)):
             return "stale"
         return session.add_draw(relay, card, self._least_import_kw(site_id, draw), draw, fault)
 
@@ -148,6 +153,7 @@ class Attempts:
                 self._outbox.send(list(everyone), self.session.check)
             case Summed() if session:
                 session.challenge()
+                self._queried_s, self._judged_s = now, math.inf
                 self._ask_keepers(now, session, Query)
             case Verified() if session:
                 session.leave_out(entry.left_out)
@@ -175,7 +181,10 @@ class Attempts:
 
     def _close_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Stop taking masked draws, once all are in or their time is up."""
-        if not self._reached(now, min(session.ends_s, self.participants.wait_until(session.missing))):
+        closes_s = min(session.ends_s, self._stragglers.closes_s(now, len(session.draws), session.missing))
+        if now >= closes_s and session.needs_missing_farms():
+            closes_s = session.ends_s
+        if not self._reached(now, min(closes_s, self.participants.wait_until(session.missing))):
             return None
         session.close()
         self.participants.give_up_on(session.missing)
@@ -188,7 +197,7 @@ class Attempts:
         if session.partial.awaited():
             return self._await_relays(now, session)
         verdict = session.verdict()
-        if (not verdict or verdict.left_out) and self._awaits_keepers(now, session, is_stuck=not verdict):
+        if (not verdict or verdict.left_out) and self._awaits_keepers(now, session, verdict):
             return None
         if not verdict:
             return self._try_again(session.silent(), [])
@@ -222,11 +231,15 @@ class Attempts:
         is_lost = any(relay not in self.relays.names for relay in session.partial.awaited())
         return self._try_again([], []) if is_lost or self._reached(now, session.ends_s) else None
 
-    def _awaits_keepers(self, now: float, session: SecAggSession, is_stuck: bool) -> bool:
-        """Whether to wait on. A disconnected keeper is waited for only if there is no sum without it."""
-        silent = set(session.silent())
-        awaited = silent if is_stuck else silent & self.participants.present.keys()
-        return bool(awaited) and not self._reached(now, session.ends_s)
+    def _awaits_keepers(self, now: float, session: SecAggSession, verdict: ProofVerdict | None) -> bool:
+        """Whether to wait on. A keeper that is needed only to name a few farms is not waited for long."""
+        awaited, ends_s = set(session.silent()), session.ends_s
+        if verdict:
+            awaited &= self.participants.present.keys()
+            self._judged_s = min(self._judged_s, now)
+            if len(verdict.left_out) <= min(MAX_DISPUTED, len(session.sites) - MIN_SUM):
+                ends_s = min(ends_s, lingered_s(self._queried_s, self._judged_s))
+        return bool(awaited) and not self._reached(now, ends_s)
 
     def _try_again(self, silent: list[str], divided: list[list[str]]) -> Step:
         self._committee.pass_over(silent, divided)
@@ -238,6 +251,7 @@ class Attempts:
         assert log.proposal
         self._attempts_here += 1
         self.participants.restart_wait(now)
+        self._stragglers.begin(now, entry.round, entry.attempt)
         check = Check(
             entry.round,
             entry.attempt,

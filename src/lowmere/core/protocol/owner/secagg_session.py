@@ -84,6 +84,12 @@ class SecAggSession:
         self.missing.update(lost)
         return lost
 
+    def needs_missing_farms(self) -> bool:
+        """Whether one of them is in a section that one false proof would now leave too small to be summed."""
+        sections = self._config.sections
+        sizes = Counter(map(sections.__getitem__, self.draws))
+        return any(sizes[sections[site_id]] <= MIN_SUM for site_id in self.missing & sections.keys())
+
     def close(self) -> None:
         """Take no more draws."""
         self.closed, self.sites = True, tuple(sorted(self.draws))
