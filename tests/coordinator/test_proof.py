@@ -13,7 +13,7 @@ from lowmere.replica.api.proof import get_proof, proof_table
 from lowmere.replica.api.routes import NotFound, RequestContext
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, RevisionIs
-from lowmere.store.draws import KEPT_DAYS, RecordedDraw, add_draws, read_draws
+from lowmere.store.draws import IMPORT, KEPT_DAYS, RecordedDraw, add_draws, read_draws
 from lowmere.store.layout import LAST, FeederKeys
 from lowmere.store.restore import plan
 from tests.coordinator.test_live_draw import CAP_KW, roster, station  # noqa: F401
@@ -34,7 +34,7 @@ async def recorded(store):
 async def rows(store):
     draws = await recorded(store)
     return list(
-        csv.DictReader(proof_table(FEEDER, range(min(draws), max(draws) + 1), draws, UTC).splitlines())
+        csv.DictReader(proof_table(FEEDER, range(min(draws)[0], max(draws)[0] + 1), draws, UTC).splitlines())
     )
 
 
@@ -77,14 +77,14 @@ async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been
     ],
 )
 def test_a_row_is_within_the_cap_only_if_it_surely_was(record, verdict):
-    (row,) = csv.DictReader(proof_table("=cmd()", range(1), {0: record}, UTC).splitlines())
+    (row,) = csv.DictReader(proof_table("=cmd()", range(1), {(0, IMPORT): record}, UTC).splitlines())
     assert (row["feeder_id"], row["over_cap"]) == ("'=cmd()", verdict)
 
 
 async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene):
     now_s = datetime(2027, 12, 1, tzinfo=UTC).timestamp()
     call = RequestContext("me", scene.store, scene.config, SimulatedClock(now_s), None)
-    await add_draws(scene.store, FEEDER, {int(now_s // 900) - 40 * DAY: draw()}, ())
+    await add_draws(scene.store, FEEDER, {(int(now_s // 900) - 40 * DAY, IMPORT): draw()}, ())
     found = list(
         csv.DictReader((await get_proof(call, FEEDER, "2027-10", "Europe/Dublin")).table.splitlines())
     )
@@ -97,23 +97,25 @@ async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene)
 
 async def test_thirteen_months_are_kept_and_a_clock_years_ahead_erases_only_a_day():
     store = Store()
-    await add_draws(store, FEEDER, {day * DAY: draw() for day in range(KEPT_DAYS + 10)}, ())
+    await add_draws(store, FEEDER, {(day * DAY, IMPORT): draw() for day in range(KEPT_DAYS + 10)}, ())
     assert len(await recorded(store)) == KEPT_DAYS + 1 > 366 + 2 * 31
-    await add_draws(store, FEEDER, {9000 * DAY: draw()}, ())
+    await add_draws(store, FEEDER, {(9000 * DAY, IMPORT): draw()}, ())
     assert len(await recorded(store)) == KEPT_DAYS + 1
 
 
 async def test_a_deposed_owner_records_nothing():
-    await add_draws(store := Store(), FEEDER, {0: draw()}, [RevisionIs(FeederKeys(FEEDER).owner, 7)])
+    await add_draws(
+        store := Store(), FEEDER, {(0, IMPORT): draw()}, [RevisionIs(FeederKeys(FEEDER).owner, 7)]
+    )
     assert not await recorded(store)
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
 async def test_a_restore_keeps_the_records_of_both_the_backup_and_the_store(scene, is_lost):
     store, keys = scene.store, FeederKeys(FEEDER)
-    await add_draws(store, FEEDER, {1: draw(110), 2: draw(covered_s=100)}, ())
+    await add_draws(store, FEEDER, {(1, IMPORT): draw(110), (2, IMPORT): draw(covered_s=100)}, ())
     saved = await read_store(store)
     await store.txn((), [Delete(keys.draws(0), keys.draws(LAST))] * is_lost)
-    await add_draws(store, FEEDER, {2: draw(120), 3: draw()}, ())
+    await add_draws(store, FEEDER, {(2, IMPORT): draw(120), (3, IMPORT): draw()}, ())
     await store.txn((), plan(await read_store(store), saved))
-    assert await recorded(store) == {1: draw(110), 2: draw(120), 3: draw()}
+    assert await recorded(store) == {(1, IMPORT): draw(110), (2, IMPORT): draw(120), (3, IMPORT): draw()}

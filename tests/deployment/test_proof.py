@@ -17,7 +17,7 @@ NOON = 1_773_144_000 // 900  # 10 March 2026
 async def record_an_excess(path):
     member = read_replica_config(path).member
     client = Client(member.local_client_url, member.tls.client(), 10.0, member.replica_list_cache())
-    await add_draws(client, "feeder", {NOON: RecordedDraw(True, 900, 612_000, 600_000, 0, 0)}, ())
+    await add_draws(client, "feeder", {(NOON, "import"): RecordedDraw(True, 900, 612_000, 600_000, 0, 0)}, ())
     await client.close()
 
 
@@ -37,7 +37,9 @@ def test_a_proof_needs_a_majority_and_shows_any_edit(tmp_path):
         def check(key=key):
             return coop.run("check-proof", table, "--key", key)
 
-        assert "1 over it" in check().stdout and "2026-03-10T12:00+00:00  612.000 kW" in check().stdout
+        assert (
+            "1 over it" in check().stdout and "2026-03-10T12:00+00:00  import: 612.000 kW" in check().stdout
+        )
         assert "not signed by this cluster's key" in check("ab" * 32).stderr
         sound = table.read_bytes()
         table.write_bytes(sound.replace(b"612.000", b"599.000"))

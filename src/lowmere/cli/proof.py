@@ -112,6 +112,7 @@ def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> dict[str, A
     verdicts = [row["over_cap"] for row in rows]
     return {
         "feeder_id": rows[0]["feeder_id"],
+        "constraints": ", ".join(dict.fromkeys(row["constraint"] for row in rows)),
         "first": rows[0]["start"],
         "last": rows[-1]["start"],
         "over_cap": {each: verdicts.count(each) for each in ("no", "yes", "possibly", "unknown")},
@@ -122,11 +123,15 @@ def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> dict[str, A
 
 
 def _lines(found: dict[str, Any]) -> Iterator[str]:
-    yield "{feeder_id}, in the quarter-hours that start from {first} to {last}:".format_map(found)
+    yield "{feeder_id} ({constraints}), in the quarter-hours that start from {first} to {last}:".format_map(
+        found
+    )
     counts = "{no} within the cap, {yes} over it, {possibly} possibly over it, {unknown} not measured enough."
     yield counts.format_map(found["over_cap"])
     for row in found["excesses"][:MOST_LISTED]:
-        yield "  {start}  {draw_kw} kW ({least_kw} to {most_kw}), against {cap_kw} kW".format_map(row)
+        yield "  {start}  {constraint}: {draw_kw} kW ({least_kw} to {most_kw}), cap {cap_kw} kW".format_map(
+            row
+        )
     if (more := len(found["excesses"]) - MOST_LISTED) > 0:
         yield f"  and {more} more, which are in the file"
     yield f"Signed by {', '.join(found['signed_by'])}, of the co-op's replica list {found['replica_list']}."

@@ -5,7 +5,7 @@ and a day may then have several values until it is next written.
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Condition, Delete, Get, Item, Put
 from lowmere.store.layout import FeederKeys
 
+IMPORT = "import"  # the constraint that is the feeder's own cap
 KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
 
 
@@ -37,22 +38,23 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
         return cls(is_metered, round(measured.covered_s), *(round(1000 * kw) for kw in figures_kw))
 
 
-async def read_draws(client: Client, feeder_id: str, first: int, end: int) -> dict[int, RecordedDraw]:
+Draws = dict[tuple[int, str], RecordedDraw]  # by interval and constraint
+
+
+async def read_draws(client: Client, feeder_id: str, first: int, end: int) -> Draws:
     """What is recorded of the intervals from `first` up to `end`."""
     keys = FeederKeys(feeder_id)
     (items,) = await client.read(Get(keys.draws(first // DAY), keys.draws(end // DAY + 1)))
-    return {interval: each for interval, each in _merged(items).items() if first <= interval < end}
+    return {at: each for at, each in _merged(items).items() if first <= at[0] < end}
 
 
-async def add_draws(
-    client: Client, feeder_id: str, draws: Mapping[int, RecordedDraw], fence: Sequence[Condition]
-) -> None:
+async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequence[Condition]) -> None:
     """Records these intervals, if the `fence` holds. They replace any records that cover no more time."""
     keys = FeederKeys(feeder_id)
-    for day in sorted({interval // DAY for interval in draws}):
+    for day in sorted({interval // DAY for interval, _ in draws}):
         (items,) = await client.read(Get(keys.draws(day), keys.draws(day + 1)))
         known = _merged(items)
-        news = {at: new for at, new in draws.items() if at // DAY == day and _is_news(new, known.get(at))}
+        news = {at: new for at, new in draws.items() if at[0] // DAY == day and _is_news(new, known.get(at))}
         if not news:
             continue
         value = encode(dict(sorted((known | news).items())))
@@ -66,8 +68,8 @@ def _is_news(new: RecordedDraw, old: RecordedDraw | None) -> bool:
     return not old or (new.covered_s >= old.covered_s and replace(new, is_metered=old.is_metered) != old)
 
 
-def _merged(items: Iterable[Item]) -> dict[int, RecordedDraw]:
-    found = [pair for item in items for pair in decode(item.value, dict[int, RecordedDraw]).items()]
+def _merged(items: Iterable[Item]) -> Draws:
+    found = [pair for item in items for pair in decode(item.value, Draws).items()]
     return dict(sorted(found, key=lambda pair: pair[1].covered_s))
 
 

@@ -8,14 +8,15 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import hidden_export_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
-from lowmere.core.live.means import IntervalMeans
+from lowmere.core.live.means import IntervalMeans, MeasuredInterval
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
-from lowmere.core.live.regulator import Measurement, Regulator
+from lowmere.core.live.regulator import Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
@@ -38,6 +39,14 @@ class ExportController:
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
             self._steered_kw, self._ledger = steered_kw, None
+
+    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval]) -> None:
+        """Take over what the last owner measured."""
+        for interval, measured in sorted(intervals.items()):
+            self.means.add(interval, measured)
+        if so_far := intervals.get(now := int(now_s // INTERVAL_S)):
+            over_kw = so_far.mean_kw - aim_kw(so_far.cap_kw, 0.0, 0.0)
+            self._regulator.inherit(now, max(over_kw, 0.0) * so_far.covered_s)
 
     def by_meters(self, now_s: float, reading: MeterReading, response_s: float) -> Measurement:
         """The export by two meters that agree. Both may be as far out as a sound meter can be."""
@@ -67,7 +76,7 @@ class ExportController:
         self, now_s: float, seen: Measurement, response_s: float, recipients: Bools
     ) -> tuple[float, float]:
         """The cut and the increment of export."""
-        self.means.note(now_s, seen.draw_kw, self.cap_kw, 0.0)
+        self.means.note(now_s, seen.draw_kw, self.cap_kw, 0.0, seen.reserve_kw)
         cut, increment, _ = self._regulator.decide(now_s, seen, self.cap_kw, GROSS * self.cap_kw, response_s)
         self._ledger_at(now_s).note(now_s, increment, recipients)
         return float(cut), float(increment)

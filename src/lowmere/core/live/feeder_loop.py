@@ -9,16 +9,15 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.alarms import Alarm, AlarmKind
+from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
-from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.export import ExportController
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
-from lowmere.core.live.means import MeasuredInterval, breach_alarm
+from lowmere.core.live.means import EXPORT, MeasuredInterval, other_breaches
 from lowmere.core.live.status import ConstraintStatus, LiveStatus
 from lowmere.core.secagg.live.values import Quantity, SumReading
 
@@ -120,23 +119,23 @@ class FeederLoop(FeederController):
         )
         return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
 
-    def branch_intervals(self) -> dict[str, dict[int, MeasuredInterval]]:
-        """Each branch's draw in each recent interval."""
-        return {branch_id: own.intervals for branch_id, own in self._branches.items()}
+    @property
+    def other_intervals(self) -> dict[str, dict[int, MeasuredInterval]]:
+        """The recent intervals of each branch and of the export, by the constraint's name."""
+        found = {f"branch {branch_id}": own.intervals for branch_id, own in self._branches.items()}
+        return found | {EXPORT: self._export.means.intervals} if self._export else found
+
+    def inherit_others(self, now_s: float, others: dict[str, dict[int, MeasuredInterval]]) -> None:
+        """Take over the last owner's `other_intervals`, so that an excess so far is still made up for."""
+        for branch_id, own in self._branches.items():
+            own.inherit(now_s, others.get(f"branch {branch_id}", {}), ())
+        if self._export:
+            self._export.inherit(now_s, others.get(EXPORT, {}))
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of a round, with any breach of a branch's cap or of the export cap."""
         found = super().measured(now)
-        raised = [
-            on_branch(name, alarm)
-            for name, own in self._branches.items()
-            for alarm in own.measured(now).alarms
-        ]
-        for interval, each in self._export.means.last_hour(now).items() if self._export else ():
-            if each.is_breach(self.is_metered):
-                text = breach_alarm(interval * INTERVAL_S, each.mean_kw, each.cap_kw, 0.0).text
-                raised.append(Alarm(AlarmKind.EXPORT_OVER_CAP, f"in export, {text}"))
-        return found._replace(alarms=found.alarms + tuple(raised))
+        return found._replace(alarms=found.alarms + other_breaches(self.other_intervals, now))
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's status, with that of its other constraints."""

@@ -9,6 +9,7 @@ from lowmere.core.grid.time import INTERVAL_S
 
 COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
 HOLD_S = 20.0  # the longest that a reading stands for
+EXPORT = "export"  # the name of that constraint. A branch's is "branch ID".
 KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
 
 
@@ -67,8 +68,7 @@ class IntervalMeans:
 
     def last_hour(self, now: int) -> dict[int, MeasuredInterval]:
         """The four intervals before `now`, oldest first, but for those with too few readings."""
-        found = {each: self.intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now)}
-        return {interval: each for interval, each in found.items() if each and each.is_covered}
+        return _last_hour(self.intervals, now)
 
 
 def breach_alarm(start_s: float, mean_kw: float, cap_kw: float, disputed_kw: float) -> Alarm:
@@ -80,3 +80,22 @@ def breach_alarm(start_s: float, mean_kw: float, cap_kw: float, disputed_kw: flo
     else:
         text = f"may have been breached: {start} between {lower_kw:.0f} and {mean_kw:.0f} kW"
     return Alarm(AlarmKind.CAP_BREACHED, f"the cap of {cap_kw:.0f} kW {text}")
+
+
+def other_breaches(others: dict[str, dict[int, MeasuredInterval]], now: int) -> tuple[Alarm, ...]:
+    """The alarms for the hour before interval `now`, given the intervals of branches and export by name."""
+    found = []
+    for name, intervals in others.items():
+        for interval, each in _last_hour(intervals, now).items():
+            if each.is_breach(is_metered=False):
+                kind, where = (
+                    (AlarmKind.EXPORT_OVER_CAP, "in") if name == EXPORT else (AlarmKind.CAP_BREACHED, "on")
+                )
+                text = breach_alarm(interval * INTERVAL_S, *each[1:4]).text
+                found.append(Alarm(kind, f"{where} {name}, {text}"))
+    return tuple(found)
+
+
+def _last_hour(intervals: dict[int, MeasuredInterval], now: int) -> dict[int, MeasuredInterval]:
+    found = {each: intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now)}
+    return {interval: each for interval, each in found.items() if each and each.is_covered}

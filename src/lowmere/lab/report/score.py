@@ -9,14 +9,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.lab.run.accounting import Held
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import floors_kw
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
-from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.accounting import Accounting, Held
 from lowmere.lab.run.operated_caps import with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.runtime.clock import INTERVAL_S

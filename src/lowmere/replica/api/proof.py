@@ -1,8 +1,9 @@
 """The month's proof: a feeder's draw and cap in each quarter-hour, signed for the network operator."""
 
+import asyncio
 import csv
 import io
-from collections.abc import Mapping
+import itertools
 from datetime import datetime, tzinfo
 from typing import Annotated
 
@@ -16,13 +17,13 @@ from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.runtime.tables.times import zone_named
 from lowmere.runtime.tables.writing import as_text_cell
-from lowmere.store.draws import RecordedDraw, read_draws
+from lowmere.store.draws import IMPORT, Draws, RecordedDraw, read_draws
 
 routes = Routes()
 
 Month = Annotated[str, Meta(pattern=r"^2\d{3}-(0[1-9]|1[0-2])$")]
 COLUMNS = (
-    *("feeder_id", "start", "measured_by", "measured_s", "draw_kw", "least_kw", "most_kw"),
+    *("feeder_id", "constraint", "start", "measured_by", "measured_s", "draw_kw", "least_kw", "most_kw"),
     *("cap_kw", "over_cap", "excess_kw"),
 )
 RECORDED_WITHIN_S = 60  # of an interval's end
@@ -48,21 +49,21 @@ async def get_proof(
     draws = await read_draws(call.client, feeder_id, intervals.start, intervals.stop) if intervals else {}
     if not draws:
         raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
-    table = proof_table(feeder_id, intervals, draws, zone)
+    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone)
     signed = sign_proof(table.encode(), read_credentials(call.config))
     return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
 
 
-def proof_table(
-    feeder_id: str, intervals: range, draws: Mapping[int, RecordedDraw], zone: tzinfo | None
-) -> str:
-    """One row for each interval, those that nothing measured included."""
+def proof_table(feeder_id: str, intervals: range, draws: Draws, zone: tzinfo | None) -> str:
+    """One row for each constraint and interval, those that nothing measured included."""
     writer = csv.DictWriter(text := io.StringIO(), COLUMNS)
     writer.writeheader()
-    for interval in intervals:
+    names = dict.fromkeys([IMPORT, *sorted({name for _, name in draws})])
+    for name, interval in itertools.product(names, intervals):
         start = datetime.fromtimestamp(interval * INTERVAL_S, zone).isoformat(timespec="minutes")
         writer.writerow(
-            {"feeder_id": as_text_cell(feeder_id), "start": start} | _figures(draws.get(interval))
+            {"feeder_id": as_text_cell(feeder_id), "constraint": name, "start": start}
+            | _figures(draws.get((interval, name)))
         )
     return text.getvalue()
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
+from lowmere.core.live.means import EXPORT, other_breaches
 from lowmere.core.live.meter_monitor import MeterFault
 from lowmere.core.live.status import LIVE_RESERVE_WORDS, ConstraintStatus, LiveStatus, Source
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
@@ -72,6 +73,7 @@ class LiveDraw(Struct, frozen=True):
     overload: Alarm | None = None  # while the draw was last known to have been over the cap for long
     export_breaches: tuple[MeasuredMean, ...] = ()  # in the last hour, against the feeder's own cap
     last_mean_kw: float | None = None  # of the interval that ended last
+    other_breaches: tuple[Alarm, ...] = ()  # of branches' caps and the export cap, in the last hour
 
 
 def live_draw(
@@ -91,9 +93,12 @@ def live_draw(
         breaches=tuple(each for each in hour if each.is_breach),
         alarms=only_alarms(alarms),
         notices=only_notices(alarms) + record.status.notices,
+        other_breaches=other_breaches(record.others, int(now_s // INTERVAL_S)),
         overload=_overload(record.status),
         export_breaches=tuple(
-            replace(each, cap_kw=nominal_cap_kw) for each in hour if -each.mean_kw > nominal_cap_kw
+            replace(each, cap_kw=nominal_cap_kw)
+            for each in hour
+            if -each.mean_kw > nominal_cap_kw and EXPORT not in record.others
         ),
         last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
     )

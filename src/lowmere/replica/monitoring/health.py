@@ -285,7 +285,8 @@ def _overloads(feeder: FeederHealth) -> list[Alarm]:
 
 def _breaches(feeder: FeederHealth) -> list[Alarm]:
     breaches = feeder.live.breaches if feeder.live else ()
-    return [breach_alarm(each.start_s, each.mean_kw, each.cap_kw, each.disputed_kw) for each in breaches]
+    own = [breach_alarm(each.start_s, each.mean_kw, each.cap_kw, each.disputed_kw) for each in breaches]
+    return [*own, *feeder.live.other_breaches] if feeder.live else []
 
 
 def _export_breaches(feeder: FeederHealth) -> list[Alarm]:

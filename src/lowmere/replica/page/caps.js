@@ -9,8 +9,9 @@ const DOUBTED = " Nothing was changed. If it is meant"; // how the API ends the 
 let latest = null; // {view, now_s}
 let feederId = null; // that the dialog was opened for, whatever the page has shown since
 
-export const capInWords = ({ cap_kw, start, end, event_id }, now_s) =>
+export const capInWords = ({ cap_kw, start, end, event_id, branch_id }, now_s) =>
   `${event_id ? "Network operator's cap" : "Cap"} of ${kw(cap_kw)}` +
+  (branch_id ? ` on branch ${branch_id}` : "") +
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
   ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
 

@@ -125,7 +125,7 @@ function daySlots(why, caps) {
   const highest_kw = Math.max(...why.caps_kw);
   return Array.from({ length: DAY }, (_, index) => {
     const [start_s, slot] = [(first + index) * SLOT_S, (first + index) % DAY];
-    const holds = ({ start, end }) => unixOf(start) <= start_s && (!end || start_s < unixOf(end));
+    const holds = ({ start, end, branch_id }) => !branch_id && unixOf(start) <= start_s && (!end || start_s < unixOf(end));
     const temporary_kw = Math.min(...caps.filter(holds).map((cap) => cap.cap_kw));
     return {
       start_s,

@@ -2,7 +2,7 @@
 
 import { gauge, measuredChart } from "./charts.js";
 import { byId, h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, kw, percent, sentence, unixOf } from "./format.js";
+import { SLOT_S, ago, clock, kw, percent, sentence, unixOf, whole } from "./format.js";
 
 const SLOTS_SHOWN = 96;
 const HELD_FOR_S = 8; // after which a figure that the page has not had again is no longer shown as live
@@ -58,6 +58,12 @@ function readings(now) {
   );
 }
 
+function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds }) {
+  const figures = now_kw === null ? `cap ${kw(cap_kw)}` : `${whole(Math.max(now_kw, 0))} of ${kw(cap_kw)}`;
+  const name = kind === "export" ? "Export" : `Branch ${branch_id}`;
+  return h("p.row", h("span", name, binds && h("b", " is holding farms back")), h(now_kw > cap_kw ? "b.warn" : "b", figures));
+}
+
 function noReading(now) {
   if (now?.age_s != null) return h("p", "It is being measured. A viewer is shown each quarter-hour's mean once it has ended.");
   const cause = now?.source === "farms" ? "The farms have given no fresh sum." : "No meter has a fresh reading.";
@@ -78,6 +84,7 @@ function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_k
       now?.age_s != null && h("small", `${isSummed ? "the farms' sum, " : ""}measured ${ago(now.age_s)}`),
     ),
     now?.draw_kw != null ? readings(now) : noReading(now),
+    h("div", now?.constraints.map(constraintInWords)),
     h("div", breaches.map(breachInWords), export_breaches.map(exportInWords)),
     slots.length > 0 && [
       h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),

@@ -49,6 +49,8 @@ export function standing(feeder) {
   const isSure = ({ mean_kw, disputed_kw, cap_kw }) => mean_kw - disputed_kw > cap_kw;
   if (live?.breaches.some(isSure)) return is("bad", "Cap breached");
   if (live?.breaches.length) return is("bad", "Cap may have been breached");
+  if (live?.other_breaches.some(({ kind }) => kind === "cap_breached")) return is("bad", "A branch's cap breached");
+  if (live?.other_breaches.length) return is("bad", "Export cap breached");
   if (live && isOver(live)) return is("bad", "Over the cap now");
   if (live?.export_breaches.length) return is("bad", "Exported more than the cap");
   if (clock_problem) return is("bad", "Stopped: check the clocks");

@@ -22,7 +22,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
-from lowmere.store.draws import RecordedDraw, add_draws
+from lowmere.store.draws import IMPORT, Draws, RecordedDraw, add_draws
 from lowmere.store.layout import FeederKeys
 
 log = logging.getLogger(__name__)
@@ -43,6 +43,7 @@ class DrawRecord(Struct, frozen=True):
     status: LiveStatus
     intervals: dict[int, MeasuredInterval]
     inherited_alarms: tuple[Alarm, ...]  # of the last owner, while they may still hold
+    others: dict[str, dict[int, MeasuredInterval]] = {}  # the intervals of branches and export, by name
 
     @property
     def alarms(self) -> tuple[Alarm, ...]:
@@ -81,7 +82,7 @@ class DrawRecorder:
     def __init__(self, client: Client, clock: Clock) -> None:
         self._client, self._clock = client, clock
         self._inherited: dict[Owner, _Inherited] = {}
-        self._kept: dict[Owner, dict[int, RecordedDraw]] = {}  # what was last stored for the month's proof
+        self._kept: dict[Owner, Draws] = {}  # what was last stored for the month's proof
 
     async def record(self, owners: list[Owner]) -> None:
         """Store the present state of each of these owners' feeders."""
@@ -108,8 +109,9 @@ class DrawRecorder:
     async def _keep(self, owner: Owner, record: DrawRecord, now_s: float) -> None:
         """Add the record's intervals that have ended to those that are kept for the month's proof."""
         ended = {
-            interval: RecordedDraw.of(each, record.status.source == "meters")
-            for interval, each in record.intervals.items()
+            (interval, name): RecordedDraw.of(each, record.status.source == "meters")
+            for name, intervals in ({IMPORT: record.intervals} | record.others).items()
+            for interval, each in intervals.items()
             if (interval + 1) * INTERVAL_S <= now_s
         }
         if ended != self._kept.get(owner):
@@ -128,6 +130,7 @@ class DrawRecorder:
             )
             if owner.machine:
                 owner.feedback.inherit(self._clock.now_s(), record.intervals, record.status.meters)
+                owner.feedback.inherit_others(self._clock.now_s(), record.others)
 
     def _record_of(self, owner: Owner) -> DrawRecord | None:
         if not (machine := owner.machine):
@@ -139,4 +142,13 @@ class DrawRecorder:
         elif _is_within_cap(status):
             inherited = self._inherited[owner] = inherited._replace(over_cap_s=0.0)
         status = replace(status, over_cap_s=inherited.over_cap_s + status.over_cap_s)
-        return DrawRecord(owner.fence, machine.round, time.time(), now_s, status, intervals, inherited.alarms)
+        return DrawRecord(
+            owner.fence,
+            machine.round,
+            time.time(),
+            now_s,
+            status,
+            intervals,
+            inherited.alarms,
+            owner.feedback.other_intervals,
+        )
