@@ -59,11 +59,7 @@ def excess_kw(sample, solar_limit_kw, leave_kw, battery_kw):  # type: ignore[no-
     lets the limit rise.
     """
     surplus_kw = sample.solar_kw - sample.demand_kw
-    if (
-        sample.solar_kw > 0
-        and sample.solar_kw >= AT_LIMIT * solar_limit_kw
-        and surplus_kw >= AT_LIMIT * leave_kw
-    ):
+    if 0 < AT_LIMIT * max(solar_limit_kw, sample.demand_kw + leave_kw) <= sample.solar_kw:
         return max(surplus_kw, sample.battery_kw + PROBE * battery_kw)
     return surplus_kw - leave_kw if surplus_kw > leave_kw else -math.inf
 

@@ -38,6 +38,7 @@ from lowmere.core.secagg.live.values import (
     noise_units,
     reading_of,
     steps_beyond,
+    summable_ages,
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import Keyring, Refusal
@@ -169,7 +170,8 @@ def warm_up_live_sum() -> None:
     PadShares(0, 0).total(nothing, nothing, nothing)
     level_of(0.0, 0, 1, 0.0), steps_beyond(0.0, 1), is_summable(0, 0)
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
-    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages_at(0, nothing), nothing)
+    ages = summable_ages(ages_at(0, nothing), nothing)
+    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, nothing)
 
 
 def _put(held: dict[int, T], key: int, value: T, most: int) -> None:
