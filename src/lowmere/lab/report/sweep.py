@@ -108,7 +108,7 @@ def _scored(
             refused = Study(fleet, Path(out), options, planned).run().refused
             run = read_run(Path(out), fleet)
         got = score(accounts, run.battery_kw, run.cycled_kw, run.curtailed_kw)
-    rule, check, seed = (options.rule, options.check, options.seed) if options else (ALONE, None, None)
+    rule, check, seed = (str(options.rule), options.check, options.seed) if options else (ALONE, None, None)
     return SweepRun(
         name, rule, check, seed, got.of_optimum, got.peak_over_cap, got.breaches, refused, got.farms_worse_off
     )
