@@ -79,7 +79,11 @@ def give_studies_the_meter_tests_of(run: Run, monkeypatch: pytest.MonkeyPatch) -
     }
     assert len(cuts_s) < STEPS * INTERVALS_PER_HOUR / 2
     monkeypatch.setattr(
-        GainCheck, "wants_a_cut", lambda _, now_s, cap_kw, __: cap_kw == feeder.cap_kw and now_s in cuts_s
+        GainCheck,
+        "wants_a_cut",
+        lambda check, now_s, _: (
+            now_s in cuts_s and check._battery_kw.tolist() == [site.battery.kw for site in feeder.sites]
+        ),
     )
 
 

@@ -172,3 +172,11 @@ def test_a_later_releases_run_is_refused(run):
     edit_manifest(run, lambda manifest: manifest | {"format": 99})
     with pytest.raises(UserError, match="later release"):
         read_run(run)
+
+
+def test_the_report_gives_the_spread_of_savings_over_farms(run):
+    found = examine(read_run(run))
+    savings = zip(FEEDER.sites, found.lowmere.saving_by_farm, strict=True)
+    each = [100 * saving / site.battery.kwh for site, saving in savings if site.battery.kwh]
+    low, middle, high = (FLEET.money(np.quantile(each, part)) for part in (0.1, 0.5, 0.9))
+    assert f"the median farm saved {middle}, and eight in ten {low} to {high}." in page(found, "run")

@@ -117,6 +117,12 @@ def _farms_answer(found: Findings) -> Headline:
         f"That is against an idle battery. Against {found.fixed_name.lower()}, {more:,} of the "
         f"{counted(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
     )
+    if owners.sum() > 1:
+        per_kwh = ours.saving_by_farm[owners] / found.accounts.batteries[owners, 0]
+        low, middle, high = map(found.run.fleet.money, np.percentile(100 * per_kwh, [10, 50, 90]))
+        detail += (
+            f" For each 100 kWh of battery, the median farm saved {middle}, and eight in ten {low} to {high}."
+        )
     if not ours.farms_worse_off:
         return Headline("Is any farm worse off?", "None", detail, "good")
     if found.accounts.intervals <= 2 * DAY:
