@@ -27,3 +27,6 @@ package index for a rollback. Data is never rolled back, since an old disk could
 
 The first playbook passed two of three bad releases: in Ansible, `failed_when: false` also hides an `until` that has run out of tries.
 The condition is now in `failed_when`.
+
+One run by hand updated a real, running controller to a real wheel, with a script for systemd, and passed its health check.
+Its status showed a bug, now fixed: a farm with a hybrid inverter was still asked whether it had panels.

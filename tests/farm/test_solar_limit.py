@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import replace
+
 from tests.farm.rig import Rig
 
 
@@ -21,3 +23,11 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     assert sent == [(math.inf, math.inf, 15), (30, 5, 15)] and not rig.program.loop.troubles
     await rig.run(3)
     assert rig.program.loop.troubles == {"solar": "it took no limit: does not answer"}
+
+
+async def test_a_farm_with_a_hybrid_is_not_asked_whether_it_has_panels(tmp_path):
+    rig = Rig(tmp_path)
+    for more, is_asked in ({}, True), ({"hybrid": {}}, False):
+        rig.config = replace(rig.config, driver={"kind": "sunspec", **more})
+        await rig.boot()
+        assert ("config" in (await rig.program.describe()).troubles) == is_asked

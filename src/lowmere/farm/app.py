@@ -257,7 +257,8 @@ class FarmApp:
             troubles["link"] = expiry_trouble(self._config.tls) or link.trouble or "not connected yet"
         if self.page and self.page.trouble:
             troubles["page"] = self.page.trouble
-        if (driver := self._config.driver or {}).get("kind") in _ASK_FOR_SOLAR and "solar" not in driver:
+        driver = self._config.driver or {}
+        if driver.get("kind") in _ASK_FOR_SOLAR and not driver.keys() & {"solar", "hybrid"}:
             troubles["config"] = (
                 "farm.toml does not say whether the farm has solar panels, so the co-op may keep no room "
                 'for a cloud: add a [driver.solar] table, or `solar = "none"` under [driver]'
