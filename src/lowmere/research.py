@@ -29,7 +29,8 @@ from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 from lowmere.lab.fleet.folder import Fleet, write_fleet
 from lowmere.lab.report.result import Result, Totals
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.interface import Model, Situation
+from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.rules import Rule, rule_named, rule_names
 from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.update import PARAMETERS
@@ -41,6 +42,7 @@ __all__ = [
     "Result",
     "Rule",
     "ScenarioPlanner",
+    "Situation",
     "Strategy",
     "Totals",
     "UserError",
@@ -227,7 +229,7 @@ def _rule(rule: object) -> Rule:
 
 
 def _model(model: Model | None) -> Model | None:
-    is_whole = all(hasattr(model, name) for name in ("train", "plan", "claim"))
+    is_whole = all(hasattr(model, name) for name in ("train", "plan", "pace", "claim"))
     if model is not None and (isinstance(model, type) or not is_whole):
-        raise UserError(f"the model is {model!r}; expected an instance that has train, plan and claim")
+        raise UserError(f"the model is {model!r}; expected an instance that has train, plan, pace and claim")
     return model

@@ -48,7 +48,7 @@ def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise():
     assert np.abs(parameters[1:]).max() < 0.1
 
 
-@pytest.mark.parametrize("rule", ["penalty", "default"])
+@pytest.mark.parametrize("rule", ["penalty", "default-mean"])
 def test_reward_raises_a_weight_and_violation_lowers_it(rule):
     weigh, rising = rule_named(rule).strategy.weights, np.linspace(0, 1, 20)
     by_reward, by_violation = weigh(rising, np.zeros(20)), weigh(np.zeros(20), rising)

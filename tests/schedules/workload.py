@@ -78,7 +78,16 @@ def values_kw(site_id: str) -> Floats:
 def contribution(rng: random.Random) -> LocalUpdate:
     """Never the same twice, as after a reboot."""
     step = [rng.uniform(-MAX_STEP, MAX_STEP) for _ in PARAMETERS]
-    return LocalUpdate(pack(step), rng.random(), rng.random() / 10, pack([PEAK_KW] * DAY_PARTS), PEAK_KW)
+    return LocalUpdate(
+        pack(step),
+        rng.random(),
+        rng.random() / 10,
+        pack([PEAK_KW] * DAY_PARTS),
+        PEAK_KW,
+        True,
+        step[0] + 0.05,
+        step[1] / 4,
+    )
 
 
 @cache

@@ -13,7 +13,7 @@ from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum.
 LOAD, DAYS = slice(DAY), slice(DAY, DAY + WEEK_DAYS * DAY // BLOCK)
-BIDS = slice(DAYS.stop, None)
+BIDS = slice(DAYS.stop, DAYS.stop + STEPS * BID_SPAN)
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1

@@ -1,96 +1,65 @@
-"""What the farms learn together: how to plan a battery, and how much of the cap to claim."""
+"""What the farms learn together: how to plan a battery, and how much of the feeder's room to count on."""
 
-from typing import Protocol
+from dataclasses import dataclass
 
 import numpy as np
 
-from lowmere.core.control.forecast import scenarios
+from lowmere.core.control import forecast
 from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, marginal_values
-from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.training import spsa_update
-from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
+from lowmere.learning.update import LocalUpdate
 
 SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
 LEAST_CLAIM = 0.6  # of the battery: with two price peaks a day, even the sunniest farm needs the grid
+MOST_PACE = 4.0  # times the usual room that a plan counts on, when the parameter `pace` is 1
 
 
-class Model(Protocol):
-    """A farm's planner and its training. Whatever it returns, the battery stays within its envelope."""
+@dataclass
+class ScenarioPlanner(Model):
+    """The planner of `core/control`, with the six PARAMETERS trained by SPSA.
 
-    initial: Floats  # the parameters of version 0
+    The fields are its ingredients at neutral parameters. docs/planner.md says what each gains.
+    """
 
-    def train(
-        self,
-        parameters: Floats,
-        site: Site,
-        before: Week,
-        week: Week,
-        inputs: PlanInputs,
-        stored_kwh: float,
-        rng: np.random.Generator,
-    ) -> LocalUpdate:
-        """One local update, with no peaks.
+    leftover: bool = True  # value leftover energy as earlier plans did
+    calendar: bool = True  # tell kinds of day apart, and follow the local clock
+    recency: float = 0.4  # how far the scenarios move towards yesterday
+    spread: float = 1.15  # how far apart they lie, against the past days
 
-        `before` is the week before yesterday, `week` ends with yesterday, and `inputs` cover yesterday
-        and today. `stored_kwh` is what is stored above the backup.
-        """
+    def scenarios(self, parameters: Floats, situation: Situation) -> Floats:
+        """The coming day's net load in kW, scenario x interval. Override this to try another forecast."""
+        recency, spread, demand_memory, solar_memory, caution, _ = parameters.tolist()
+        demand_kw, solar_kw = situation.demand_kw, situation.solar_kw
+        if self.calendar:
+            demand_kw = forecast.on_local_clock(demand_kw, situation.now, situation.timezone)
+            demand_kw = forecast.of_coming_kind(demand_kw)
+        shape = self.recency + 0.4 * recency, self.spread + 0.7 * spread, 1 + 0.2 * caution
+        demand_kw = forecast.reshaped(demand_kw, *shape)
+        if situation.irradiance is not None:
+            solar_kw = forecast.under_forecast_sky(solar_kw, situation.irradiance)
+        if situation.reading is None:
+            return np.asarray(demand_kw - solar_kw)
+        fades = 0.75 + 0.2 * demand_memory, 0.93 + 0.06 * solar_memory
+        net_kw: Floats = forecast.from_reading(demand_kw, solar_kw, situation.reading, *fades)
+        return net_kw
 
-    def plan(
-        self,
-        parameters: Floats,
-        site: Site,
-        week: Week,
-        reading: tuple[float, float] | None,
-        inputs: PlanInputs,
-        steps: int,
-    ) -> Plan:
-        """The coming day's plan, with values for its first `steps` intervals.
+    def plan(self, parameters: Floats, situation: Situation, inputs: PlanInputs, steps: int) -> Plan:
+        net_kw = np.ascontiguousarray(self.scenarios(parameters, situation), np.float64)
+        if net_kw.ndim != 2 or not len(net_kw) or net_kw.shape[1] != DAY:  # The planner checks no index.
+            raise ValueError(f"the scenarios' shape is {net_kw.shape}, but must be (scenarios, {DAY})")
+        leftover = situation.leftover_value if self.leftover else None
+        values = marginal_values(net_kw, inputs, BatteryParams.of(situation.site), steps, leftover)
+        return Plan(net_kw, inputs, values)
 
-        `reading` is the present demand and solar in kW. With None, the past days are taken as they were.
-        """
+    def pace(self, parameters: Floats) -> float:
+        return float(MOST_PACE ** parameters[-1])
 
-    def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
-        """The kWh a day that the farm asks to shift, for each of the DAY intervals after `week`.
-
-        An interval's claim must be no higher at dispatch than at the check, up to a day earlier.
-        """
-
-
-class ScenarioPlanner:
-    """The planner of `control/`, with the six PARAMETERS trained by SPSA, and a claim that is not learned."""
-
-    initial = unpack(INITIAL_PARAMETERS)
-
-    def train(
-        self,
-        parameters: Floats,
-        site: Site,
-        before: Week,
-        week: Week,
-        inputs: PlanInputs,
-        stored_kwh: float,
-        rng: np.random.Generator,
-    ) -> LocalUpdate:
-        return spsa_update(
-            before, week, inputs, BatteryParams.of(site), site.share_kw, parameters, stored_kwh, rng
-        )
-
-    def plan(
-        self,
-        parameters: Floats,
-        site: Site,
-        week: Week,
-        reading: tuple[float, float] | None,
-        inputs: PlanInputs,
-        steps: int,
-    ) -> Plan:
-        if reading is None:
-            net_kw = week.demand_kw - week.solar_kw
-        else:
-            net_kw = scenarios(week.demand_kw, week.solar_kw, *reading, parameters)
-        return Plan(net_kw, inputs, marginal_values(net_kw, inputs, BatteryParams.of(site), steps))
+    def train(self, parameters: Floats, yesterday: Yesterday, rng: np.random.Generator) -> LocalUpdate:
+        return spsa_update(self, parameters, yesterday, rng)
 
     def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
         """The shiftable energy: SHIFTABLE * demand - solar in kWh a day, and at least LEAST_CLAIM.

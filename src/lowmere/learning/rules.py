@@ -5,7 +5,8 @@ from importlib.metadata import entry_points
 from typing import NamedTuple
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
+from lowmere.learning.strategies.fedadam import FEDADAM
+from lowmere.learning.strategies.fedavg import FEDAVG
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
 from lowmere.learning.strategies.strategy import Strategy
@@ -32,16 +33,27 @@ class Rule(NamedTuple):
 
     strategy: Strategy
     propose: Proposer
+    # (the congestion price, the summed plans' overload as a part of the cap) -> the next price, all by slot.
+    # With None, plans go by the prices at which past sales cleared.
+    price: Callable[[Floats, Floats], Floats] | None = None
+    penalty: float = 1.0  # the part of that price, from 0 to 1, that farms put on violation when they train
 
 
+_DEFAULT = Rule(VOTE, highest_that_fits)
+_EQUAL_WEIGHTS = _DEFAULT._replace(strategy=VOTE._replace(gains=None))
 _BUILT_IN = {
     "fedavg": Rule(FEDAVG, unrestrained),
     "penalty": Rule(PENALTY, unrestrained),
     "frozen": Rule(FROZEN, highest_that_fits),
-    "default": Rule(VOTE, highest_that_fits),
+    "default": _DEFAULT,
     # The default with one ingredient changed, to show what that ingredient adds.
-    "default-equal": Rule(VOTE._replace(weights=equal_weights), highest_that_fits),
-    "default-mean": Rule(PENALTY, highest_that_fits),
+    "no-penalty": _DEFAULT._replace(penalty=0.0),
+    "no-price": _DEFAULT._replace(price=None),
+    "price-only": _DEFAULT._replace(strategy=FROZEN),
+    "equal-weights": _EQUAL_WEIGHTS,
+    "default-equal": _EQUAL_WEIGHTS,
+    "default-mean": _DEFAULT._replace(strategy=PENALTY),
+    "fedadam": _DEFAULT._replace(strategy=FEDADAM),
 }
 
 

@@ -1,88 +1,107 @@
 """Local training by simultaneous perturbation (SPSA): rerun yesterday with the parameters moved both ways."""
 
-import numba
+from typing import NamedTuple
+
 import numpy as np
 
-from lowmere.core.control.forecast import scenarios
-from lowmere.core.control.planner import CELLS, BatteryParams, PlanInputs, best_move, marginal_values
+from lowmere.core.control.planner import CELLS, BatteryParams, PlanInputs, follow
 from lowmere.core.grid.arrays import Floats, pack
-from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.learning.update import MAX_STEP, LocalUpdate
+from lowmere.learning.interface import Model, Yesterday
+from lowmere.learning.update import ALPHA, MAX_STEP, LocalUpdate
 
-PERTURBATION = 0.4
-REPLAN = 12  # intervals between plans in a rerun; a real farm plans in every one
-FULL_STEP_GAIN = 0.01  # a difference in reward that earns the largest step
-# The reward and the violation go in the clear (P5). Exact ones would show a day's draw in its dearest hours.
+PERTURBATION = 0.2
+REPLAN = 16  # intervals between plans in a rerun; a real farm plans in every one
+FULL_STEP_GAIN = 0.01  # a difference in score that earns the largest step
+# Scores go in the clear (P5). Exact ones would show a day's draw in its dearest hours.
 SCORE_GRAIN = 0.1
+LEAST_CHANGE = 2.0**-12
+
+
+class Score(NamedTuple):
+    """What one rerun came to. Money is a fraction of the price of filling the battery once."""
+
+    reward: float  # the money saved over an idle battery
+    violation: float  # the energy charged beyond the farm's part of the room, at the congestion price
+    over_share: float  # the energy charged beyond its fixed share, in fills
 
 
 def spsa_update(
-    before: Week,
-    week: Week,
-    inputs: PlanInputs,
-    battery: BatteryParams,
-    share_kw: float,
-    parameters: Floats,
-    stored_kwh: float,
-    rng: np.random.Generator,
+    model: Model, parameters: Floats, yesterday: Yesterday, rng: np.random.Generator
 ) -> LocalUpdate:
-    """A step towards the better of the two reruns, with no peaks.
-
-    `before` is the week before yesterday, `week` ends with yesterday, and `inputs` cover two days.
-    """
-    demand_kw = np.concatenate([before.demand_kw.ravel(), week.demand_kw[-1]])
-    solar_kw = np.concatenate([before.solar_kw.ravel(), week.solar_kw[-1]])
-    net_kw = week.demand_kw[-1] - week.solar_kw[-1]
-    # Both runs' leftovers are valued by one plan, so that neither gains by ending emptier.
-    today = PlanInputs(*(row[DAY:] for row in inputs))
-    net_today = week.demand_kw - week.solar_kw
-    cells = marginal_values(net_today, today, battery, 1)[0]
-    levels_kwh = np.linspace(0, battery.kwh, CELLS + 1)
-    worth = np.concatenate([[0], cells.cumsum() * battery.kwh / CELLS])
-    fill_price = battery.kwh * max(float(np.abs(inputs.import_price).mean()), 1e-6)
-    direction = rng.choice([-1.0, 1.0], len(parameters))
-    rewards, violations = [], []
-    for side in (PERTURBATION, -PERTURBATION):
-        perturbed = np.clip(parameters + side * direction, -1, 1)
-        power_kw, left_kwh = _rerun(demand_kw, solar_kw, inputs, battery, perturbed, stored_kwh)
-        start, end = np.interp([stored_kwh, left_kwh], levels_kwh, worth)
-        rewards.append((_saving(net_kw, power_kw, inputs, battery) + end - start) / fill_price)
-        beyond_kw = np.clip(net_kw + power_kw - share_kw, 0, np.maximum(power_kw, 0))
-        violations.append(beyond_kw.sum() / INTERVALS_PER_HOUR / battery.kwh)
-    gradient = np.clip((rewards[0] - rewards[1]) / FULL_STEP_GAIN, -1, 1)
-    reward, violation = SCORE_GRAIN * np.round(np.mean([rewards, violations], 1) / SCORE_GRAIN)
-    return LocalUpdate(pack(MAX_STEP * gradient * direction), float(reward), float(violation), b"")
-
-
-def _saving(net_kw: Floats, power_kw: Floats, inputs: PlanInputs, battery: BatteryParams) -> float:
-    """The bill with an idle battery, less the bill with this one and its wear."""
-    draws_kw = np.array([net_kw, net_kw + power_kw])
-    idle, run = (np.where(draws_kw > 0, inputs.import_price[:DAY], inputs.export_price[:DAY]) * draws_kw).sum(
-        1
+    """A step towards the rerun with the higher reward less ALPHA times violation, with no peaks."""
+    rerun, direction = Rerun(model, parameters, yesterday), 2.0 * rng.integers(2, size=len(parameters)) - 1
+    ahead, back = (
+        rerun.score((parameters + side * PERTURBATION * direction).clip(-1, 1)) for side in (1, -1)
     )
-    return float(idle - run + battery.wear_per_kwh * np.minimum(power_kw, 0).sum()) / INTERVALS_PER_HOUR
+    changes = ahead.reward - back.reward, ahead.violation - back.violation
+    gain = changes[0] - yesterday.heeded * ALPHA * changes[1]
+    reward_change, violation_change = (_coarse(np.sign(gain) * change) for change in changes)
+    return LocalUpdate(
+        step=pack(MAX_STEP * np.clip(_coarse(gain) / FULL_STEP_GAIN, -1, 1) * direction),
+        reward=SCORE_GRAIN * float(np.rint((ahead.reward + back.reward) / 2 / SCORE_GRAIN)),
+        violation=SCORE_GRAIN * float(np.rint((ahead.over_share + back.over_share) / 2 / SCORE_GRAIN)),
+        peaks=b"",
+        reward_change=reward_change,
+        violation_change=violation_change,
+    )
 
 
-@numba.njit(cache=True)
-def _rerun(demand_kw, solar_kw, inputs, battery, parameters, stored_kwh):  # type: ignore[no-untyped-def]
-    """Dispatch the last day of the readings, each plan seeing only the week before it."""
-    power_kw, past = np.empty(DAY), len(demand_kw) - DAY
-    for start in range(0, DAY, REPLAN):
-        now, end = past + start, start + DAY
-        demand, solar = demand_kw[start:now].reshape(-1, DAY), solar_kw[start:now].reshape(-1, DAY)
-        ahead = PlanInputs(
-            inputs.import_price[start:end],
-            inputs.export_price[start:end],
-            inputs.import_limit_kw[start:end],
-            inputs.required_discharge[start:end],
+def _coarse(change: float) -> float:
+    """The nearest power of two, with the same sign; 0 if it is tiny."""
+    return (
+        float(np.copysign(2 ** np.rint(np.log2(abs(change))), change)) if abs(change) > LEAST_CHANGE else 0.0
+    )
+
+
+class Rerun:
+    """Dispatches a farm's last 24 hours again, each plan knowing only what was known at its time."""
+
+    def __init__(self, model: Model, parameters: Floats, yesterday: Yesterday) -> None:
+        self._model, self._yesterday = model, yesterday
+        *self._situations, today = map(yesterday.situation, range(0, DAY + 1, REPLAN))
+        self._site, self._battery = today.site, BatteryParams.of(today.site)
+        # Every rerun's last charge is valued by one plan, so that none gains by ending emptier.
+        cells = model.plan(parameters, today, self._inputs(DAY, yesterday.import_limit_kw(1.0)), 1).values[0]
+        self._worth = np.append(0, cells.cumsum() * self._battery.kwh / CELLS)
+
+    def score(self, parameters: Floats) -> Score:
+        """What the day would have come to with these parameters, had nothing cut its charging."""
+        day, battery = self._yesterday, self._battery
+        power_kw, left_kwh = self._dispatch(parameters)
+        start, end = np.interp(
+            [day.stored_kwh, left_kwh], np.linspace(0, battery.kwh, CELLS + 1), self._worth
         )
-        net = scenarios(demand, solar, demand_kw[now], solar_kw[now], parameters)
-        values = marginal_values(net, ahead, battery, REPLAN)
-        for step in range(REPLAN):
-            net_kw = demand_kw[now + step] - solar_kw[now + step]
-            move_kw = best_move(values[step], stored_kwh, net_kw, ahead, step, battery)
-            flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
-            stored_kwh += flow_kw / INTERVALS_PER_HOUR
-            power_kw[start + step] = move_kw
-    return power_kw, stored_kwh
+        charging_kw, draw_kw = np.maximum(power_kw, 0), day.net_kw + power_kw
+        wear = battery.wear_per_kwh * (charging_kw - power_kw).sum()
+        saving = (self._bill(day.net_kw) - self._bill(draw_kw) - wear) / INTERVALS_PER_HOUR + end - start
+        over_room_kwh, over_share_kwh = (
+            np.minimum(np.maximum(draw_kw - limit_kw, 0), charging_kw) / INTERVALS_PER_HOUR
+            for limit_kw in (day.own_limit_kw[:DAY], self._site.share_kw)
+        )
+        fill_price = battery.kwh * max(float(np.abs(day.tariff[0]).mean()), 1e-6)
+        violation = (over_room_kwh * day.penalty[:DAY]).sum()
+        return Score(saving / fill_price, violation / fill_price, over_share_kwh.sum() / battery.kwh)
+
+    def _dispatch(self, parameters: Floats) -> tuple[Floats, float]:
+        """The battery's kW by step, and the kWh that are left."""
+        day, power_kw, stored_kwh = self._yesterday, np.empty(DAY), self._yesterday.stored_kwh
+        limit_kw = day.import_limit_kw(self._model.pace(parameters))
+        for start, situation in zip(range(0, DAY, REPLAN), self._situations, strict=True):
+            plan = self._model.plan(parameters, situation, self._inputs(start, limit_kw), REPLAN)
+            steps = slice(start, start + REPLAN)
+            power_kw[steps], stored_kwh = follow(
+                plan.values, day.net_kw[steps], plan.inputs, self._battery, stored_kwh
+            )
+        return power_kw, stored_kwh
+
+    def _inputs(self, start: int, limit_kw: Floats) -> PlanInputs:
+        day, ahead = self._yesterday, slice(start, start + DAY)
+        (bought, sold), penalty = (price[ahead] for price in day.tariff), day.heeded * day.penalty[ahead]
+        return PlanInputs(
+            bought, sold, limit_kw[ahead], day.required_discharge[ahead], penalty, day.own_limit_kw[ahead]
+        )
+
+    def _bill(self, draw_kw: Floats) -> float:
+        bought, sold = self._yesterday.tariff
+        return float((np.where(draw_kw > 0, bought[:DAY], sold[:DAY]) * draw_kw).sum())

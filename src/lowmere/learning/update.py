@@ -9,8 +9,10 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.limits.scales import DAY_PARTS
 
 # The planner's learned parameters. Each lies in [-1, 1], and 0 is neutral.
-PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "stored_value")
+PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "pace")
 MAX_STEP = 0.1  # per parameter and round
+ALPHA = 2.0  # times the congestion price: the penalty on a kWh of violation
+MAX_REPORT = 1e6  # Scores are cut to this, which keeps arithmetic on a lie finite.
 INITIAL_PARAMETERS = pack(np.zeros(len(PARAMETERS)))
 
 
@@ -23,6 +25,9 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     peaks: bytes  # its usual kW of demand in each of DAY_PARTS; empty from a farm with too little history
     highest_kw: float = 0.0  # its declared peak
     has_sun: bool = True
+    # What the step does to the reward, and to the violation at the congestion price, in the reward's units.
+    reward_change: float = 0.0
+    violation_change: float = 0.0
 
 
 def flaw(update: LocalUpdate) -> str | None:
@@ -31,7 +36,8 @@ def flaw(update: LocalUpdate) -> str | None:
         return f"the step must hold {len(PARAMETERS)} values"
     if len(update.peaks) not in (0, 4 * DAY_PARTS):
         return f"the peaks must hold {DAY_PARTS} values or none"
-    if not (math.isfinite(update.reward) and math.isfinite(update.violation)):
+    scores = update.reward, update.violation, update.reward_change, update.violation_change
+    if not all(map(math.isfinite, scores)):
         return "the reward and the violation must be finite"
     if not np.isfinite([*np.frombuffer(update.step + update.peaks, dtype="<f4"), update.highest_kw]).all():
         return "the step and the peaks must be finite"

@@ -2,7 +2,9 @@
 
 from typing import NamedTuple
 
-from lowmere.core.control.planner import BatteryParams, Plan, mean_power_kw
+import numpy as np
+
+from lowmere.core.control.planner import BatteryParams, Plan, planned_power_kw
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import Site
 
@@ -28,6 +30,17 @@ def above_backup_kwh(site: Site, stored_kwh: float) -> float:
 
 def day_ahead(site: Site, plan: Plan, stored_kwh: float) -> Forecast:
     """The mean over the scenarios of a plan that has values for all DAY steps."""
-    battery, usable_kwh = BatteryParams.of(site), above_backup_kwh(site, stored_kwh)
-    battery_kw = mean_power_kw(plan.values, plan.net_kw, plan.inputs, battery, usable_kwh)
+    battery_kw = _power_kw(site, plan, stored_kwh).mean(0)
     return Forecast(plan.inputs.import_price, plan.net_kw.mean(0), battery_kw, plan.inputs.import_limit_kw)
+
+
+def planned_charging_kw(site: Site, plan: Plan, stored_kwh: float) -> Floats:
+    """By interval, the mean over such a plan's scenarios of the battery's charging."""
+    charging_kw: Floats = np.maximum(_power_kw(site, plan, stored_kwh), 0).mean(0)
+    return charging_kw
+
+
+def _power_kw(site: Site, plan: Plan, stored_kwh: float) -> Floats:
+    battery, usable_kwh = BatteryParams.of(site), above_backup_kwh(site, stored_kwh)
+    power_kw: Floats = planned_power_kw(plan.values, plan.net_kw, plan.inputs, battery, usable_kwh)
+    return power_kw

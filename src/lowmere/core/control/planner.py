@@ -10,8 +10,8 @@ s when e kWh are stored, one interval earlier:
     v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      where they can be discharged for a gain
 
 The kWh are as many as the battery's kW, the import limit and the farm's load allow in that interval. Energy
-is stored from the farm's surplus at the export price, or from the grid at the import price. The battery goes
-by the mean over the scenarios.
+is stored from the farm's surplus at the export price, or from the grid at the import price. Beyond the farm's
+own part of the feeder's room, it costs the congestion price too. The battery goes by the scenarios' mean.
 
 In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
@@ -39,6 +39,8 @@ class PlanInputs(NamedTuple):
     export_price: Floats
     import_limit_kw: Floats
     required_discharge: Floats
+    congestion_price: Floats = np.zeros(DAY)  # added to the price of charging beyond `own_limit_kw`
+    own_limit_kw: Floats = np.zeros(DAY)  # the draw that takes only the farm's own part of the room
 
 
 class BatteryParams(NamedTuple):
@@ -77,17 +79,19 @@ class Targets(NamedTuple):
 
 
 @numba.njit(cache=True, fastmath=True)
-def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-def]
+def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ignore[no-untyped-def]
     """What one more stored kWh is worth after each of the first `steps` intervals, in money, step x cell.
 
-    `net_kw` is scenario x interval. Every kWh that is left at the day's end has the lesser of the lowest
-    import price and `_best_gain` as its worth.
+    `net_kw` is scenario x interval. A kWh that is left at the day's end is worth its cell's `leftover`, or
+    with none the lowest import price, and at most `_best_gain`.
     """
     rows, values, mean = np.empty((len(net_kw), CELLS)), np.empty((steps, CELLS)), np.empty(CELLS)
     later = np.full(CELLS + 2 * _PAD, -_BEYOND)
     later[:_PAD] = _BEYOND
-    for scenario in range(len(rows)):
-        rows[scenario] = min(inputs.import_price.min(), _best_gain(net_kw[scenario], inputs, battery))
+    mean[:] = inputs.import_price.min()
+    if leftover is not None:
+        mean[:] = leftover
+    _fill_last(rows, mean, net_kw, inputs, battery)
     # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
     dearest = inputs.import_price.max()
     required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
@@ -100,11 +104,12 @@ def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-
             for cell in range(CELLS):
                 values[step, cell] = mean[cell]
         surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+        costs = grid_cost + inputs.congestion_price[step] / battery.efficiency, grid_cost, surplus_cost, gain
         for scenario in range(len(rows)):
             for cell in range(CELLS):
                 later[_PAD + cell] = rows[scenario, cell] + MIXING * (mean[cell] - rows[scenario, cell])
-            filled, stored, drained, required = _moves(net_kw[scenario, step], inputs, step, battery)
-            _trade(rows[scenario], later, (filled, stored, drained), (grid_cost, surplus_cost, gain))
+            filled, own, stored, drained, required = _moves(net_kw[scenario, step], inputs, step, battery)
+            _trade(rows[scenario], later, (filled, own, stored, drained), costs)
             if required < 0:
                 for cell in range(CELLS):
                     later[_PAD + cell] = rows[scenario, cell]
@@ -113,12 +118,22 @@ def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-
     return values
 
 
+@numba.njit(cache=True)
+def _fill_last(rows, leftover, net_kw, inputs, battery):  # type: ignore[no-untyped-def]
+    """Fills `rows` with the values at the day's end."""
+    for scenario in range(len(rows)):
+        best = _best_gain(net_kw[scenario], inputs, battery)
+        for cell in range(CELLS):
+            rows[scenario, cell] = min(leftover[cell], best)
+
+
 @numba.njit(cache=True, fastmath=True)
 def _trade(row, later, moves, prices):  # type: ignore[no-untyped-def]
     """Fills `row` with the values before an interval. Inside its caller, the loop is not vectorised."""
-    (filled, stored, drained), (grid_cost, surplus_cost, gain) = moves, prices
+    (filled, own, stored, drained), (congested_cost, grid_cost, surplus_cost, gain) = moves, prices
     for cell in range(CELLS):
-        bought = min(_bought(later, cell, filled, grid_cost), _bought(later, cell, stored, surplus_cost))
+        bought = min(_bought(later, cell, own, grid_cost), _bought(later, cell, stored, surplus_cost))
+        bought = min(bought, _bought(later, cell, filled, congested_cost))
         row[cell] = bought + _spent(later, cell, drained, gain) - later[_PAD + cell]
 
 
@@ -150,7 +165,7 @@ def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True, inline="always")
 def _moves(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """In cells: the most that may be charged, charged from surplus, and discharged; and what must be."""
+    """In cells: the most to charge (in all, in its own room, from surplus) and discharge; what must be."""
     room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
     load_kw = min(battery.kw, max(net_kw, 0.0))
     required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
@@ -158,6 +173,7 @@ def _moves(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
     cells_out = cells_in / battery.efficiency**2
     return (
         min(room_kw * cells_in, CELLS),
+        min(min(room_kw, max(inputs.own_limit_kw[step] - net_kw, 0.0)) * cells_in, CELLS),
         min(min(room_kw, max(-net_kw, 0.0)) * cells_in, CELLS),
         -min((load_kw - required_kw) * cells_out, CELLS),
         -min(required_kw * cells_out, CELLS),
@@ -229,18 +245,30 @@ def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # typ
 def best_move(cells, stored_kwh, net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
     """The battery's kW through one whole interval of steady load, as a plan or a rerun imagines it."""
     targets = targets_at(cells, inputs, step, battery)
-    return move_kw(targets, stored_kwh, net_kw, inputs.import_limit_kw[step], battery, 1.0)
+    limit_kw, congestion = inputs.import_limit_kw[step], inputs.congestion_price[step]
+    if congestion > 0 and targets.from_grid_kwh > stored_kwh:
+        cost = (inputs.import_price[step] + congestion) / battery.efficiency
+        worth_kwh = _worth_holding_kwh(cells, cost - TIE, battery.kwh) - stored_kwh
+        worth_kw = net_kw + worth_kwh * INTERVALS_PER_HOUR / battery.efficiency
+        limit_kw = min(limit_kw, max(inputs.own_limit_kw[step], worth_kw))
+    return move_kw(targets, stored_kwh, net_kw, limit_kw, battery, 1.0)
 
 
 @numba.njit(cache=True)
-def mean_power_kw(values, net_kw, inputs, battery, start_kwh):  # type: ignore[no-untyped-def]
-    """The battery's kW in each of the DAY intervals, as the mean over the scenarios in `net_kw`."""
-    power_kw = np.zeros(DAY)
-    for day_kw in net_kw:
-        stored_kwh = start_kwh
-        for step in range(DAY):
-            move_kw = best_move(values[step], stored_kwh, day_kw[step], inputs, step, battery)
-            flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
-            stored_kwh += flow_kw / INTERVALS_PER_HOUR
-            power_kw[step] += move_kw / len(net_kw)
+def follow(values, net_kw, inputs, battery, stored_kwh):  # type: ignore[no-untyped-def]
+    """The battery's kW at each step of a plan, if the load is `net_kw`, and the kWh that are then left."""
+    power_kw = np.zeros(len(net_kw))
+    for step in range(min(len(net_kw), len(values))):
+        power_kw[step] = move_kw = best_move(values[step], stored_kwh, net_kw[step], inputs, step, battery)
+        flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
+        stored_kwh += flow_kw / INTERVALS_PER_HOUR
+    return power_kw, stored_kwh
+
+
+@numba.njit(cache=True)
+def planned_power_kw(values, net_kw, inputs, battery, stored_kwh):  # type: ignore[no-untyped-def]
+    """The battery's kW, scenario x interval, under a plan that has values for all DAY steps."""
+    power_kw = np.empty_like(net_kw)
+    for scenario in range(len(net_kw)):
+        power_kw[scenario] = follow(values, net_kw[scenario], inputs, battery, stored_kwh)[0]
     return power_kw

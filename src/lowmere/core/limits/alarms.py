@@ -82,7 +82,7 @@ def implausible_sum(
     """Why the `checked` farms can't have made this sum, even with one liar among them; None if they can."""
     if summed_kw.shape != (LAYOUT.length,) or not np.isfinite(summed_kw).all():
         return _implausible("it is not a row of finite values of the right length")
-    load_kw, days_kw, bid_kw = Summed(**LAYOUT.unpack(summed_kw))
+    load_kw, days_kw, bid_kw, *_ = Summed(**LAYOUT.unpack(summed_kw))
     slack_kw = NOISE_TAIL * noise_kw + (farms.import_kw + farms.export_kw).max(initial=0)
     if np.abs(load_kw).max() > 5 * outlook.nominal_cap_kw + slack_kw:
         return _implausible("the load is many times the cap")

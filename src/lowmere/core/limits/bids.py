@@ -44,6 +44,7 @@ class Bids(Struct, frozen=True):
     battery_kw: float
     unheard: float = 0.0  # the part of its recent time in which no signal released its award
     allowed_kw: bytes = b""  # by interval: what its fallback allowance lets it charge from the grid then
+    planned_kw: bytes = b""  # by slot: the charging that it plans for the coming day
 
     def rooms_kw(self, load_kw: Floats) -> Floats:
         """Step x day x interval: the most that the battery may charge on days with this load."""

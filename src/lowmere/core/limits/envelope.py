@@ -28,6 +28,7 @@ from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBAC
 # 0.03 a day, and in none at 0.05. See journal/a-weeks-fallback.md.
 FALLBACK_GROWTH = 0.05
 PLANNED_SHARES = 1.2  # A plan counts on being awarded this many even shares of the headroom.
+OWN_SHARES = 0.8  # and on this many even at the highest price
 ROUNDING = 1e-6  # of a cap: caps and their scales travel as 32-bit floats
 ALL_CLOSED, ALL_ZERO = pack(np.full(DAY, CLOSED)), pack(np.zeros(DAY))
 
@@ -48,6 +49,8 @@ class CapLimits(msgspec.Struct, frozen=True):
     ceiling_kw: float | None = None  # under a declared guard, the draw above which no farm charges
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
     required_discharge: bytes = ALL_ZERO  # the part of its import that a battery takes on
+    learned_price: bytes = b""  # If the rule learns one, plans count on it in place of `usual_price`.
+    penalty: float = 1.0  # the part of that price that training puts on violation
 
 
 class SafetyLimits(CapLimits, frozen=True):
@@ -68,6 +71,7 @@ class OperatingEnvelope(NamedTuple):
     allowance_kw: Floats  # the highest draw that charging may cause with no grant
     planned_limit_kw: Floats  # the same as a plan expects it, with the awards to come
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
+    own_limit_kw: Floats = np.zeros(DAY)  # the part of `planned_limit_kw` that a plan expects at any price
 
 
 def envelope_for(
@@ -79,10 +83,12 @@ def envelope_for(
     limits: SafetyLimits | None,
     load_kw: float | None = None,
     demand_rise: float | None = None,
+    pace: float = 1.0,
 ) -> OperatingEnvelope:
     """The envelope under a version's `allowance` and the limits. `load_kw` is the farm's in interval `now`.
 
     Only a farm that has missed a round has a `demand_rise`: the fraction, since the limits were issued.
+    `pace` scales the room that a plan counts on, and no bound.
     """
     if limits is None:
         return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), np.zeros(DAY))
@@ -98,8 +104,9 @@ def envelope_for(
     if demand_rise is not None:  # Once the limits' forecast is old, only the share says when to discharge.
         return OperatingEnvelope(limit_kw, limit_kw, np.where(age < DISCHARGE_LIFE, discharge, 0.0))
     even_kw = np.maximum(unpack(limits.headroom)[slots], 0) * bounded_claim_kwh(site, claim_kwh)
-    planned_kw = np.minimum(np.maximum(week.baseline_kw + PLANNED_SHARES * even_kw, 0), site.import_kw)
-    return OperatingEnvelope(limit_kw, planned_kw, discharge)
+    planned_kw = np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
+    own_kw = np.maximum(week.baseline_kw + OWN_SHARES * even_kw, 0)
+    return OperatingEnvelope(limit_kw, planned_kw, discharge, own_kw)
 
 
 def award_kw(site: Site, limits: SafetyLimits, bids: Bids | None, now: int, load_kw: float) -> float | None:
@@ -177,6 +184,8 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
         feeder,
         cleared=own.cleared,  # It already allows for the feeder's price.
         usual_price=own.usual_price,
+        learned_price=feeder.learned_price  # That is the feeder's, so the branch's sales may show a higher.
+        and pack(np.maximum(unpack(feeder.learned_price), unpack(own.usual_price or ALL_ZERO))),
         share_scale=pack(np.min([*of_both("share_scale"), *map(share_scale, caps)], axis=0)),
         fallback_allowance=pack(of_both("fallback_allowance").min(0)),
         fallback_slope=pack(of_both("fallback_slope").max(0)),

@@ -28,6 +28,9 @@ class CheckState(msgspec.Struct, frozen=True):
     branches_usual_price: dict[str, bytes] = {}
     export_share: float = 1.0  # as in the last `SafetyLimits`; all of a connection where there was no cap
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
+    # The merge rule's, which the check only carries.
+    learned_price: bytes = b""  # as in `SafetyLimits`
+    rule_state: dict[str, bytes] = {}
 
     def held_allowance(self) -> Floats:
         """By slot, the highest fallback allowance that any farm can hold."""

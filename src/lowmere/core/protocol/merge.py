@@ -7,8 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Floats, pack, unpack
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.limits.check import CheckResult, after_gap, check_round
@@ -16,7 +16,10 @@ from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
+from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.secagg.noise import NOISE_MEAN
+from lowmere.learning.price import MOST, overload
 from lowmere.learning.rules import Rule, rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
@@ -60,7 +63,10 @@ class CheckedMerge:
     ) -> Proposal:
         """The candidate for a round. An `earlier` policy's parameters are offered in place of the merged."""
         in_order = [updates[site_id] for site_id in sorted(updates)]
-        parameters, weights = aggregated(self._rule.strategy, active.parameters, in_order)
+        known = load_state(state)
+        parameters, weights, kept = aggregated(
+            self._rule.strategy, active.parameters, in_order, known.rule_state
+        )
         declared = {
             site_id: Declaration(each.peaks, each.highest_kw, each.has_sun)
             for site_id, each in updates.items()
@@ -68,7 +74,7 @@ class CheckedMerge:
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
         offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
         candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
-        known = load_state(state).declaring(self._feeder, declared)
+        known = replace(known, rule_state={} if earlier else kept).declaring(self._feeder, declared)
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)))
 
     def decide(
@@ -84,6 +90,9 @@ class CheckedMerge:
         passes, limit, known, result = check_round(
             self._feeder, known, outlook, checked, summed_kw, self._noise_kw
         )
+        price = self._next_price(known.learned_price, limit, checked, summed_kw if result.summed_kw else None)
+        known = replace(known, learned_price=price)
+        limit = replace(limit, learned_price=price, penalty=min(max(float(self._rule.penalty), 0.0), 1.0))
         state, safe = dump_state(known), unpack(limit.fallback_allowance)
         if not self._is_checked:
             wide_open, caps = STARTING_POLICY.allowance, (limit.nominal_cap_kw, limit.firm_cap_kw)
@@ -109,6 +118,24 @@ class CheckedMerge:
         """The proposal, allowing for any limits that farms may hold from outcomes that the store has lost."""
         state = after_gap(self._feeder, load_state(proposal.state), outlook.now)
         return replace(proposal, state=dump_state(state))
+
+    def _next_price(
+        self, last: bytes, limit: SafetyLimits, checked: Sequence[str], summed_kw: Floats | None
+    ) -> bytes:
+        """The rule's congestion price, given the checked farms' plans and their part of the room."""
+        if not self._rule.price:
+            return b""
+        if summed_kw is None or not limit.nominal_cap_kw:
+            return last
+        sections = [LAYOUT.unpack(row)["planned_kw"] for row in np.atleast_2d(summed_kw) if row.any()]
+        planned_kw, inside = np.sum(sections, 0) - len(sections) * NOISE_MEAN * self._noise_kw, set(checked)
+        kwh = sum(site.battery.kwh for site in self._feeder.installed_sites if site.site_id in inside)
+        over = overload(planned_kw, unpack(limit.headroom).clip(0) * kwh, limit.nominal_cap_kw)
+        before = unpack(last) if last else np.zeros(DAY)
+        price = np.nan_to_num(self._rule.price(before.copy(), over)).clip(0, MOST)
+        sold = slots_from(limit.issued)[:INTERVALS_PER_HOUR]  # The sale shares these out, and not the price.
+        price[sold] = before[sold]
+        return pack(price)
 
     def _full_power(self) -> float:
         """The allowance from which no battery is held back, so that a higher one is no different."""

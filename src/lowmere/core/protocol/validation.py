@@ -20,6 +20,7 @@ from lowmere.core.protocol.messages import Check, Open
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.settings import MAX_CURRENCY
+from lowmere.learning import price
 from lowmere.learning.update import PARAMETERS
 
 MAX_INTERVAL = 2**31
@@ -99,6 +100,9 @@ def _validate_limits(limit: CapLimits) -> None:
         _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
     if limit.usual_price:
         _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(PRICES))
+    if limit.learned_price:
+        _require_row("limit.learned_price", limit.learned_price, 0, price.MOST)
+    _require_between("limit.penalty", limit.penalty, 0, 1)
     _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
     _require_between("limit.fallback_life", limit.fallback_life, 0, FALLBACK_LIFE)
     for field in "nominal_cap_kw", "firm_cap_kw", "ceiling_kw":

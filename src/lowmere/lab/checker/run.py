@@ -13,6 +13,7 @@ import numpy as np
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.checker.breaches import judge_breaches
@@ -57,7 +58,8 @@ class Replayed(NamedTuple):
 
 def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> CheckReport:
     """Checks a run folder against the invariants. The defaults are the run's own fleet, and every core."""
-    if is_older(read_manifest(run)):
+    manifest = read_manifest(run)
+    if is_older(manifest) or manifest.get("sum_format", SUM_FORMAT) < SUM_FORMAT:
         return verify_older_run(run, fleet, RECORDED)
     data = RunData(run, fleet)
     report, feeders, site_ids = _replay_all(data, processes or len(os.sched_getaffinity(0)))

@@ -17,7 +17,10 @@ from lowmere.learning.update import LocalUpdate, flaw
 
 # Each rule's "weigh" and "learn".
 RULES = {
-    "default": ("penalty", "vote"),
+    "default": ("gain", "vote"),
+    "no-penalty": ("gain", "vote"),
+    "no-price": ("gain", "vote"),
+    "equal-weights": ("equal", "vote"),
     "default-equal": ("equal", "vote"),
     "default-mean": ("penalty", "mean"),
     "fedavg": ("equal", "mean"),
@@ -145,6 +148,11 @@ def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -
     if weigh == "penalty":
         weights += np.clip((scores - low) / max(high - low, 1e-9), 0, 1)
     weights /= weights.sum()
+    if weigh == "gain":
+        changes = np.array([(each.reward_change, each.violation_change) for each in contributions])
+        gains = changes.clip(-1e6, 1e6) @ [1, -2]
+        usual = np.median([abs(gain) for gain in gains if gain] or [1])
+        weights *= np.sign(gains) * np.minimum(np.abs(gains), usual) / usual
     steps = np.array([unpack(each.step) for each in contributions]).clip(-0.1, 0.1)
     if learn == "vote":
         moved = parameters + 0.1 * count / (count + 20) * (weights @ np.sign(steps))

@@ -28,7 +28,7 @@ SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
 ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
 ]
-SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers", "spoil"]
+SiteAction = Literal["cut_off", "lie", "greedy", "crash", "lose_keepers", "spoil"]
 Spoil = Literal["garbage", "understate", "overstate", "false_peaks", "lowest", "highest"]
 MeterFailure = Literal["silent", "stuck", "half", "reversed", "low", "lost_phase", "high"]
 MidRejoin = Literal["supervisor", "store", "voter"]
@@ -115,6 +115,7 @@ class SiteFaults(Struct, frozen=True):
     spoil: Spoil | None = None
     silent: bool = False  # It stays connected, but does not answer the check.
     away_from_s: int | None = None  # seconds into the round, from which it is away for AWAY_S
+    greedy: bool = False  # It trains on its reward alone.
 
     def is_away(self, into_round_s: float) -> bool:
         """Whether it can neither report to the live sum nor hear a signal, so long after the round began."""
@@ -169,6 +170,7 @@ class Faults(Struct, frozen=True):
             stale_base=stale_base < self.chances.stale_base,
             cut_off="cut_off" in under_way or any(each.round < round for each in crashes),
             lie="lie" in under_way,
+            greedy="greedy" in under_way,
             crash=next((each.disk for each in crashes if each.round == round), None),
             copy_disk=any(
                 each.disk == "old" and copy_round(each) == round and site_id in each.sites
@@ -197,7 +199,12 @@ def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
     hostile_steps = (np.where(step > 0, -1e30, 1e30), np.full(len(step), np.nan), -step)
     hostile = hostile_steps[int(_draws(f"lie {round} {site_id}")[0] * len(hostile_steps))]
     return msgspec.structs.replace(
-        contribution, step=hostile.astype("<f4").tobytes(), reward=LYING_REWARD, violation=0.0
+        contribution,
+        step=hostile.astype("<f4").tobytes(),
+        reward=LYING_REWARD,
+        violation=0.0,
+        reward_change=LYING_REWARD,
+        violation_change=0.0,
     )
 
 

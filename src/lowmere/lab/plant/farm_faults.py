@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import MAX_AMOUNT, Site
 from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.farm.local import Planning
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.messages import (
     Check,
@@ -57,6 +58,7 @@ class FarmFaults:
         """Take a round's faults, and draw the messages that they hit."""
         self._round, self._faults = round, faults
         self.spoiler.how = faults.spoil
+        self.spoiler.set_greedy(faults.greedy)
         self._drop_at = self._repeat = None
         if faults.reconnect or faults.duplicate:
             draw = random.Random(f"{self._seed} {round} {self._site_id}")
@@ -133,12 +135,19 @@ class Spoiler:
 
     def __init__(self, how: Spoil | None = None) -> None:
         self.how, self._garbage = how, random.Random(0)
+        self._planning = Planning()  # of the machine, once it has one
 
     def attach(self, machine: FarmMachine) -> None:
         """Take the machine's hook for the hourly sum. Call it again after a reboot, with the new one."""
+        machine.battery.planning.is_greedy = self._planning.is_greedy
+        self._planning = machine.battery.planning
         machine.round.levels_hook = lambda levels, *rest: (
             spoilt_levels(self.how, levels, *rest) if self.how else levels
         )
+
+    def set_greedy(self, is_greedy: bool) -> None:
+        """Start or end the `greedy` fault, which outlasts a reboot as `spoil` does."""
+        self._planning.is_greedy = is_greedy
 
     def live_kw(self, kw: float, site: Site, cap_kw: float) -> float:
         """What a farm reports to the live sum for this true value. Its range then clips that."""

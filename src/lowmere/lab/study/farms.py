@@ -26,7 +26,7 @@ from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.lab.plant.site import ROW_LENGTH, SimulatedSite, battery_lag_s
-from lowmere.learning.model import Model
+from lowmere.learning.interface import Model
 from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")

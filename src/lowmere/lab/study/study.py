@@ -40,7 +40,7 @@ from lowmere.lab.run.scenario import (
 from lowmere.lab.run.summary import Summary, summarise
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
 from lowmere.lab.study.live_feeder import LiveFeeder
-from lowmere.learning.model import Model
+from lowmere.learning.interface import Model
 from lowmere.learning.rules import Rule
 from lowmere.runtime.clock import INTERVAL_S
 

@@ -5,16 +5,16 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.learning.strategies.fedavg import FEDAVG
+from lowmere.learning.update import MAX_REPORT
 
 ALPHA = 0.5
 TRIM = 0.15  # more than the share of farms that may lie
 MAX_RATIO = 2.0  # of the largest weight to the smallest
-_MAX_REPORT = 1e6  # keeps arithmetic on a lie finite
 
 
 def normalised_score(rewards: Floats, violations: Floats) -> Floats:
     """Where reward - ALPHA * violation lies between two quantiles of the fleet's, from 0 to 1."""
-    scores = np.clip(rewards, -_MAX_REPORT, _MAX_REPORT) - ALPHA * np.clip(violations, 0, _MAX_REPORT)
+    scores = np.clip(rewards, -MAX_REPORT, MAX_REPORT) - ALPHA * np.clip(violations, 0, MAX_REPORT)
     low, high = np.quantile(scores, [TRIM, 1 - TRIM])
     placed: Floats = np.clip((scores - low) / max(high - low, 1e-9), 0, 1)
     return placed

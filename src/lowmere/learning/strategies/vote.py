@@ -1,13 +1,29 @@
-"""Penalty weights, and a vote on the sign of each parameter's step."""
+"""The default: a vote on the sign of each parameter's step, weighted by what the step gains.
+
+A farm's level of reward says that it is rich, and not that its step is good. So the weight comes from the
+change that the step makes in reward less ALPHA times violation.
+"""
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.learning.strategies.penalty import PENALTY
-from lowmere.learning.update import MAX_STEP
+from lowmere.learning.strategies.fedavg import equal_weights
+from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.update import ALPHA, MAX_REPORT, MAX_STEP
 
-MAJORITY = 0.2  # a tenth of the farms, at twice everyone else's weight, hold 0.18 of the vote
+MAJORITY = 0.15  # of the vote; no farm holds more than an equal part of it
 DOUBT_FARMS = 20  # a vote of few farms is mostly noise, so it is shrunk by n / (n + this)
+
+
+def signed_gains(reward_changes: Floats, violation_changes: Floats) -> Floats:
+    """Each step's gain over the median size of those that are not 0, cut to [-1, 1].
+
+    Half of the farms then have the full weight, and no claim earns more.
+    """
+    rewards, violations = np.clip([reward_changes, violation_changes], -MAX_REPORT, MAX_REPORT)
+    gains: Floats = rewards - ALPHA * violations
+    usual = float(np.median(np.abs(gains[gains != 0]))) if gains.any() else 1.0
+    return np.asarray(gains.clip(-usual, usual) / usual)
 
 
 def sign_vote(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
@@ -22,4 +38,4 @@ def sign_vote(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
     return shrunk
 
 
-VOTE = PENALTY._replace(aggregate=sign_vote)
+VOTE = Strategy(equal_weights, sign_vote, signed_gains)

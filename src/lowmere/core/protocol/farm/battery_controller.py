@@ -24,7 +24,8 @@ from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal import SignalReceiver
-from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.interface import Model
+from lowmere.learning.model import ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
 SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
@@ -52,6 +53,7 @@ class BatteryController:
         self._trust, self._limits = trust, limits
         self.history = MeterHistory.of(trust.sized_site)
         self.model: Model = ScenarioPlanner()
+        self.planning = local.Planning()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.reception = Reception()

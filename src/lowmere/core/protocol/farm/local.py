@@ -2,21 +2,29 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.control.demand_curve import demand_curve_kw
-from lowmere.core.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.core.control.dispatch import (
+    Forecast,
+    above_backup_kwh,
+    day_ahead,
+    has_battery,
+    planned_charging_kw,
+)
 from lowmere.core.control.grant import NO_SIGNAL
+from lowmere.core.control.leftover import LeftoverValue
 from lowmere.core.control.meter_validator import SiteRatings
-from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
+from lowmere.core.control.planner import CELLS, BatteryParams, Plan, PlanInputs, Targets, targets_at
 from lowmere.core.control.step import Bounds, StepInputs, turn
+from lowmere.core.control.sun import SunForecast
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
-from lowmere.core.grid.history import MeterHistory, Week
+from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
 from lowmere.core.limits.bids import PRICES, STEPS, Bids, bounded_bids
@@ -34,7 +42,9 @@ from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import farms_values
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
-from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.interface import Model, Situation, Yesterday
+from lowmere.learning.model import ScenarioPlanner
+from lowmere.learning.price import dithered
 from lowmere.learning.update import LocalUpdate, flaw
 
 PLANNED_PRICE = 0.75  # A plan counts on this part of the usual congestion price.
@@ -56,11 +66,21 @@ class ActiveLimits(NamedTuple):
         return None if self.fallback or self.has_missed_round else self.limit
 
 
+@dataclass
+class Planning:
+    """What a farm plans by besides its readings. None of it is saved, or needed for safety."""
+
+    leftover: LeftoverValue = field(default_factory=LeftoverValue)
+    sun: SunForecast | None = None
+    is_greedy: bool = False  # for fault injection: it trains on its reward alone
+
+
 class LocalFarm(Protocol):
     """What these functions need of a farm. `BatteryController` is one."""
 
     history: MeterHistory
     model: Model
+    planning: Planning
 
     @property
     def site(self) -> Site:
@@ -81,8 +101,22 @@ def _envelope(
     demand_rise: float | None = None,
 ) -> OperatingEnvelope:
     """`envelope_for` the kWh a day that the farm's model asks to shift."""
-    claim_kwh = farm.model.claim(unpack(policy.parameters), farm.site, week)
-    return envelope_for(farm.site, week, now, claim_kwh, policy.allowance, limit, load_kw, demand_rise)
+    parameters = unpack(policy.parameters)
+    claim_kwh, pace = farm.model.claim(parameters, farm.site, week), farm.model.pace(parameters)
+    return envelope_for(farm.site, week, now, claim_kwh, policy.allowance, limit, load_kw, demand_rise, pace)
+
+
+def _situation(
+    farm: LocalFarm,
+    now: int,
+    days_kw: tuple[Floats, Floats],
+    reading: tuple[float, float] | None,
+    outlook: RoundInputs | None,
+) -> Situation:
+    """What the farm knows in interval `now`, given the demand and solar of the week before it."""
+    leftover, sun = farm.planning.leftover.at(now), farm.planning.sun
+    timezone = outlook.timezone if outlook else "UTC"
+    return Situation(farm.site, now, *days_kw, reading, timezone, leftover, sun.around(now) if sun else None)
 
 
 def local_update(
@@ -101,13 +135,35 @@ def local_update(
     no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, *declared)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step
-    days = [_envelope(farm, each, now, policy, limit) for each in (before, week)]
-    inputs = PlanInputs(
-        *tariff,
-        np.concatenate([day.planned_limit_kw for day in days]),
-        np.concatenate([day.required_discharge for day in days]),
+    demand_kw, solar_kw = (np.append(old, new[-1]) for old, new in zip(before[:2], week[:2], strict=True))
+    claim_kwh = farm.model.claim(parameters, site, week)
+
+    def situation(step: int) -> Situation:
+        then = WEEK + step
+        days_kw = demand_kw[step:then].reshape(-1, DAY), solar_kw[step:then].reshape(-1, DAY)
+        reading = (float(demand_kw[then]), float(solar_kw[then])) if step < DAY else None
+        return _situation(farm, now - DAY + step, days_kw, reading, outlook)
+
+    def envelope(pace: float) -> OperatingEnvelope:
+        return envelope_for(site, week, now, claim_kwh, policy.allowance, limit, pace=pace)
+
+    yesterday = Yesterday(
+        situation,
+        net_kw=week.demand_kw[-1] - week.solar_kw[-1],
+        stored_kwh=above_backup_kwh(site, stored_kwh),
+        tariff=tariff,
+        penalty=np.tile(
+            (limit.penalty if limit else 0)
+            * _congestion_price(site, limit, now)
+            * reference_price(outlook, tariff[0]),
+            2,
+        ),
+        import_limit_kw=lambda pace: np.tile(envelope(pace).planned_limit_kw, 2),
+        required_discharge=np.tile(envelope(1.0).required_discharge, 2),
+        own_limit_kw=np.tile(envelope(1.0).own_limit_kw, 2),
+        heeded=not farm.planning.is_greedy,
     )
-    update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
+    update = farm.model.train(parameters, yesterday, rng)
     return no_step if flaw(update) else replace(update, **declared._asdict())  # A flaw is held as a fault.
 
 
@@ -120,18 +176,22 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     week, parameters = history.week_before(now), unpack(candidate.parameters)
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
     reading = None if read_in is None else history.at(read_in)
-    tariff = prices(active.outlook, now, DAY)
+    tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
     if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
         envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
-        plan = farm.model.plan(parameters, site, week, reading, inputs, BID_SPAN)
-        plan = plan._replace(inputs=inputs._replace(import_price=tariff[0]))
+        inputs = _plan_inputs(site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
+        plan = farm.model.plan(
+            parameters, _situation(farm, now, week[:2], reading, active.outlook), inputs, DAY
+        )
+        planned_kw = planned_charging_kw(site, plan, stored_kwh)[slots_from(-now)]
+        plan = Plan(plan.net_kw, inputs._replace(import_price=tariff[0]), plan.values[:BID_SPAN])
         extra_price = reference_price(active.outlook, tariff[0]) * PRICES
         wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
     headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
-    return bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
+    bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
+    return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
 
 
 def check_vector(
@@ -164,6 +224,7 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     if (tariff := prices(active.outlook, interval, DAY)) is None:
         return StepInputs(Targets(), bounds, battery)
     plan, envelope = _plan(farm, interval, active, tariff, 1)
+    farm.planning.leftover.note(interval + 1, plan.values[0])
     targets = targets_at(plan.values[0], plan.inputs, 0, battery)
     demand_kw, solar_kw = farm.history.at(interval)
     allowance_kw, limit = float(envelope.allowance_kw[0]), active.current_limit
@@ -197,11 +258,24 @@ def _plan(
         shares_kw = farm.site.share_kw * unpack(active.limit.share_scale)[slots_from(interval)]
         envelope = envelope._replace(planned_limit_kw=np.minimum(envelope.planned_limit_kw, shares_kw))
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
-    inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)
-    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
+    inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
+    situation = _situation(farm, interval, week[:2], reading, active.outlook)
+    return farm.model.plan(unpack(policy.parameters), situation, inputs, steps), envelope
+
+
+def _congestion_price(site: Site, limit: SafetyLimits | None, now: int) -> Floats:
+    """The congestion price that a plan counts on, by interval from `now`, as a part of the mean price."""
+    if limit and limit.learned_price:
+        price = dithered(unpack(limit.learned_price), site.site_id)
+    elif limit and limit.usual_price:
+        price = PLANNED_PRICE * unpack(limit.usual_price)
+    else:
+        return np.zeros(DAY)
+    return price[slots_from(now)]
 
 
 def _plan_inputs(
+    site: Site,
     outlook: RoundInputs | None,
     tariff: tuple[Floats, Floats],
     envelope: OperatingEnvelope,
@@ -210,15 +284,10 @@ def _plan_inputs(
     sold: int,
 ) -> PlanInputs:
     """The tariff and envelope from interval `now`. After the first `sold`, congestion adds to the prices."""
-    extra_price = np.zeros(DAY)
-    if limit and limit.usual_price:
-        usual_price = unpack(limit.usual_price)[slots_from(now)] * reference_price(outlook, tariff[0])
-        extra_price[sold:] = PLANNED_PRICE * usual_price[sold:]
+    extra_price = _congestion_price(site, limit, now) * reference_price(outlook, tariff[0])
+    extra_price[:sold] = 0
     return PlanInputs(
-        tariff[0] + extra_price,
-        tariff[1] + extra_price,
-        envelope.planned_limit_kw,
-        envelope.required_discharge,
+        *tariff, envelope.planned_limit_kw, envelope.required_discharge, extra_price, envelope.own_limit_kw
     )
 
 
@@ -230,6 +299,7 @@ class StandaloneFarm:
     history: MeterHistory
     model: Model
     shadow_kw: float = 0.0
+    planning: Planning = field(default_factory=Planning)
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
@@ -246,6 +316,8 @@ def warm_up() -> None:
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
+    farm.planning.leftover.note(now, np.ones(CELLS))
+    bids_for(farm, STARTING_POLICY, now, 1.0, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     farm.history.demand_rise(now, now)
     warm_up_live_sum()
     inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
