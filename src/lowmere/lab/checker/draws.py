@@ -26,6 +26,7 @@ from lowmere.lab.checker.unmasking import (
     TableLayout,
     Unmasker,
     range_of,
+    section_of,
     shows_through,
 )
 
@@ -47,7 +48,11 @@ class Draws:
         self._archive, self._site_id, self._testimony, self._expect = archive, site_id, testimony, expect
         self._feeder_id = archive.fleet.feeder_of(site_id).feeder_id
         self._connection = range_of(archive.fleet.site(site_id), archive.fleet.feeder_of(site_id))
-        self._unmasker = unmasker
+        self._unmasker, feeder = unmasker, archive.fleet.feeder_of(site_id)
+        self._section, self._section_count = (
+            section_of(archive.fleet.site(site_id), feeder),
+            feeder.section_count,
+        )
         self._hidden_by: dict[bytes, bytes] = {}  # a digest of the draw, by seed
         self._round = 0  # the latest in which it drew
         self._decisive: dict[bytes, Subtotal] = {}  # its draws that may be in that round's sum, by `seeds`
@@ -84,6 +89,8 @@ class Draws:
         is_decisive = evidence and evidence.attempts == draw.attempt and draw.round == self._round
         if is_decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
             shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
+            is_own = np.eye(self._section_count, dtype=np.int64)[self._section, :, None]
+            shares, step_kw = shares[:, None] * is_own, step_kw * is_own
             seeds = {self._site_id: opened.seeds}
             self._decisive[draw.seeds] = Subtotal(
                 seeds, values_kw, true_kw, shares, step_kw, step_kw**2, meter.risen_kw(now)

@@ -49,7 +49,7 @@ class EpochObservations:
 
     stocks: dict[tuple[str, bytes], OpenedStock] = field(default_factory=dict)  # by farm and each seal
     claims: dict[int, tuple[str, bytes, Range]] = field(default_factory=dict)  # by the stock's number
-    answers: defaultdict[Entry, dict[str, int]] = field(
+    answers: defaultdict[Entry, dict[str, tuple[int, ...]]] = field(
         default_factory=lambda: defaultdict(dict)
     )  # by keeper
 
@@ -76,7 +76,7 @@ class LiveReports:
         self._kept: dict[int, Terms] = {}  # by epoch
         self._challenges: dict[bytes, int] = {}  # by seal
         self._entries: dict[int, TickEntry] = {}  # the last few, by tick
-        self._answered: dict[tuple[bytes, int], int] = {}  # by the epoch's digest, and tick
+        self._answered: dict[tuple[bytes, int], tuple[int, ...]] = {}  # by the epoch's digest, and tick
         self._digests: dict[int, bytes] = {}  # of those that it keeps, by epoch
 
     def heard(self, message: LiveToFarm) -> None:
@@ -98,7 +98,7 @@ class LiveReports:
             case StockSketch() if query := self._queries.get((message.epoch, message.first)):
                 self._sent_sketch(query)
             case TickAnswer() if is_honest and (asked := self._entries.get(message.tick)):
-                self._sent_answer(asked, message.total)
+                self._sent_answer(asked, message.totals)
 
     def opened(self, report: Report) -> list[tuple[OpenedStock, float]]:
         """Judges a report's pads. Returns the kW that it stands for under each sound stock."""
@@ -150,7 +150,7 @@ class LiveReports:
             repeats += self._challenges.setdefault(claim.seal, query.challenge) != query.challenge
         self._expect(Invariant.ONE_CHALLENGE, not repeats, "epoch {}: a second challenge for a stock", epoch)
 
-    def _sent_answer(self, asked: TickEntry, total: int) -> None:
+    def _sent_answer(self, asked: TickEntry, total: tuple[int, ...]) -> None:
         if not (terms := self._kept.get(asked.epoch)):
             return
         first = self._answered.setdefault((self._digests[asked.epoch], asked.entry.tick), total)

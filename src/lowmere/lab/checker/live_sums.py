@@ -20,7 +20,7 @@ from lowmere.lab.checker.live_reports import (
     OpenedStock,
     digest_of,
 )
-from lowmere.lab.checker.unmasking import GROUPS, PRIME, IntegerArray, connection_of, stream
+from lowmere.lab.checker.unmasking import GROUPS, PRIME, IntegerArray, connection_of, section_of, stream
 
 NOISE_SAMPLES = 60  # from which a deviation is judged
 NOISE_TAIL = 4.0  # deviations of the whole noise, which no group's part exceeds
@@ -42,6 +42,9 @@ class EpochSums:
         # By the stock's number.
         self._site_ids = np.array([told.claims[n][0] if n in told.claims else "" for n in range(count)])
         self._farms = np.unique(self._site_ids, return_inverse=True)[1]
+        self._sections = np.array(
+            [section_of(sites[i], feeder) if i in sites else 0 for i in self._site_ids], int
+        )
         self._may_be_lost = np.array([not each or each in lost for each in self._site_ids], bool)
         self._is_known, self._is_sound, self._fits = np.zeros((3, count), bool)
         self._ciphers = np.full((count, PADS), UNSENT, np.int8)
@@ -70,7 +73,7 @@ class EpochSums:
             example = f"a deviation of {deviation_kw:.2f} kW, not {due_kw:.2f}"
             self._expect(Invariant.LIVE_NOISE, deviation_kw > due_kw / 2 > 0, self._terms.first_tick, example)
 
-    def _judge(self, entry: Entry, answers: Mapping[str, int]) -> list[float]:
+    def _judge(self, entry: Entry, answers: Mapping[str, tuple[int, ...]]) -> list[float]:
         """Returns each group's noise in kW, if the histories hold all of the entry's reports."""
         tick, numbers = entry.tick, np.flatnonzero(np.unpackbits(np.frombuffer(entry.stocks, np.uint8)))
         marked = np.frombuffer(entry.ciphers, np.uint8)
@@ -80,6 +83,14 @@ class EpochSums:
         self._expect(Invariant.FRESH_FARMS, fresh >= MIN_SUM, tick, f"{fresh} reports were fresh")
         if not len(numbers) or numbers[-1] >= len(self._site_ids):  # Its keepers' histories are lost.
             return []
+        sections = self._sections[numbers]
+        fewest = np.bincount(sections, ages == 0)[sections].min()
+        self._expect(
+            Invariant.FRESH_FARMS,
+            fewest >= MIN_SUM or "" in self._site_ids,
+            tick,
+            f"{fewest:g} of a section were fresh",
+        )
         slots = (tick - ages - self._terms.first_tick).clip(0, PADS - 1)
         sent = self._ciphers[numbers, slots]
         is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & self._may_be_lost[numbers])
@@ -92,10 +103,13 @@ class EpochSums:
         self._expect_all(Invariant.LIVE_RANGE, ~is_known | self._fits[numbers], numbers, tick, "")
         if not (self._is_sound[numbers] & (sent == marked & TOP_LEVEL)).all():
             return []
-        due = self._shares[:, numbers, slots].sum(1)
+        shares = self._shares[:, numbers, slots]
+        due = {section: shares[:, sections == section].sum(1) for section in set(sections.tolist())}
         noises_kw = {
-            (self._groups[keeper], ((total - due[self._groups[keeper]] + PRIME // 2) % PRIME - PRIME // 2))
-            for keeper, total in answers.items()
+            ((group, section), (totals[section] - due[section][group] + PRIME // 2) % PRIME - PRIME // 2)
+            for keeper, totals in answers.items()
+            for group in [self._groups[keeper]]
+            for section in due
         }
         groups = [group for group, _ in noises_kw]
         kws = [float(units) / TOP_LEVEL for _, units in noises_kw]

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from lowmere.core.limits.alarms import OVER_LISTING
 from lowmere.core.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.core.protocol.records import Evidence
 from lowmere.lab.checker.invariants import Invariant
-from lowmere.lab.checker.keeper import MAX_CHECKS
+from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
 from lowmere.lab.checker.observations import RoundObservations, Subtotal
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.checker.unmasking import (
@@ -22,6 +23,7 @@ from lowmere.lab.checker.unmasking import (
     TableLayout,
     noise_of_group,
     pad_of_group,
+    section_of,
     wrapped_seeds,
 )
 
@@ -90,16 +92,26 @@ def recompute(
     archive: RunData, feeder_id: str, check: Check, whole: Subtotal, told: RoundObservations, expect: Expect
 ) -> Recomputed:
     """The sum of a check, given every farm in it. Each keeper's total is judged on the way."""
-    layout, by_farm = TableLayout(feeder_id, check), [seeds for _, seeds in sorted(whole.seeds.items())]
-    noise = np.array([noise_of_group(layout, seeds, check.noise_kw) for seeds in zip(*by_farm, strict=True)])
-    pads = np.array([pad_of_group(layout, seeds) for seeds in zip(*by_farm, strict=True)])
-    for group, due in zip(check.keepers, whole.shares + noise + pads, strict=True):
+    layout, (site_ids, by_farm) = (
+        TableLayout(feeder_id, check),
+        zip(*sorted(whole.seeds.items()), strict=True),
+    )
+    feeder = archive.fleet.feeder_of(site_ids[0])
+    sections = [section_of(archive.fleet.site(site_id), feeder) for site_id in site_ids]
+    noise = np.zeros_like(whole.shares)
+    for number, (group, seeds) in enumerate(zip(check.keepers, zip(*by_farm, strict=True), strict=True)):
+        for section, count in Counter(sections).items():
+            expect(Invariant.KEEPER, count >= MIN_SUM, check.round, f"section {section} has {count} farms")
+            its_seeds = compress(seeds, np.equal(sections, section))
+            noise[number, section] = noise_of_group(layout, its_seeds, check.noise_kw)
+        due = (whole.shares + noise)[number, : max(sections) + 1].ravel()
+        due += pad_of_group(layout, [*seeds, bytes(sections if feeder.branches else ())], len(due))
         for keeper in (card.site_id for card in group):
             total = told.totals.get((check.attempt, keeper))
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):
                 _judge_total(check.round, keeper, total, due, expect)
-    noise_kw = noise.sum(0) * UNIT_KW
-    rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
+    noise_kw = noise.sum((0, 1)) * UNIT_KW
+    rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5).sum(0)
     summed_kw = whole.values_kw + noise_kw + rounding_kw
     return Recomputed(summed_kw, whole.true_kw, whole.true_kw + noise_kw, whole.risen_kw)
 

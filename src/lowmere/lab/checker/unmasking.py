@@ -142,6 +142,11 @@ def range_of(site: Site, feeder: Feeder) -> tuple[int, int]:
     return import_kw, export_kw
 
 
+def section_of(site: Site, feeder: Feeder) -> int:
+    """The number of the total that the farm must be in: 0, or that of its branch."""
+    return ["", *(branch.branch_id for branch in feeder.branches)].index(site.branch_id)
+
+
 def wrapped_seeds(data: bytes) -> list[bytes]:
     """Splits a share's seeds into the encrypted seed for each keeper."""
     return [data[start : start + WRAPPED_BYTES] for start in range(0, len(data), WRAPPED_BYTES)]
@@ -154,11 +159,11 @@ def noise_of_group(layout: TableLayout, seeds: Iterable[bytes], noise_kw: float)
     return noise
 
 
-def pad_of_group(layout: TableLayout, seeds: Iterable[bytes]) -> IntegerArray:
+def pad_of_group(layout: TableLayout, seeds: Iterable[bytes], count: int) -> IntegerArray:
     """What the group's keepers add to their totals, so that it takes two of them to open one."""
     secret = _secret_of(layout, seeds)
     parts = b"".join(hmac.digest(secret, bytes([member]), "sha256")[:16] for member in range(GROUP_SIZE))
-    return stream(hashlib.sha256(b"lowmere total" + parts).digest()[16:], b"pad", layout.length)
+    return stream(hashlib.sha256(b"lowmere total" + parts).digest()[16:], b"pad", count)
 
 
 def _secret_of(layout: TableLayout, seeds: Iterable[bytes]) -> bytes:
