@@ -3,8 +3,9 @@
 import heapq
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -13,6 +14,8 @@ from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Poll, Report
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
+from lowmere.core.protocol.relay.machine import LOCAL, RelayMachine
+from lowmere.core.protocol.relay.messages import FromRelay, Held, ToRelay
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.masks import Keyring, Refusal
@@ -32,6 +35,7 @@ class Farm:
         self.card = sign_card(ENROLMENT, self.site_id, "f", mask_public_key(self.secret))
         self.keyring = Keyring(self.secret, self.card, public_key(ENROLMENT))
         self.tamper: Callable[[LiveFromFarm], LiveFromFarm | None] = lambda reply: reply
+        self.relay = LOCAL  # through which it connects
         self.line = 0  # Each connection has its own number, and 0 is none.
         self.is_silent = False  # Its line is down, but the owner has not been told.
         self.free_s = {True: 0.0, False: 0.0}  # by direction, since a connection keeps its order
@@ -81,6 +85,8 @@ class Feeder:
         self.kw, self.battery_kw = np.zeros((2, count))
         self.next_kw: Callable[[], np.ndarray] = lambda: self.rng.integers(LOW_KW, HIGH_KW + 1, count) * 1.0
         self.delay_s: Callable[[Farm, LiveFromFarm], float] = lambda farm, reply: 0.0  # of a reply, extra
+        # Of each copy that arrives of a message to or from this relay.
+        self.link_delays_s: Callable[[str], list[float]] = lambda relay: [0.0]
         self.readings: list[SumReading] = []
         self.read_s: list[float] = []
         self.refusals: list[tuple[str, str]] = []
@@ -97,6 +103,7 @@ class Feeder:
         self.fence += 1
         self.owner = OwnerLiveSum("f", self.fence, self.now_s)
         self.owner.follow(self.now_s, self.plan)
+        self.relays = defaultdict[str, RelayMachine](RelayMachine)
         for farm in self.farms:
             farm.line = 0
 
@@ -107,7 +114,7 @@ class Feeder:
 
     def connect(self, farm: Farm) -> None:
         farm.line, farm.is_silent, farm.free_s = next(self._numbers), False, {True: 0.0, False: 0.0}
-        self.owner.joined(self.now_s, farm.card, farm.machine.ready())
+        self.owner.joined(self.now_s, farm.card, farm.machine.ready(), farm.relay)
         self._flush()
 
     def disconnect(self, farm: Farm) -> None:
@@ -154,14 +161,36 @@ class Feeder:
         data = self._noted(farm, reply, encode(reply))
 
         def arrive() -> None:
-            if reading := self.owner.received(self.now_s, farm.site_id, decode(data, LiveFromFarm)):
-                self.readings.append(reading)
-                self.read_s.append(self.now_s)
-            self._flush()
+            if farm.relay and isinstance(reply, Held):
+                self.relays[farm.relay].from_farm(farm.site_id, decode(data, LiveFromFarm))
+                self._flush()
+            else:
+                self._read(self.owner.received(self.now_s, farm.site_id, decode(data, LiveFromFarm)))
 
         self._carry(farm, True, self.delay_s(farm, reply), arrive)
 
+    def lose_relay(self, relay: str) -> None:
+        self.owner.relay_lost(self.now_s, relay)
+        self._flush()
+
+    def _read(self, reading: SumReading | None) -> None:
+        if reading:
+            self.readings.append(reading)
+            self.read_s.append(self.now_s)
+        self._flush()
+
+    def _cross_link(self, relay: str, message: ToRelay | FromRelay) -> None:
+        if isinstance(message, ToRelay):
+            self.relays[relay].from_owner(decode(encode(message), ToRelay))
+            self._flush()
+        else:
+            self._read(self.owner.from_relay(self.now_s, relay, decode(encode(message), FromRelay)))
+
     def _flush(self) -> None:
+        answers = [(name, each) for name, relay in self.relays.items() for each in relay.outbox()]
+        for relay, message in self.owner.relay_outbox() + answers:
+            for delay_s in self.link_delays_s(relay):
+                self.after(delay_s, partial(self._cross_link, relay, message))
         for site_ids, message in self.owner.outbox():
             if isinstance(message, Poll):
                 self.polls, self.kw = self.polls + 1, self.next_kw()
