@@ -5,6 +5,7 @@ import os
 import tempfile
 import time
 from collections import Counter
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import patch
@@ -82,15 +83,24 @@ class Meter:
         return lap_s
 
 
+@contextmanager
 def timed_hours(meter: Meter, has_ticks: bool):
-    """Tell the meter where each round ends and its hour's ticks begin, and perhaps leave those out."""
-    run_hour = Lockstep.run_hour
+    """Tell the meter where each round ends and its hour's ticks begin, and perhaps leave most of those out.
 
-    async def timed(*arguments):
+    The last minute's always run, or the live sum would be dealt afresh in the middle of the next round.
+    """
+    run_hour, step = Lockstep.run_hour, Lockstep._step
+
+    async def timed_hour(*arguments):
         meter.on_outcome()
-        return await run_hour(*arguments) if has_ticks else []
+        return await run_hour(*arguments)
 
-    return patch.object(Lockstep, "run_hour", timed)
+    async def some_steps(lockstep, start_s, *rest):
+        if has_ticks or start_s % 3600 >= 3540:
+            await step(lockstep, start_s, *rest)
+
+    with patch.multiple(Lockstep, run_hour=timed_hour, _step=some_steps):
+        yield
 
 
 def parse(words: list[str] | None = None) -> argparse.Namespace:
@@ -103,7 +113,7 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
         "--unreliable", type=float, default=0.05, help="this share late, as many reconnecting"
     )
     add_silent(parser)
-    parser.add_argument("--no-ticks", action="store_true", help="rounds alone, which is far quicker")
+    parser.add_argument("--no-ticks", action="store_true", help="skip all but 6 ticks an hour: far quicker")
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")

@@ -11,6 +11,7 @@ A reserve stops charging, and never asks for discharge. journal/the-guard.md has
 """
 
 from collections.abc import Collection
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -139,9 +140,14 @@ def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
     return floor_kw
 
 
-def _connections_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
+@lru_cache(64)  # A round asks for these many times, and a roster seldom changes.
+def _listed_kw(feeder: Feeder) -> Floats:
     connections = [GridConnection.of(site).on_feeder(feeder.cap_kw) for site in feeder.installed_sites]
-    both_kw, idle = np.array(connections, float).reshape(-1, 2).T, set(sunless)
+    return np.array(connections, float).reshape(-1, 2).T
+
+
+def _connections_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
+    both_kw, idle = _listed_kw(feeder).copy(order="K"), set(sunless)
     both_kw[1] *= [site.site_id not in idle for site in feeder.installed_sites]
     return both_kw
 

@@ -34,6 +34,13 @@ class LockedTotal(NamedTuple):
     key: bytes  # the key's lock, and then each of its parts, with zeros for the member's own
 
 
+class _Kept(NamedTuple):
+    """What a keeper holds of one farm."""
+
+    seed: bytes
+    values: Words  # its share of each step * level
+
+
 def lock_and_pad(parts: Sequence[bytes], count: int) -> tuple[bytes, Words]:
     """The hash by which the right parts are known, and the pad that they give."""
     digest = hashlib.sha256(b"lowmere total" + b"".join(parts)).digest()
@@ -45,7 +52,8 @@ class KeeperSession:
 
     def __init__(self, keyring: Keyring, context: SumContext, challenge: int) -> None:
         self._keyring, self._context, self._challenge = keyring, context, Challenge(context.shape, challenge)
-        self._farms: dict[str, tuple[bytes, GridConnection] | None] = {}  # None if its seed does not open
+        self._words = context.shape.words
+        self._farms: dict[str, _Kept | None] = {}  # None if its seed does not open
         self._total: tuple[tuple[list[str], int, bytes], LockedTotal] | None = None
 
     def sketches(
@@ -58,11 +66,15 @@ class KeeperSession:
         if len(self._farms.keys() | {card.site_id for card in cards}) > MAX_FARMS:
             raise Refusal(f"a sum holds at most {MAX_FARMS} farms")
         words, context = np.full((len(cards), SKETCH_WORDS), UNREADABLE, WORD), self._context
+        _, steps = lows_and_steps(connections)
         for index, (card, connection) in enumerate(zip(cards, connections, strict=True)):
             wrapped = seeds[index * SEED_BYTES : (index + 1) * SEED_BYTES]
             if seed := self._keyring.unwrap(card, connection, wrapped, context):
-                words[index] = self._challenge.sketch(stream(seed, context.digest, context.shape.words))
-            self._farms.setdefault(card.site_id, (seed, connection) if seed else None)
+                share, values = stream(seed, context.digest, self._words), np.zeros(len(context.kinds), WORD)
+                words[index] = self._challenge.sketch(share)
+                add_levels(values, share, context.kinds, steps[index])
+                self._farms.setdefault(card.site_id, _Kept(seed, values))
+            self._farms.setdefault(card.site_id, None)
         return words.tobytes()
 
     def total(self, left_out: Collection[str], count: int, member: int, sections: bytes = b"") -> LockedTotal:
@@ -92,17 +104,15 @@ class KeeperSession:
         self._total = (site_ids, member, sections), locked
         return locked
 
-    def _total_of(self, farms: Sequence[tuple[bytes, GridConnection]]) -> Integers:
+    def _total_of(self, farms: Sequence[_Kept]) -> Integers:
         context = self._context
         if not farms:
             return np.zeros(context.shape.values, np.int64)
-        seeds, connections = zip(*farms, strict=True)
-        total = group_noise(self._secret(farms), context.shape.values, context.noise_kw) % P
-        for seed, steps in zip(seeds, lows_and_steps(connections)[1], strict=True):
-            add_levels(total, stream(seed, context.digest, context.shape.table_words), context.kinds, steps)
-        return total
+        total = group_noise(self._secret(farms), context.shape.values, context.noise_kw)
+        total += np.sum([farm.values for farm in farms], 0, np.int64)
+        return total % P
 
-    def _secret(self, farms: Sequence[tuple[bytes, GridConnection]], sections: bytes = b"") -> bytes:
+    def _secret(self, farms: Sequence[_Kept], sections: bytes = b"") -> bytes:
         """Only the group's members know its seeds, and all three agree on them."""
         seeds = b"".join(seed for seed, _ in farms)
         return hashlib.sha256(b"lowmere noise" + self._context.digest + seeds + sections).digest()

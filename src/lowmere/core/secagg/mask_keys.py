@@ -30,6 +30,10 @@ class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
         """The public key of the invitation that signed this card."""
         return self.signature[:32]
 
+    def abbreviated(self) -> "SignedMaskKey":
+        """Enough of the card for a keeper that already has it."""
+        return SignedMaskKey(self.site_id, "", self.key[:4], b"")
+
     def is_signed_by(self, enrolment_public: bytes) -> bool:
         """Whether both signatures of the chain from this enrolment key are valid."""
         farm, voucher, signature = (self.site_id, self.feeder_id), self.signature[32:96], self.signature[96:]

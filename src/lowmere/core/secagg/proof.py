@@ -127,7 +127,8 @@ def warm_up_proofs() -> None:
     data = masked_share(nothing, np.zeros(BLINDS * COLUMNS, np.uint32), np.zeros(shape.words, np.int64), b"")
     for share in np.frombuffer(data, WORD), np.frombuffer(data, WORD).copy():  # read-only, and not
         holds(Challenge(shape, 0).sketch(share).astype(np.int64), weights_for(b"", b""))
-        add_levels(nothing, share, np.frombuffer(bytes(1), np.uint8), nothing.copy())
+        for total in nothing, nothing.astype(WORD):
+            add_levels(total, share, np.frombuffer(bytes(1), np.uint8), nothing.copy())
 
 
 @numba.njit(cache=True)

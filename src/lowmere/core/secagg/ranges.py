@@ -8,6 +8,7 @@
 import math
 from collections.abc import Sequence
 from enum import IntEnum
+from functools import lru_cache
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -74,6 +75,9 @@ def lows_and_steps(connections: Sequence[GridConnection]) -> tuple[Integers, Int
     return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
 
 
+_own_lows_and_steps = lru_cache(1024)(lows_and_steps)
+
+
 def part_of_sum_room(feeder: Feeder) -> float:
     """The part of SUM_ROOM that a feeder's stated connections can fill. Above 1, a sum could wrap round."""
     connections = [
@@ -100,8 +104,8 @@ def to_levels(
 
     Rounding is at random, since always rounding up would cost the feeder half a step for every farm.
     """
-    (lows,), (steps,) = lows_and_steps([connection])
-    finite = np.nan_to_num(values, nan=np.inf).clip(-1e12, 1e12)
+    (lows,), (steps,) = _own_lows_and_steps((connection,))
+    finite = np.maximum(np.fmin(values, 1e12), -1e12)  # NaN counts as the top.
     exact = (finite * UNITS_PER_KW - lows[kinds]) / steps[kinds]
     levels: Integers = np.floor(exact + dither).clip(0, TOP_LEVEL).astype(np.int64)
     return levels

@@ -1,6 +1,7 @@
 """A farm's part as a keeper in secure aggregation: it checks others' proofs, and totals their masks."""
 
 import hashlib
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -19,7 +20,8 @@ from lowmere.core.protocol.validation import (
     validate_round,
 )
 from lowmere.core.secagg.keeper import KeeperSession
-from lowmere.core.secagg.masks import Refusal
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.core.secagg.masks import MAX_FARMS, Refusal
 
 
 class FarmKeeper:
@@ -30,6 +32,14 @@ class FarmKeeper:
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = (
             None  # keyed as `Saved.keeper_answer`
         )
+        self._cards: dict[SignedMaskKey, SignedMaskKey] = {}  # those that it has been sent, by abbreviation
+
+    def meet(self, cards: Sequence[SignedMaskKey]) -> None:
+        """Keep these cards, and agree keys with their farms."""
+        if len(self._cards) + len(cards) > 2 * MAX_FARMS:
+            self._cards.clear()
+        self._cards.update((card.abbreviated(), card) for card in cards)
+        self._trust.keyring.meet(cards)
 
     def sketch(self, moment: Clocks, query: Query) -> Reaction:
         """Its part in checking farms' range proofs: its shares of them, evaluated at the owner's challenge.
@@ -47,7 +57,11 @@ class FarmKeeper:
             ):
                 raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")
             self._keeping = kept, KeeperSession(trust.keyring, terms, query.challenge)
-        words = self._keeping[1].sketches(query.cards, query.connections, query.seeds)
+        self.meet([card for card in query.cards if card.feeder_id])
+        cards = [self._cards.get(card, card) for card in query.cards]
+        if not all(card.feeder_id for card in cards):  # An unreadable seed could get a farm named.
+            return Reaction()
+        words = self._keeping[1].sketches(cards, query.connections, query.seeds)
         save = None if trust.saved.keeper_answer == kept else replace(trust.saved, keeper_answer=kept)
         return Reaction(save, Sketch(query.round, query.attempt, query.part, words))
 

@@ -143,7 +143,7 @@ class FarmMachine:
     def _take_unanswered(self, moment: Clocks, message: KeyExchange | FallBack | Signal) -> None:
         match message:
             case KeyExchange():
-                self.trust.keyring.meet(message.cards)
+                self.keeper.meet(message.cards)
             case FallBack():
                 self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
             case Signal():

@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
@@ -37,7 +39,8 @@ from lowmere.core.protocol.records import (
 from lowmere.core.protocol.relay.machine import Relays
 from lowmere.core.protocol.relay.messages import HoldShares, PartialSum
 from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest
-from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
+from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import ProofVerdict
 
 MAX_ATTEMPTS = 3  # by one owner in one round
@@ -73,12 +76,15 @@ class Attempts:
         self._committee = KeeperCommittee(config.feeder.feeder_id)
         self._attempts_here = 0
         self.relays, self._stragglers = Relays(), Stragglers()
+        # By keeper, the cards that it has been sent on its present connection, with their abbreviations.
+        self._sent_cards: dict[str, dict[SignedMaskKey, SignedMaskKey]] = {}
         self._queried_s = self._judged_s = math.inf  # when keepers were asked, and when enough had answered
         self._log: RoundLog | None = None  # of the session's round
 
     def joined(self, site_id: str, relay: str) -> None:
         """Ask a farm that has connected for all that is still wanted of it."""
         session = self.session
+        self._sent_cards.pop(site_id, None)
         self.relays.meet(relay, HoldShares(self.config.feeder.feeder_id, session.check) if session else None)
         if not session:
             return
@@ -86,7 +92,7 @@ class Attempts:
             session.missing.add(site_id)
             self._outbox.send([site_id], session.check)
         for question in session.questions(site_id):
-            self._outbox.send([site_id], question)
+            self._ask(site_id, question)
 
     def relay_lost(self, relay: str) -> None:
         """Ask again for the draws that it held. After the challenge the attempt fails instead."""
@@ -147,7 +153,14 @@ class Attempts:
                 self._attempts_here = 0
                 for site_ids, exchange in self._committee.begin(entry, everyone):
                     self._outbox.send(site_ids, exchange)
+                    if len(site_ids) <= GROUPS * GROUP_SIZE:  # They are the new keepers.
+                        sent = {card: card.abbreviated() for card in exchange.cards}
+                        self._sent_cards |= {keeper: sent.copy() for keeper in site_ids}
             case Attempted():
+                sent_cards = self._sent_cards
+                self._sent_cards = {
+                    each: sent_cards.get(each, {}) for group in entry.keepers for each in group
+                }
                 self.session, self._log = self._new_session(now, log, entry), log
                 self.relays.broadcast(HoldShares(self.config.feeder.feeder_id, self.session.check))
                 self._outbox.send(list(everyone), self.session.check)
@@ -243,7 +256,7 @@ class Attempts:
 
     def _try_again(self, silent: list[str], divided: list[list[str]]) -> Step:
         self._committee.pass_over(silent, divided)
-        self.session = None
+        self.session, self._sent_cards = None, {}
         self._progress.move(AttemptFailed)
         return None
 
@@ -270,7 +283,14 @@ class Attempts:
         for keeper in (keeper for group in session.groups for keeper in group):
             for question in session.questions(keeper):
                 if type(question) is kind:
-                    self._outbox.send([keeper], question)
+                    self._ask(keeper, question)
+
+    def _ask(self, keeper: str, question: Query | Unmask) -> None:
+        if isinstance(question, Query):
+            sent = self._sent_cards.setdefault(keeper, {})
+            question = replace(question, cards=tuple(map(sent.get, question.cards, question.cards)))
+            sent.update((card, card.abbreviated()) for card in question.cards if card.feeder_id)
+        self._outbox.send([keeper], question)
 
 
 def _too_few(farms: int, did: str) -> str:
