@@ -102,5 +102,5 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     site_id = machine.site.site_id
     machine.round._local_update = lambda *_: contribution(rng)
     machine.round._check_vector = lambda *_: values_kw(site_id)
-    machine.round._bids_for = lambda *_: None
+    machine.round._bids_in = lambda *_: None
     machine.battery._step_inputs = lambda *_: IDLE
