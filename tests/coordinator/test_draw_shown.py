@@ -8,12 +8,13 @@ from lowmere.cli.status import _draw_lines, _feeder_lines
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.live.status import LiveStatus
-from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
+from lowmere.replica.coordinator.status_records.counts import ReportCounts
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
-from lowmere.replica.monitoring.draw import live_draw
-from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce, find_alarms, for_viewers
+from lowmere.replica.monitoring.diagnosis import find_alarms, for_viewers
+from lowmere.replica.monitoring.draw_records import live_draw
+from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce
 from lowmere.replica.monitoring.metrics import exposition
-from lowmere.replica.monitoring.room import unseen_room
+from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store.recovery_marker import RecoveryMarker
 
 CAP_KW, NOW = 1500.0, 100  # NOW is an interval

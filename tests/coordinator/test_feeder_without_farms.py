@@ -12,7 +12,7 @@ from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.replica.coordinator.owner import Owner, read_clocks
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, ProgressRecorder
-from lowmere.replica.monitoring.health import clock_problem, excuse_those_without_farms
+from lowmere.replica.monitoring.diagnosis import clock_problem, excuse_those_without_farms
 from lowmere.store import layout
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor

@@ -30,7 +30,7 @@ from lowmere.replica.coordinator.status_records.farm_reports import (
     read_reports,
 )
 from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
-from lowmere.replica.monitoring.health import find_alarms
+from lowmere.replica.monitoring.diagnosis import find_alarms
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout

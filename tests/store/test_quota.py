@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from lowmere.replica.monitoring.health import _replica_faults
+from lowmere.replica.monitoring.diagnosis import _replica_faults
 from lowmere.replica.monitoring.monitor import _replica
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.etcd.disk import MemberDisk

@@ -2,6 +2,8 @@
 
 import csv
 import math
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -13,6 +15,8 @@ from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.writing import as_text_cell
+
+MOST_PROCESSES = 8  # that make tokens
 
 farms = typer.Typer(
     name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
@@ -137,8 +141,8 @@ def invite(
         raise UserError("name one farm, or give --all and a file for the tokens")
     keys = keys or api.config.parent / "keys"
     if not everyone:
-        token = _invite(api, keys, days, api.ask("GET", f"farms?site_id={segment(site_id)}"))[site_id]
-        api.show({"site_id": site_id, "token": token}, token)
+        (tokens,) = _invite(api, keys, days, api.ask("GET", f"farms?site_id={segment(site_id)}"))
+        api.show({"site_id": site_id, "token": tokens[site_id]}, tokens[site_id])
         return
     unjoined = [each for each in api.ask("GET", "farms") if each["standing"] in ("new", "invited")]
     try:
@@ -150,11 +154,9 @@ def invite(
         with writing(everyone), everyone.open("w", newline="") as file:
             rows = csv.writer(file, lineterminator="\n")
             rows.writerow(("site_id", "token"))
-            for feeder_id in sorted(set(left.values())):
-                tokens = _invite(
-                    api, keys, days, [each for each in unjoined if each["feeder_id"] == feeder_id]
-                )
-                left = {name: home for name, home in left.items() if name not in tokens}
+            for tokens in _invite(api, keys, days, unjoined):
+                for name in tokens:
+                    del left[name]
                 rows.writerows((as_text_cell(name), token) for name, token in tokens.items())
                 file.flush()
     except UserError as error:
@@ -197,33 +199,50 @@ def remove(api: ApiClient, site_id: SiteId) -> None:
     api.change("DELETE", f"farms/{segment(site_id)}")
 
 
-def _invite(api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
+def _invite(
+    api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]]
+) -> Iterator[dict[str, str]]:
+    """The tokens of one feeder after another, each once the cluster knows them."""
     from lowmere.cli.revoked_keys import known_replicas
-    from lowmere.core.secagg.noise import noise_for
+    from lowmere.lab.run.pool import process_pool
     from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
 
-    operator = read_operator_config(api.config)
-    inviter, tokens = Inviter(keys, operator, known_replicas(api.config, operator)), {}
-    for feeder_id in sorted({each["feeder_id"] for each in listed}):
-        site_ids = [each["site_id"] for each in listed if each["feeder_id"] == feeder_id]
-        terms = api.ask("GET", f"{feeder_path(feeder_id)}/invitation-terms")
-        noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
-        # A replica gave those figures, so the operator, who knows the true ones, must see them.
-        typer.echo(
-            f"Feeder {feeder_id} has a cap of {terms['cap_kw']:g} kW and rounds of {round_s:g} s, so its "
-            f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
-            err=True,
-        )
-        made, public_keys = inviter.invite(feeder_id, site_ids, noise_kw, round_s)
-        body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
-        body["least_noise_kw"] = noise_kw
-        api.ask("POST", f"{feeder_path(feeder_id)}/invitations", body, into=bytes)
-        tokens.update(made)
-        try:
-            note_invitations(keys, public_keys)
-        except OSError as error:  # The earlier tokens are void by now, so these must still be given out.
-            typer.echo(f"The invitations are not noted for `lowmere replicas confirm`: {error}", err=True)
-    return tokens
+    operator, by_feeder = read_operator_config(api.config), dict[str, list[str]]()
+    inviter = Inviter(keys, operator, known_replicas(api.config, operator))
+    for each in listed:
+        by_feeder.setdefault(each["feeder_id"], []).append(each["site_id"])
+    # Making keys is the slow part, so other processes do it while this one talks to the API.
+    with process_pool(min(len(by_feeder), os.cpu_count() or 1, MOST_PROCESSES) or 1, "fork") as pool:
+        jobs = []
+        for feeder_id, site_ids in sorted(by_feeder.items()):
+            noise_kw, round_s = _invitation_terms(api, feeder_id)
+            job = pool.submit(inviter.invite, feeder_id, site_ids, noise_kw, round_s)
+            jobs.append((feeder_id, noise_kw, job))
+        for feeder_id, noise_kw, job in jobs:
+            tokens, public_keys = job.result()
+            body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
+            body["least_noise_kw"] = noise_kw
+            api.ask("POST", f"{feeder_path(feeder_id)}/invitations", body, into=bytes)
+            try:
+                note_invitations(keys, public_keys)
+            except OSError as error:  # The earlier tokens are void by now, so these must still be given out.
+                typer.echo(f"The invitations are not noted for `lowmere replicas confirm`: {error}", err=True)
+            yield tokens
+
+
+def _invitation_terms(api: ApiClient, feeder_id: str) -> tuple[float, float]:
+    """The least noise and the length of a round, to which a feeder's tokens hold the replicas."""
+    from lowmere.core.secagg.noise import noise_for
+
+    terms = api.ask("GET", f"{feeder_path(feeder_id)}/invitation-terms")
+    noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
+    # A replica gave those figures, so the operator, who knows the true ones, must see them.
+    typer.echo(
+        f"Feeder {feeder_id} has a cap of {terms['cap_kw']:g} kW and rounds of {round_s:g} s, so its "
+        f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
+        err=True,
+    )
+    return noise_kw, round_s
 
 
 def _figures(*values: float | None) -> dict[str, float]:

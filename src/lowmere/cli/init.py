@@ -82,7 +82,7 @@ def init(
     from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
-    from lowmere.replica.monitoring.room import unseen_room
+    from lowmere.replica.monitoring.roster_room import unseen_room
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True, branches=branches)

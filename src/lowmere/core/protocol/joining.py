@@ -8,12 +8,12 @@ from msgspec import Meta, Struct
 
 from lowmere.core.grid.site import Amount, Site
 from lowmere.core.protocol.codec import Malformed, decode, encode
-from lowmere.core.protocol.messages import SignedReplicaList
-from lowmere.core.protocol.settings import Seconds
+from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.core.secagg.mask_keys import Invitation, SignedMaskKey
 
 JOIN_PATH = "/api/v1/join"
 METER_JOIN_PATH = "/api/v1/join-meter"
+Seconds = Annotated[float, Meta(gt=0)]
 _PREFIX = "lowmere-"
 
 

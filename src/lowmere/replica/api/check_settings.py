@@ -8,7 +8,8 @@ from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Guard, Losse
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.feeders import register_of
 from lowmere.replica.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
-from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
+from lowmere.replica.monitoring.room import UnseenRoom
+from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
 from lowmere.store.layout import FeederKeys

@@ -43,7 +43,8 @@ from lowmere.replica.api.routes import (
     refuse_doubts,
 )
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
-from lowmere.replica.monitoring.price_coverage import TariffCoverage, read_coverage
+from lowmere.replica.monitoring.price_coverage import read_coverage
+from lowmere.replica.monitoring.tariffs import TariffCoverage
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout

@@ -6,7 +6,7 @@ import math
 import re
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -24,29 +24,34 @@ from lowmere.replica.coordinator.clock_guard import would_skip_rounds
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import FailureDetector, timings_for
 from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, read_reports
+from lowmere.replica.coordinator.status_records.counts import ReportCounts
+from lowmere.replica.coordinator.status_records.farm_reports import read_reports
 from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
-from lowmere.replica.monitoring.draw import interval_means, live_draw
-from lowmere.replica.monitoring.health import (
+from lowmere.replica.monitoring.diagnosis import (
     NO_QUORUM,
     RESTORING,
-    FeederDetail,
-    FeederHealth,
-    Health,
-    LastRound,
-    OrdersInForce,
-    ReplicaHealth,
     clock_problem,
     excuse_those_without_farms,
     find_alarms,
     is_other_software,
     with_alarms,
 )
+from lowmere.replica.monitoring.draw_records import interval_means, live_draw
+from lowmere.replica.monitoring.health import (
+    FeederDetail,
+    FeederHealth,
+    Health,
+    LastRound,
+    OrdersInForce,
+    ReplicaHealth,
+)
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link
-from lowmere.replica.monitoring.price_coverage import TariffCoverage, priced_until_s, read_coverage
-from lowmere.replica.monitoring.room import UnseenRoom, unseen_room
+from lowmere.replica.monitoring.price_coverage import priced_until_s, read_coverage
+from lowmere.replica.monitoring.room import UnseenRoom
+from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.replica.monitoring.signatures import VoteWatch
+from lowmere.replica.monitoring.tariffs import TariffCoverage
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, RevisionIs, StoreUnavailable, revision_of, under, value_of
@@ -61,6 +66,7 @@ T = TypeVar("T")
 DEADLINE_S = 3.0
 FRESH_S = 1.0  # for how long one look serves those who need no login
 PAGE = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)  # Nothing else may go into a link or a header.
+AT_ONCE = 16  # feeders that are read together
 MOST_NAMED = 20
 MOST_ROUNDS_BEHIND = (
     2  # that a progress record may be, and still be taken for one that is about to be replaced
@@ -266,11 +272,14 @@ class Monitor:
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
+        decisions = await _for_each(
+            sizes, lambda each: self._last_decision(client, each, tips.get(each, Tip()).decided_round)
+        )
         for feeder_id, sites in sorted(sizes.items()):
             _, nominal_kw, uninstalled, metered, unseen, caps = self._caps[feeder_id]
             farms = sites - uninstalled
             worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
-            decision = await self._last_decision(client, feeder_id, tip.decided_round)
+            decision = decisions[feeder_id]
             last = replace(decision.last, age_s=_age_s(decision, now_s)) if decision else None
             version = decision.version if decision else 0
             progress = progresses.get(
@@ -326,7 +335,8 @@ class Monitor:
             return
         (items,) = await client.read(under(layout.CAPS))
         temporary = _by_feeder(items, tuple[TemporaryCap, ...])
-        for feeder_id in sizes:
+
+        async def refresh(feeder_id: str) -> None:
             key, known = layout.FeederKeys(feeder_id).roster, self._caps.get(feeder_id, _Caps())
             found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
             for roster in () if found.succeeded else found.items[0]:
@@ -337,6 +347,8 @@ class Monitor:
                     roster.revision, feeder.cap_kw, uninstalled, feeder.metered, unseen_room(feeder)
                 )
             self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
+
+        await _for_each(sizes, refresh)
         self._caps_notice = notice
 
     def _with_live(self, feeder: FeederHealth, owner: tuple[WorkerId, int] | None) -> FeederHealth:
@@ -407,6 +419,22 @@ class Monitor:
             self._clients[url] = Client(url, member.tls.client(), DEADLINE_S, member.replica_list_cache())
             self._stack.push_async_callback(self._clients[url].close)
         return self._clients[url]
+
+
+async def _for_each(feeder_ids: Collection[str], read: Callable[[str], Awaitable[T]]) -> dict[str, T]:
+    """Each feeder's result. Many are read at once, since each read waits for a majority of the store."""
+    slots = asyncio.Semaphore(AT_ONCE)
+
+    async def in_turn(feeder_id: str) -> T:
+        async with slots:
+            return await read(feeder_id)
+
+    tasks = [asyncio.create_task(in_turn(each)) for each in feeder_ids]
+    try:
+        return dict(zip(feeder_ids, await asyncio.gather(*tasks), strict=True))
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], RecoveryMarker, int]:

@@ -9,7 +9,8 @@ from typing import NoReturn
 
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.monitoring.health import Health, since_key
+from lowmere.replica.monitoring.diagnosis import since_key
+from lowmere.replica.monitoring.health import Health
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.store import layout
 from lowmere.store.client import Put, StoreUnavailable

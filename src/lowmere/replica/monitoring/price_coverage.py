@@ -3,14 +3,14 @@
 from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.protocol.price_book import MARKET, PriceBook, TariffTerms
+from lowmere.core.protocol.price_book import MARKET, PriceBook
+from lowmere.replica.monitoring.tariffs import TariffCoverage
 from lowmere.store import layout
 from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import Client, under
@@ -18,19 +18,6 @@ from lowmere.store.client import Client, under
 DAYS_BACK = 7  # A tariff with no price since then counts as not yet set up, and pages nobody.
 DAYS_AHEAD = 1000  # that are looked at
 WARNING_S = 6 * 3600  # Europe's auction leaves 11 hours when it is on time, and 9 when it is run again.
-
-
-class TariffCoverage(Struct, frozen=True):
-    """One tariff, and how long its prices last."""
-
-    tariff_id: str
-    farms: int  # that are installed, and on it
-    terms: TariffTerms | None
-    until_s: float | None  # Prices run from now until then with no gap, as far as DAYS_AHEAD is looked.
-    is_set_up: bool  # It has terms, or has lately had prices.
-    awaits_market: bool  # It follows a market that has no price for now, though a loaded one may stand in.
-    fetch_error: str  # why that market's last fetch failed, if it did
-    summary: str = ""  # all that, in words
 
 
 async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> tuple[TariffCoverage, ...]:

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.status_records.counts import ReportCounts
 from lowmere.store.client import Client, Put, RevisionIs, read_record
 from lowmere.store.layout import FeederKeys
 
@@ -35,14 +36,6 @@ class ReportGroup(Struct, frozen=True):
 
     report: Report
     site_ids: tuple[str, ...]
-
-
-class ReportCounts(Struct, frozen=True):
-    """A feeder's reports as counts of farms, so that every feeder's can be read at once."""
-
-    faulty: int = 0  # with any fault
-    faults: dict[str, int] = {}
-    software: dict[str, int] = {}  # Farms that have never reported are left out.
 
 
 async def read_reports(client: Client, feeder_id: str) -> dict[str, Report]:

@@ -8,7 +8,6 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
-from typing import Literal
 
 from msgspec import Struct
 
@@ -16,6 +15,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.status_records.counts import RoundProgress, RoundStep
 from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.layout import FeederKeys
@@ -25,7 +25,6 @@ log = logging.getLogger(__name__)
 EVERY_S = 1.0  # between looks. Only what has changed is written.
 REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
 
-RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
 _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
     Phase.COLLECTING: "collecting",
     Phase.SEALING: "collecting",
@@ -36,16 +35,6 @@ _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
     Phase.UNMASKING: "unmasking",
     Phase.IDLE: "decided",
 }
-
-
-class RoundProgress(Struct, frozen=True):
-    """How far a round has got, with the numbers of updates and of masked draws received."""
-
-    round: int
-    step: RoundStep
-    deadline_s: float | None  # of this step, on the wall clock
-    updates: int
-    draws: int
 
 
 class MissingFarms(Struct, frozen=True):

@@ -1,0 +1,131 @@
+"""From the record that a feeder's owner stores to what is shown of its draw."""
+
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.limits.reserve import RESERVE_WORDS
+from lowmere.core.live.means import EXPORT, other_breaches
+from lowmere.core.live.status import LIVE_RESERVE_WORDS, LiveStatus
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
+from lowmere.replica.monitoring.draw import DrawNow, LiveDraw, MeasuredMean, Reserved
+from lowmere.runtime.clock import INTERVAL_S
+
+STALE_S = 5.0  # after which a record says nothing of the present
+OVERDUE_S = 60.0  # after which its age is itself an alarm
+LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
+
+
+def live_draw(
+    record: DrawRecord, fence: int | None, age_s: float, now_s: float, nominal_cap_kw: float
+) -> LiveDraw:
+    """What a record says when it is `age_s` old, and `fence` is that of a live owner if there is one."""
+    is_current = record.fence == fence and age_s <= STALE_S
+    began_s = now_s // INTERVAL_S * INTERVAL_S
+    since_s = began_s - INTERVALS_PER_HOUR * INTERVAL_S
+    hour = [each for each in interval_means(record, now_s, ended=True) if each.start_s >= since_s]
+    alarms = record.alarms
+    if record.fence == fence and age_s > OVERDUE_S:
+        text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
+        alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
+    return LiveDraw(
+        now=_draw_now(record, max(age_s, 0.0)) if is_current else None,
+        breaches=tuple(each for each in hour if each.is_breach),
+        alarms=only_alarms(alarms),
+        notices=only_notices(alarms) + record.status.notices,
+        other_breaches=other_breaches(record.others, int(now_s // INTERVAL_S)),
+        overload=_overload(record.status),
+        export_breaches=tuple(
+            replace(each, cap_kw=nominal_cap_kw)
+            for each in hour
+            if -each.mean_kw > nominal_cap_kw and EXPORT not in record.others
+        ),
+        last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
+    )
+
+
+def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
+    """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
+    now, is_metered = int(now_s // INTERVAL_S), record.status.source == "meters"
+    return [
+        MeasuredMean(
+            interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.disputed_kw, each.is_breach(is_metered)
+        )
+        for interval, each in sorted(record.intervals.items())
+        if (interval < now and each.is_covered) or (interval == now and not ended)
+    ]
+
+
+def means_only(live: LiveDraw) -> LiveDraw:
+    """What a viewer may see: nothing that follows the draw within an interval.
+
+    Steps in the draw show when large farms' machines start. So does a running mean, and so does the signal.
+    """
+    if not (now := live.now):
+        return live
+    mean_kw = None if now.draw_kw is None else live.last_mean_kw
+    shown = replace(
+        now,
+        is_mean=True,
+        draw_kw=mean_kw,
+        unused_kw=_unused_kw(mean_kw, now.cap_kw),
+        mean_kw=None,
+        over_cap_s=LONG_OVER_S[now.source] if live.overload else 0.0,
+        cut=None,
+        level=None,
+        increment_kw=None,
+        discharge_kw=None,
+        constraints=tuple(replace(each, kw=None, binds=False) for each in now.constraints),
+        reserves=tuple(each for each in now.reserves if each.name not in LIVE_RESERVE_WORDS),
+    )
+    return replace(live, now=shown)
+
+
+def export_alarm(breach: MeasuredMean) -> Alarm:
+    """The alarm for an interval in which the feeder exported more than its cap."""
+    hours, minutes = divmod(int(breach.start_s) // 60 % (24 * 60), 60)
+    text = f"from {hours:02}:{minutes:02} it exported a mean of {-breach.mean_kw:.0f} kW"
+    return Alarm(AlarmKind.EXPORT_OVER_CAP, f"{text}, more than its cap of {breach.cap_kw:.0f} kW")
+
+
+def _overload(status: LiveStatus) -> Alarm | None:
+    long_s = LONG_OVER_S[status.source]
+    if status.over_cap_s < long_s or (status.draw_kw is not None and status.draw_kw <= status.cap_kw):
+        return None
+    text = f"the draw has been over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
+    text += ", by the higher of meters that differ" * ("lower" in status.meters.values())
+    text += ", by the farms' sum" * (status.source == "farms")
+    return Alarm(AlarmKind.OVER_CAP, text)
+
+
+def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
+    """The owner's status as it is `age_s` later."""
+    status, words = record.status, RESERVE_WORDS | LIVE_RESERVE_WORDS
+    is_read, is_sent = status.draw_kw is not None, status.cut is not None
+    return DrawNow(
+        source=status.source,
+        draw_kw=status.draw_kw,
+        age_s=record.now_s - status.measured_s + age_s if is_read and status.measured_s else None,
+        is_doubted=status.is_doubted,
+        mean_kw=status.mean_kw if is_read else None,
+        cap_kw=status.cap_kw,
+        unused_kw=_unused_kw(status.draw_kw, status.cap_kw),
+        over_cap_s=status.over_cap_s,
+        meters=status.meters,
+        absent_farms=status.absent_farms,
+        reserves=tuple(Reserved(name, words[name], kw) for name, kw in status.reserves_kw.items()),
+        why_no_signal=status.why_no_signal,
+        cut=status.cut,
+        level=None if status.cut is None else -status.discharge or 1 - status.cut,
+        increment_kw=status.increment_kw if is_sent else None,
+        discharge_kw=status.discharge_kw if is_sent else None,
+        response_s=status.response_s,
+        firm_only=not status.releases_awards,
+        firm_room_kw=status.allowance_kw,
+        bold_room_kw=status.sold_kw,
+        constraints=status.constraints,
+    )
+
+
+def _unused_kw(draw_kw: float | None, cap_kw: float) -> float | None:
+    return None if draw_kw is None else max(cap_kw - draw_kw, 0.0)
