@@ -174,9 +174,8 @@ async def measure_fault(coop: Coop, fault: str, as_leader: bool) -> None:
     await asyncio.sleep(TICK_S + random.uniform(0, TICK_S))  # to settle, and for any phase of the signal
     leader, (owner, fence) = await coop.leader(), await coop.owner()
     replica = coop.replicas[owner.replica]
-    port, processes = int(owner.address.rpartition(":")[2]), map(psutil.Process, replica.group.pids())
-    worker = next(
-        each for each in processes if any(c.laddr.port == port for c in each.net_connections("tcp"))
+    (worker,) = (
+        each for each in map(psutil.Process, replica.group.pids()) if each.name() == "lowmere-worker"
     )
     await coop.resumed_s(fence)
     into_round_s, failed_s = (time.time() - coop.settings.epoch_s) % ROUND_S, time.monotonic()

@@ -36,7 +36,7 @@ class Port:
     def run(self, scenario, **options):
         async def converse(connection):
             self._arrived.put_nowait(connection)
-            await connection.receive()
+            await connection.receive_bytes()
 
         async def main():
             self._arrived, self._writers = asyncio.Queue(), []

@@ -1,7 +1,6 @@
 """Three workers, in virtual time, whose heartbeats are stored while no other voter confirms their reads."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -53,9 +52,9 @@ def play(monkeypatch, tmp_path):
     scene, founding = Scene(), Bootstrap(replace(SETTINGS, timings=Timings(beat_s=0.5)), (ROSTER,))
 
     async def run(configs, story):
-        loop_time = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
-        monkeypatch.setattr("lowmere.replica.coordinator.worker.time", loop_time)
-        monkeypatch.setattr("lowmere.replica.coordinator.gateway.serve", lambda *_: asyncio.Event().wait())
+        monkeypatch.setattr(
+            "lowmere.replica.coordinator.relay_links.RelayLinks.run", lambda *_: asyncio.Event().wait()
+        )
         await found(scene.etcd, founding)
         for server, path in configs.items():
             member = scene.members[server.name]

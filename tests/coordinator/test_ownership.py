@@ -12,7 +12,7 @@ from lowmere.replica.coordinator.ownership import Assign, Holding, Leave, decide
 from lowmere.replica.coordinator.placement import Resignation, WorkerId
 
 A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
-VIEW = ClusterView(Settings(0), {"f": 10}, frozenset({A, B}), {"f": A}, {"f": 7}, {}, missed={A: 0, B: 0})
+VIEW = ClusterView(Settings(0), {"f": 10}, frozenset({A, B}), {"f": A}, {"f": 7}, missed={A: 0, B: 0})
 NOW = ClockReading(0, 0, 0)
 
 

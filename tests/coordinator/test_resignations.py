@@ -5,13 +5,13 @@ The test lets their heartbeats through one at a time, and its own count of them 
 
 import asyncio
 import contextlib
+import itertools
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode
-from lowmere.core.protocol.messages import Hello
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.records import Opened
 from lowmere.core.protocol.settings import Timings
@@ -29,8 +29,9 @@ from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.etcd.status import Status, SupervisorClient
+from tests.coordinator.pipes import Farm, Network, settle
 from tests.coordinator.test_monitor import Store
-from tests.coordinator.test_takeover import ROSTER, settle
+from tests.coordinator.test_takeover import ROSTER
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.nodes import Disk
@@ -40,26 +41,11 @@ FARMS = [site.site_id for site in ROSTER.sites]
 LONG = 60  # heartbeats, a second apart
 
 
-class Farm:
-    """A connection that says Hello, and then stays silent."""
-
-    def __init__(self, site_id, lost):
-        self.site_id, self.fingerprint = site_id, bytes(32)
-        self._unsaid = [Hello(workload.card(site_id), False, lost)]
-
-    async def receive(self):
-        return self._unsaid.pop() if self._unsaid else await asyncio.Future()
-
-    def write(self, framed=b""):
-        pass
-
-    admit = reject = close = count_rate_by = write
-
-
 class Scene(Store):
     def __init__(self):
         super().__init__()
         self.workers, self.tasks, self.broken, self.now_s = {}, [], set(), 0.0
+        self.network = Network()
         self.clock = SimulatedClock(SETTINGS.epoch_s)
 
     def create_task(self, coroutine):
@@ -69,16 +55,20 @@ class Scene(Store):
     def owner(self, feeder_id=workload.FEEDER_ID) -> WorkerId:
         return decode(self.items[layout.FeederKeys(feeder_id).owner].value, WorkerId)
 
-    def ask(self, name, site_ids, lost=None):
+    def connect(self, name, farm):
+        self.create_task(self.network.relays[name].serve_farm(farm))
+        return farm
+
+    def ask(self, name, site_ids):
         for site_id in site_ids:
-            self.create_task(self.workers[name]._converse(Farm(site_id, lost)))
+            self.connect(name, Farm(site_id))
 
     async def beats(self, count, lost=None, asking=()):
-        """Meanwhile some farms keep asking the others for the worker that they have lost."""
+        """Meanwhile some farms keep asking the other replicas, since they can't reach that of `lost`."""
         for _ in range(count):
             self.now_s += 1
             for name, worker in self.workers.items():
-                self.ask(name, asking if lost and name != lost.replica else (), lost and lost.address)
+                self.ask(name, asking if lost and name != lost.replica else ())
                 await worker._turn(self)
                 for owner in worker.owners():
                     await owner.loaded.wait()
@@ -116,7 +106,10 @@ async def three_workers(monkeypatch, tmp_path, feeders=(ROSTER,), broken=""):
     with cluster_folders(tmp_path, CoopKeys.create(), founding, "abc") as paths:
         for server, path in paths.items():
             config = replace(read_replica_config(path), enrolment_key=public_key(workload.ENROLMENT).hex())
-            scene.workers[server.name] = Worker(config, 0, scene.clock, fault_hook(server.name))
+            scene.network.add_relay(config)
+            worker = Worker(config, 0, scene.clock, fault_hook(server.name), scene.network.connector(config))
+            scene.workers[server.name] = worker
+            scene.create_task(worker.relays.run())
             own = read_credentials(config)
             scene.create_task(Signer(scene, scene.clock, Disk(), lambda own=own: own, int).run())
         scene.monitor = Monitor(config, scene.clock)
@@ -132,6 +125,8 @@ async def three_workers(monkeypatch, tmp_path, feeders=(ROSTER,), broken=""):
 @pytest.fixture
 async def scene(monkeypatch, tmp_path):
     async with three_workers(monkeypatch, tmp_path) as scene:
+        scene.network.block(*itertools.permutations("abc", 2))  # Each worker reaches only its own relay.
+        await settle()
         yield scene
 
 
@@ -153,7 +148,7 @@ async def test_a_feeder_comes_to_rest_when_each_third_of_its_farms_reaches_anoth
         for _ in range(LONG):
             if scene.owner() == owner:
                 for name in thirds.keys() - {owner.replica}:
-                    scene.ask(name, thirds[name], owner.address)
+                    scene.ask(name, thirds[name])
             await scene.beats(1)
     assert owners[-1] == scene.owner(), [each.replica for each in owners]
 
@@ -161,7 +156,7 @@ async def test_a_feeder_comes_to_rest_when_each_third_of_its_farms_reaches_anoth
     for _ in range(3 * LONG):
         if (owner := scene.owner()).replica != mended:
             scene.ask(owner.replica, thirds[owner.replica])
-            scene.ask(mended, set(FARMS) - set(thirds[owner.replica]), owner.address)
+            scene.ask(mended, set(FARMS) - set(thirds[owner.replica]))
             await scene.beats(1)
     assert scene.owner().replica == mended
 

@@ -19,7 +19,7 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     roster_sync.begin(loss)
     roster_sync.greet(
         connection,
-        Hello(card, False, None, replace(site, share_kw=10), own_share_kw=10, is_share_current=True),
+        Hello(card, False, replace(site, share_kw=10), own_share_kw=10, is_share_current=True),
     )
     for each in loss, None, None:
         roster_sync.begin(each)

@@ -18,6 +18,7 @@ from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.layout import FeederKeys
+from tests.coordinator.attending import attend
 from tests.protocol.world import REPLICA, SETTINGS, TARIFF, World
 from tests.schedules.etcd import Etcd
 from tests.schedules.loop import JumpingLoop
@@ -113,9 +114,7 @@ class Scene(Etcd):
 
     def join(self, site_id):
         self.farms[site_id], card = Farm(self, site_id), self.world.identities[site_id].card
-        self.tasks.append(
-            asyncio.create_task(self.owner.attend(self.owner.machine, self.farms[site_id], card))
-        )
+        self.tasks.append(asyncio.create_task(attend(self.owner, self.farms[site_id], card)))
 
     def read_meter(self):
         for meter_id in "main", "second":

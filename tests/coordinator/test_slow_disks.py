@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -47,8 +46,6 @@ def test_a_feeder_has_one_steady_owner_with_a_quick_disk_if_there_is_one(
             await asyncio.sleep(0.5)
 
     async def run(configs):
-        loop_time = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
-        monkeypatch.setattr("lowmere.replica.coordinator.worker.time", loop_time)
         await found(etcd, founding)
         for server, path in configs.items():
             monkeypatch.setattr(

@@ -8,17 +8,17 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.messages import Hello
+from lowmere.core.protocol.messages import Open
 from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.replica.coordinator.heartbeat import FailureDetector, Heartbeat
 from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.client import Item
 from tests.coordinator import test_stored_versions
+from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_clock_guard import NEXT_S, ROSTER, opens, reading
-from tests.coordinator.test_resignations import FARMS, Farm, three_workers
+from tests.coordinator.test_resignations import FARMS, three_workers
 from tests.coordinator.test_stored_versions import A, B, C, in_virtual_time
-from tests.coordinator.test_takeover import settle
 from tests.open_bugs import still_open
 from tests.schedules import workload
 
@@ -52,19 +52,8 @@ def test_it_opens_a_round_only_if_the_farms_agree(farms_error_s):
     assert opens(guard, 0) == (not farms_error_s)
 
 
-class TimedFarm(Farm):
-    """It tells the time by its clock, and notes whether it was let in."""
-
-    def __init__(self, site_id, error_s):
-        super().__init__(site_id, None)
-        self._unsaid = [Hello(workload.card(site_id), False, None, wall_s=time.time() + error_s)]
-        self.is_in = False
-
-    def admit(self):
-        self.is_in = True
-
-    def close(self):
-        self.is_in = False
+def timed_farm(site_id, error_s):
+    return Farm(site_id, wall_s=time.time() + error_s)
 
 
 async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
@@ -74,9 +63,9 @@ async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
         worker = scene.workers[scene.owner().replica]
 
         async def come(error_s):
-            farms = [TimedFarm(site_id, error_s) for site_id in FARMS]
+            farms = [timed_farm(site_id, error_s) for site_id in FARMS]
             for farm in farms:
-                scene.create_task(worker._converse(farm))
+                scene.connect(worker._id.replica, farm)
             await scene.beats(2)
             return farms
 
@@ -93,11 +82,10 @@ async def test_nor_does_it_give_them_a_new_time_before_the_others_can_have_dispu
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         slow = SimpleNamespace(time=lambda: time.time() - 600, monotonic=time.monotonic)
         monkeypatch.setattr("lowmere.replica.coordinator.owner.time", slow)
-        farm, reached = TimedFarm(FARMS[0], 0), []
-        farm.write = lambda framed: reached.append(farm.is_in)
-        scene.create_task(scene.workers[scene.owner().replica]._converse(farm))
+        farm = timed_farm(FARMS[0], 0)
+        scene.connect(scene.owner().replica, farm)
         await settle()
-        assert not reached[-1]
+        assert farm.heard and not farm.is_in and not farm.of_kind(Open)
 
 
 def test_the_right_one_owns_though_the_other_is_slow():
@@ -118,7 +106,7 @@ async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_pat
         monkeypatch.setattr(FailureDetector, "clocks_are_split", True)
         await scene.beats(2)
         for site_id in FARMS:
-            scene.create_task(scene.workers[name]._converse(TimedFarm(site_id, farms_error_s)))
+            scene.connect(name, timed_farm(site_id, farms_error_s))
         assert await says() == gives_way
         scene.workers[name]._leave(workload.FEEDER_ID)
         assert await says() == gives_way
@@ -134,16 +122,16 @@ async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
         monkeypatch.setattr(FailureDetector, "clocks_are_split", True)
         await scene.beats(2)
         for site_id in FARMS:
-            scene.create_task(worker._converse(TimedFarm(site_id, 600)))
+            scene.connect(worker._id.replica, timed_farm(site_id, 600))
         await scene.beats(3)
         worker._leave(workload.FEEDER_ID)
         monkeypatch.setattr(worker, "_take_and_leave", AsyncMock())  # The other has the feeder.
         await scene.beats(1)
-        assert worker._gives_way
+        assert worker._clock_judge.gives_way
         right = SimpleNamespace(time=lambda: time.time() + 600, monotonic=time.monotonic)
         monkeypatch.setattr("lowmere.replica.coordinator.owner.time", right)
         await scene.beats(1)
-        assert not worker._gives_way
+        assert not worker._clock_judge.gives_way
 
 
 @pytest.mark.parametrize(
@@ -165,21 +153,21 @@ async def test_it_gives_the_feeder_back_however_far_ahead_it_is(monkeypatch, tmp
         worker = scene.workers[scene.owner().replica]
         other = next(each for each in scene.workers.values() if each is not worker)
         monkeypatch.setattr(FailureDetector, "clocks_are_split", True)
-        monkeypatch.setattr(other, "_heed_farms_clocks", lambda _: None)
-        other._gives_way = True
+        monkeypatch.setattr(other._clock_judge, "observe", lambda *_: None)
+        other._clock_judge.gives_way = True
         await scene.beats(2)
         for site_id in FARMS:
-            scene.create_task(worker._converse(TimedFarm(site_id, -30 * 86400)))
+            scene.connect(worker._id.replica, timed_farm(site_id, -30 * 86400))
         await scene.beats(3)
         worker._leave(workload.FEEDER_ID)
         monkeypatch.setattr(worker, "_take_and_leave", AsyncMock())  # The other has the feeder.
         await scene.beats(1)
-        assert worker._gives_way
-        other._gives_way = False  # It is upheld, so it keeps the feeder.
+        assert worker._clock_judge.gives_way
+        other._clock_judge.gives_way = False  # It is upheld, so it keeps the feeder.
         await scene.beats(2)
         scene.clock.set_without_waking(scene.clock.now_s() + 2 * worker._view.settings.round_s)
         await scene.beats(2)
-        assert worker._gives_way
-        other._gives_way = True
+        assert worker._clock_judge.gives_way
+        other._clock_judge.gives_way = True
         await scene.beats(2)
-        assert not worker._gives_way
+        assert not worker._clock_judge.gives_way

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.messages import Hello, Redirect, Welcome, to_farm
+from lowmere.core.protocol.messages import OwnerChanged, TryAnother, Welcome
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -17,36 +17,18 @@ from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
+from lowmere.replica.coordinator.link_messages import Lost
 from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.worker import DESERTED_AFTER_BEATS, Worker
+from lowmere.replica.coordinator.worker import Worker
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
+from tests.coordinator.pipes import Farm, Network, settle
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
 
 ROSTER = workload.roster(random.Random(0))
 OWNER, THIRD = WorkerId("y", 0, "y:1", "y"), WorkerId("z", 0, "z:1", "z")
-
-
-class Farm:
-    def __init__(self, site_id, rebooted=False):
-        self.site_id, self.fingerprint, self.heard = site_id, bytes(32), []
-        self._unsaid = [Hello(workload.card(site_id), rebooted, OWNER.address)]
-
-    def count_rate_by(self, uptime_s):
-        pass
-
-    async def receive(self):
-        return self._unsaid.pop() if self._unsaid else await asyncio.Future()
-
-    def write(self, framed):
-        self.heard.append(framed)
-
-    def close(self):
-        pass
-
-    admit = close
 
 
 class Scene(Etcd):
@@ -58,30 +40,26 @@ class Scene(Etcd):
         self.tasks.append(asyncio.create_task(coroutine))
         return self.tasks[-1]
 
-    async def arrive(self, count):
-        farms = [Farm(site.site_id) for site in ROSTER.sites[:count]]
-        for farm in farms:
-            self.create_task(self.worker._converse(farm))
+    async def arrive(self, rebooted=False):
+        self.create_task(self.relay.serve_farm(farm := Farm(ROSTER.sites[0].site_id, rebooted)))
         await settle()
-        return farms
+        return farm
 
-    async def beats(self, count, *others, standby=None):
+    async def lose(self, *workers):
+        self.relay._workers["a", 0].link.send(Lost(frozenset(workers)))
+        await settle()
+
+    async def beats(self, count, *others):
         """Returns the replica that owns the feeder afterwards."""
         for _ in range(count):
             for worker in others:
-                standbys = {workload.FEEDER_ID: standby} if standby and worker == OWNER else {}
                 self.put(
                     f"{layout.WORKERS}{worker.replica}/0",
-                    encode(Heartbeat(worker, time.time(), False, standbys)),
+                    encode(Heartbeat(worker, time.time())),
                 )
             await self.worker._turn(self)
             await settle()
         return decode(self.items[OWNER_KEY].value, WorkerId).replica
-
-
-async def settle():
-    for _ in range(20):
-        await asyncio.sleep(0)
 
 
 @pytest.fixture
@@ -95,7 +73,9 @@ async def scene(monkeypatch, tmp_path):
     monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: scene)
     await found(scene, founding)
     scene.put(OWNER_KEY, encode(OWNER))
-    scene.worker = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s))
+    scene.relay = (network := Network()).add_relay(config)
+    scene.worker = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s), None, network.connector(config))
+    scene.create_task(scene.worker.relays.run())
     assert await scene.beats(3, OWNER, THIRD) == "y"
     yield scene
     for task in scene.tasks:
@@ -103,31 +83,27 @@ async def scene(monkeypatch, tmp_path):
     await asyncio.gather(*scene.tasks, return_exceptions=True)
 
 
-async def test_most_of_the_farms_hasten_a_takeover(scene):
-    await scene.arrive(len(ROSTER.sites) // 2 + 1)
-    assert await scene.beats(DESERTED_AFTER_BEATS - 1, THIRD) == "y"
-    assert await scene.beats(1, THIRD) == "a"
-
-
-async def test_half_of_the_farms_do_not(scene):
-    farms = await scene.arrive(len(ROSTER.sites) // 2)
+async def test_a_silent_owner_is_replaced_after_its_missed_beats(scene):
+    farm = await scene.arrive()
     assert await scene.beats(DEAD_AFTER_BEATS - 1, THIRD) == "y"
-    assert not any(farm.heard for farm in farms)
+    assert not farm.heard
+    assert await scene.beats(1, THIRD) == "a"
+    await scene.worker.owners()[0].loaded.wait()
+    await settle()
+    assert farm.is_in
+
+
+async def test_an_owner_that_the_relays_have_lost_is_replaced_at_once(scene):
+    await scene.lose(OWNER)
     assert await scene.beats(1, THIRD) == "a"
 
 
-async def test_farms_are_sent_back_only_by_a_beat_that_is_surely_later_than_their_hello(scene):
-    farms = await scene.arrive(len(ROSTER.sites))
+async def test_a_worker_that_beats_on_after_the_relays_have_lost_it_is_live_again(scene):
+    await scene.lose(THIRD)
     await scene.beats(1, OWNER, THIRD)
-    assert not any(farm.heard for farm in farms)
-    assert await scene.beats(1, OWNER, THIRD) == "y"
-    assert {to_farm(farm.heard[0][2:]) for farm in farms} == {Redirect(OWNER.address)}
-
-
-async def test_the_feeder_is_left_to_the_standby_that_its_farms_were_told_of_while_that_lives(scene):
-    await scene.beats(1, OWNER, THIRD, standby=THIRD)
-    assert await scene.beats(2 * DEAD_AFTER_BEATS, THIRD) == "y"
-    assert await scene.beats(DEAD_AFTER_BEATS) == "a"
+    assert THIRD not in scene.worker._view.live
+    await scene.beats(1, OWNER, THIRD)
+    assert THIRD in scene.worker._view.live
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -140,18 +116,17 @@ async def test_a_rebooted_farm_is_welcomed_only_once_the_owner_has_seen_that_it_
     await scene.beats(2, OWNER, THIRD)
     if is_replaced:
         scene.put(OWNER_KEY, encode(THIRD))
-    farm = Farm(ROSTER.sites[0].site_id, rebooted=True)
-    scene.create_task(scene.worker._converse(farm))
-    await settle()
+    farm = await scene.arrive(rebooted=True)
     assert not farm.heard
     await scene.beats(1, OWNER, THIRD)
-    assert isinstance(to_farm(farm.heard[0][2:]), Redirect if is_replaced else Welcome)
+    assert farm.heard == [OwnerChanged()] if is_replaced else isinstance(farm.heard[0], Welcome)
 
 
 async def test_farms_do_not_wait_for_ever_for_a_feeder_that_does_not_load(scene, monkeypatch):
     monkeypatch.setattr("lowmere.replica.coordinator.owner.Owner.run", lambda _: asyncio.Event().wait())
     assert await scene.beats(DEAD_AFTER_BEATS, THIRD) == "a"
-    scene.worker._timings = Timings(beat_s=0.01)
-    farm = Farm(ROSTER.sites[0].site_id)
-    await asyncio.wait_for(scene.worker._converse(farm), 20)
-    assert [to_farm(each[2:]) for each in farm.heard] == [Redirect(None)]
+    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    scene.relay._beat_s, farm = 0.01, Farm(ROSTER.sites[0].site_id)
+    scene.create_task(scene.relay.keep_watch())
+    await asyncio.wait_for(scene.relay.serve_farm(farm), 20)
+    assert farm.heard == [TryAnother()]

@@ -191,6 +191,6 @@ async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_tu
 def test_the_owner_of_a_very_large_feeder_is_given_longer(largest, beat_s):
     settings = Settings(0, timings=Timings(beat_s=0.25))
     assert (
-        ClusterView(settings, {"small": 10, "large": largest}, frozenset(), {}, {}, {}, {}).timings.beat_s
+        ClusterView(settings, {"small": 10, "large": largest}, frozenset(), {}, {}, {}).timings.beat_s
         == beat_s
     )

@@ -109,6 +109,14 @@ class CommandLine:
         done = self.run("status", *arguments, "--json")
         return done.returncode, json.loads(done.stdout)
 
+    def owner_of(self, feeder_id: str) -> str:
+        """The replica that owns a feeder, once one does."""
+
+        def worker() -> str | None:
+            return {each["feeder_id"]: each["owner"] for each in self.status()[1]["feeders"]}.get(feeder_id)
+
+        return eventually(worker).rpartition("/")[0]
+
     def load_tariff(self, import_prices: dict[int, float], export_price: float) -> None:
         """Load prices, given by the interval in which each starts."""
         rows = (f"{time_of(interval)},{price},{export_price}" for interval, price in import_prices.items())

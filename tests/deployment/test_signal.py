@@ -21,6 +21,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import OwnerChanged
 from lowmere.core.protocol.meter_messages import FeederReading
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal import LIFE_S, sign_signal
@@ -50,15 +51,18 @@ def at_the_cap():
 
 
 class Farm(RoundClient):
-    """Keeps every signal, and when it last heard each owner. An attacker on its line can withhold signals."""
+    """Keeps every signal, and when it greeted each owner. An attacker on its line can withhold signals."""
 
     def __init__(self, config):
         super().__init__(config, WallClock())
-        self.config, self.signals, self.heard_s, self.is_withheld = config, [], {}, False
+        self.config, self.signals, self.greeted_s, self.is_withheld = config, [], [], False
         with_flat_history(self)
 
+    def hello(self):
+        self.greeted_s.append(uptime_s())
+        return super().hello()
+
     def hear(self, message):
-        self.heard_s[self.link.owner] = uptime_s()
         if isinstance(message, Signal):
             self.signals.append(message)
             if self.is_withheld:
@@ -113,18 +117,21 @@ class Scene:
         self.coop.start("farm", "run", config)
         return config
 
+    @property
+    def owners_relay(self):
+        return f"{self.first_owner.host}:{self.first_owner.farm_port}"
+
     def owners_processes(self):
         """The owner's worker, and the other processes of its replica."""
-        port = int(self.farms[0].link.owner.rpartition(":")[2])
-        replica = self.coop.replicas[[server.farm_port for server in self.coop.servers].index(port)]
+        replica = self.coop.replicas[self.coop.servers.index(self.first_owner)]
         family = list(map(psutil.Process, replica.group.pids()))
-        (worker,) = (p for p in family if any(c.laddr.port == port for c in p.net_connections("tcp")))
+        (worker,) = (p for p in family if p.name() == "lowmere-worker")
         return worker, [each for each in family if each != worker]
 
     @contextlib.asynccontextmanager
     async def meter_socket(self):
         """A meter's connection to the present owner, which keeps writing whether or not that reads."""
-        async with open_websocket(self.farms[0].link.owner, self.meters[0].tls.client(), 2**16) as websocket:
+        async with open_websocket(self.owners_relay, self.meters[0].tls.client(), 2**16) as websocket:
             await receive_bytes(websocket)
             yield lambda: websocket.send_bytes(encode(FeederReading(uptime_s(), at_the_cap())))
 
@@ -144,6 +151,8 @@ async def metered(folder, replicas, beat_s=0.5, with_program=False, round_s=3600
         scene.tasks += map(asyncio.create_task, bodies)
         try:
             await scene.signalled()
+            name = await asyncio.to_thread(coop.owner_of, feeder.feeder_id)
+            (scene.first_owner,) = (server for server in coop.servers if server.name == name)
             yield scene
         finally:
             for task in scene.tasks:
@@ -212,10 +221,10 @@ async def test_a_lone_owner_that_wakes_with_old_readings_releases_nothing_until_
 async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_stayed(tmp_path):
     async with metered(tmp_path, 3) as scene, scene.meter_socket() as send_reading:
         fence, (worker, rest) = await scene.signalled(), scene.owners_processes()
-        address, loyal = scene.farms[0].link.owner, scene.farms.pop()
+        address, loyal = scene.owners_relay, scene.farms.pop()
         scene.tasks[len(scene.farms)].cancel()
         async with dialler(loyal.config.tls.client())(address) as wire:
-            await wire.send(loyal.hello(None))
+            await wire.send(loyal.hello())
             while not isinstance(await wire.receive(), Signal):
                 pass
             with stopped([worker, *rest]) as stopped_s:
@@ -223,21 +232,20 @@ async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_s
                 await scene.signalled(after_fence=fence)
                 await asyncio.sleep(stopped_s + PERIOD_S + LEASE_S - uptime_s())  # so that a tick is due
                 await send_reading()
-            with pytest.raises(ConnectionError):
+            with contextlib.suppress(ConnectionError):
                 async with asyncio.timeout(60):
-                    while True:
-                        message = await wire.receive()
+                    while not isinstance(message := await wire.receive(), OwnerChanged):
                         assert not isinstance(message, Signal) or issued_s(message) < stopped_s
 
 
 async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it(tmp_path):
     async with metered(tmp_path, 3, beat_s=3.0) as scene:  # It keeps its farms for ten of these.
         fence, farm = await scene.signalled(), scene.farms[0]
-        address = farm.link.owner
-        with stopped(scene.owners_processes()[1]) as cut_s:
+        store = [each for each in scene.owners_processes()[1] if each.name() != "lowmere-relay"]
+        with stopped(store) as cut_s:
             await scene.signalled(after_fence=fence)
         assert max(issued_s(each) for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
-        assert farm.heard_s[address] > cut_s + LEASE_S + PERIOD_S
+        assert min(at_s for at_s in farm.greeted_s if at_s > cut_s) > cut_s + LEASE_S + PERIOD_S
 
 
 async def test_a_real_farms_status_follows_the_signal(tmp_path):

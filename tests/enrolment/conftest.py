@@ -8,7 +8,7 @@ import pytest
 
 from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
-from lowmere.core.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Welcome
+from lowmere.core.protocol.messages import Hello, NewRoundInputs, OwnerChanged, Rejected, TryAnother, Welcome
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.joining import join
@@ -66,12 +66,11 @@ class InitialisedCoop(CommandLine):
                 addresses = addresses or list(farm.replicas)
                 with contextlib.suppress(OSError):
                     async with dial(addresses.pop()) as wire:
-                        await wire.send(first or Hello(farm.identity().card, True, None, farm.site))
+                        await wire.send(first or Hello(farm.identity().card, True, farm.site))
                         if isinstance(answer := await wire.receive(), NewRoundInputs):
                             answer = await wire.receive()
-                        if not isinstance(answer, Redirect):
+                        if not isinstance(answer, TryAnother | OwnerChanged):
                             return answer
-                        addresses += [answer.owner] if answer.owner else []
                 await asyncio.sleep(0.1)
 
     async def admits(self, farm: FarmConfig) -> bool:

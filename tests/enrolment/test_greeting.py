@@ -45,7 +45,7 @@ def connect(
     roster_sync.begin(loss)
     if began:
         roster_sync.note_roster(world.round, began.feeder)
-    hello = world.farms[ONE].trust.hello(world.moment, None, None, ())
+    hello = world.farms[ONE].trust.hello(world.moment, None, ())
     roster_sync.greet(connection, from_farm(encode(hello)))
     world.owner.joined(world.now, world.identities[ONE].card)
     world.deliver()

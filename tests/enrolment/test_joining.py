@@ -233,7 +233,7 @@ async def test_connections_that_have_ended_do_not_cost_a_farm_its_live_one(coop)
     assert await coop.admits(farm)
     dial = dialler(farm.tls.client())
     async with asyncio.timeout(120), dial(farm.replicas[0]) as wire:
-        await wire.send(Hello(farm.identity().card, False, None, farm.site))
+        await wire.send(Hello(farm.identity().card, False, farm.site))
         for _ in range(2 * CONNECTIONS_PER_FARM):
             await coop.greeting(farm, Renew(farm.identity().card))
         await wire.send(Ping())

@@ -109,7 +109,7 @@ async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_
 
 
 async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(scene):
-    roster_sync, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
+    roster_sync, hello = RosterSync(scene, "f", {}), Hello(None, False, replace(A, share_kw=10))
     await roster_sync.refresh()
     await scene.set_share("a", 10)
     await roster_sync.catch_up(scene, hello)

@@ -26,7 +26,6 @@ from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
-from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.replica.coordinator.roster_sync import MAX_ROTATIONS
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.authority import fingerprint, load_key
@@ -174,7 +173,7 @@ async def test_no_rotation_is_taken_from_old_or_revoked_keys_or_to_a_card_that_k
         assert isinstance(await coop.greeting(thief, hello(fresh)), Rejected)
     await parts(farm)[1]._rotate()
     assert coop.post("farms/thief-1/revoke") is None
-    assert "revoked" in (await coop.greeting(farm, parts(farm)[0].hello(None))).detail
+    assert "revoked" in (await coop.greeting(farm, parts(farm)[0].hello())).detail
 
 
 async def test_a_thief_that_rotates_first_is_shut_out_with_the_farm_until_that_joins_again(coop):
@@ -183,12 +182,12 @@ async def test_a_thief_that_rotates_first_is_shut_out_with_the_farm_until_that_j
     for each in farm, thief:
         await parts(each)[1]._rotate()
     async with running(coop, thief) as (controller,):
-        assert (await coop.greeting(farm, parts(farm)[0].hello(None))).is_shut_out
+        assert (await coop.greeting(farm, parts(farm)[0].hello())).is_shut_out
         await until(lambda: not controller.link.owner)
-    assert "revoked" in (await coop.greeting(thief, parts(thief)[0].hello(None))).detail
+    assert "revoked" in (await coop.greeting(thief, parts(thief)[0].hello())).detail
     assert any("its folder has been copied" in each["what"] for each in coop.ask("changes"))
     again = coop.join("fork-1", "fork-1-again")
-    assert isinstance(await coop.greeting(thief, parts(thief)[0].hello(None)), Rejected)
+    assert isinstance(await coop.greeting(thief, parts(thief)[0].hello()), Rejected)
     assert await coop.admits(again)
 
 
@@ -280,7 +279,7 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
         for kills in False, True:
             old, cards = [copy_of(coop, site_id) for site_id in farms], {each.card for each in controllers}
             assert await named_on(coop, "all") == set()
-            owner = replica_at(coop, controllers[0].link.owner)
+            owner = await asyncio.to_thread(coop.owner_of, "all")
             asking = asyncio.create_task(asyncio.to_thread(coop.run, "farms", "rotate", "--all"))
             await until(lambda cards=cards: any(each.card not in cards for each in controllers))
             if kills:
@@ -296,9 +295,3 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
             assert not any([await coop.admits(each) for each in old])
     coop.replicas[owner].start()  # The module's other tests share this cluster, in any order.
     coop.await_quorum()
-
-
-def replica_at(coop, address):
-    configs = {name: read_replica_config(coop.folder / path) for name, path in coop.configs.items()}
-    port = int(address.rpartition(":")[2])
-    return next(name for name, each in configs.items() if 0 <= port - each.farm_port < each.workers)

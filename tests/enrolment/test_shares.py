@@ -1,3 +1,4 @@
+import asyncio
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -81,12 +82,11 @@ def test_bad_changes_are_refused_and_change_nothing(coop):
 async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_of_them(coop):
     revoked, kept = coop.join("fail-1"), coop.join("fail-2")
     async with coop.running(revoked) as thief, coop.running(kept) as farm:
-        owner = farm.link.owner
-        name = next(name for name in coop.replicas if owner == coop.farm_address(name))
+        name = await asyncio.to_thread(coop.owner_of, "fail")
         assert coop.post("farms/fail-1/revoke") is None
         assert coop.post("farms/fail-2", share_kw=5) is None
         coop.replicas[name].process.kill()
-        await until(lambda: farm.link.owner not in (None, owner))
+        await until(lambda: farm.link.owner not in (None, coop.farm_address(name)))
         await until(lambda: not coop.farms("fail")["fail-2"]["held_kw"])
         assert farm.machine.site.share_kw == 5
         assert isinstance(await coop.greeting(revoked), Rejected)

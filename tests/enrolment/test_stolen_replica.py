@@ -23,8 +23,8 @@ from lowmere.core.protocol.messages import (
     FallBack,
     Hello,
     Open,
+    OwnerChanged,
     Query,
-    Redirect,
     Rejected,
     Renew,
     Rotate,
@@ -124,7 +124,7 @@ async def test_no_version_gets_two_policies(coop):
         true, signatures = victim.machine.outcome, victim.machine.trust.saved.outcome.signatures
         alone = sign(forged(true, timetable, true.round + 20, 0.5), thief.own.key, thief.own.key)
         borrowed = replace(alone, signatures=signatures + alone.signatures[:1])
-        thief.script = lambda hello: [Welcome(None, 1.0), alone, borrowed, SiteConfig(hello.site, 0, 1)]
+        thief.script = lambda hello: [Welcome(1, 1.0), alone, borrowed, SiteConfig(hello.site, 0, 1)]
         send_to(thief, victim)
         await until(lambda: SiteConfigAck(1) in thief.heard)
         assert "not signed" in victim.outcome_trouble
@@ -194,7 +194,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
             signal = Signal(owner.revision, 2**48 - 1, 0, WHOLE, 0, 0, 0, 0, releases_awards=True)
             is_misled = hello.card.site_id == misled.site.site_id
             return [
-                Welcome(thief.address, 86400.0, junk),
+                Welcome(1, 86400.0, junk),
                 Open(round, 0, outlook, 1e18, 1e12, None),
                 FallBack(LAST),
                 sign_signal("told", signal, thief.own.key),
@@ -204,7 +204,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 Rotate(hello.card.key),
                 SiteConfig(site, LAST, LAST),
                 # Last, since a farm with so little patience may leave before it has heard the rest.
-                *[Welcome(thief.address, 1e-9, junk)] * is_misled,
+                *[Welcome(1, 1e-9, junk)] * is_misled,
             ]
 
         thief.script = lies
@@ -218,7 +218,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                     send_to(thief, controller)
                 await until(lambda: all(each.machine.site.share_kw == 1e6 for each in victims))
                 await until(lambda: any(each.patience_s == 1e-9 for each in welcomes))
-                thief.script = lambda hello: [Redirect(thief.address)]
+                thief.script = lambda hello: [OwnerChanged()]
                 send_to(thief, victims[1])
                 await asyncio.sleep(2)
                 assert victims[0].link.owner == thief.address and victims[0].machine.limits.is_sent_to_share

@@ -11,12 +11,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.client import session
 from lowmere.client.addresses import MAX_LEARNT, Addresses
 from lowmere.client.renewal import install_renewal
 from lowmere.client.session import Session
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
+from lowmere.core.protocol.messages import Ping, Pong, Signal, TryAnother, Welcome
 from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key, new_key
 from lowmere.runtime.pki.tls import TlsFiles
 from tests.schedules.loop import JumpingLoop
@@ -27,7 +26,7 @@ CHANCE = random.Random(0)
 
 class BreaksAtPing:
     def __init__(self):
-        self._welcomes, self._broken = [Welcome(None, 0.01)], asyncio.Event()
+        self._welcomes, self._broken = [Welcome(1, 0.01)], asyncio.Event()
 
     async def send(self, message):
         if isinstance(message, Ping):
@@ -51,7 +50,7 @@ def test_a_connection_that_breaks_during_a_ping_leaves_no_watcher_behind():
             wires.append(BreaksAtPing())
             return contextlib.nullcontext(wires[-1])
 
-        speaker = SimpleNamespace(hello=lambda lost: None, is_owed_a_message=lambda: True)
+        speaker = SimpleNamespace(hello=lambda: None, is_owed_a_message=lambda: True)
         running = asyncio.create_task(Session(["replica"], dial, speaker, 1.0).run())
         while len(wires) < 5 and not running.done():
             await asyncio.sleep(0.01)
@@ -90,7 +89,7 @@ def dials(answer, count):
         yield answer(address) or await asyncio.Future()
 
     async def run():
-        speaker = SimpleNamespace(hello=lambda lost: None, is_owed_a_message=lambda: True)
+        speaker = SimpleNamespace(hello=lambda: None, is_owed_a_message=lambda: True)
         running = asyncio.create_task(Session(["a", "b", "c"], dial, speaker, PATIENCE_S).run())
         await enough.wait()
         running.cancel()
@@ -100,79 +99,114 @@ def dials(answer, count):
     return [(address, then_s - at_s) for (at_s, address), (then_s, _) in itertools.pairwise(made)]
 
 
+def run_farm(dial, seconds, replicas="abc", patience_s=PATIENCE_S, is_owed=True):
+    """Run a farm for so long, in virtual time. Returns the address at which it is then welcome."""
+
+    async def run():
+        speaker = SimpleNamespace(hello=lambda: None, hear=lambda _: None, is_owed_a_message=lambda: is_owed)
+        running = asyncio.create_task((link := Session(replicas, dial, speaker, patience_s)).run())
+        await asyncio.sleep(seconds)
+        assert running.cancel()
+        return link.owner
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        return runner.run(run())
+
+
+def now_s():
+    return asyncio.get_running_loop().time()
+
+
 def test_a_paused_replica_costs_no_more_each_time_while_the_others_have_no_owner():
-    made = dials(lambda address: None if address == "a" else Scripted(Redirect(None)), 60)
+    made = dials(lambda address: None if address == "a" else Scripted(TryAnother()), 60)
     assert 0 < max(spent_s for address, spent_s in made if address == "a") <= 4 * PATIENCE_S
 
 
-def test_a_line_too_slow_for_any_handshake_is_given_ever_longer():
-    made = dials(lambda address: None, 16)
-    assert made[-1][1] > 16 * PATIENCE_S
+def test_a_handshake_on_a_very_slow_line_is_given_all_the_time_that_it_needs():
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        await asyncio.sleep(100)
+        yield Signalling(0, answers=True)
+
+    assert run_farm(dial, 101)
 
 
-def test_a_farm_that_has_backed_off_still_follows_a_redirect_at_once():
-    answers = itertools.chain([Redirect(None)] * 10, [Redirect("owner")], itertools.repeat(Redirect(None)))
-    made = dials(lambda address: Scripted(next(answers)), 13)
-    assert made[10][1] == 0
-    assert made[11][0] == "owner"
+@pytest.mark.parametrize("hangs_in", ["handshake", "greeting"])
+def test_a_farm_that_was_cut_off_soon_gets_past_a_replica_that_hangs(hangs_in):
+    hung = []
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        if now_s() >= 1000:
+            hung.append(address)
+        if not hung or (address == hung[0] and hangs_in == "handshake"):
+            await asyncio.Future()
+        yield Scripted() if address == hung[0] else Signalling(0, answers=True)
+
+    assert run_farm(dial, 1000 + 20 * PATIENCE_S) not in (None, hung[0])
 
 
-def test_a_farm_that_was_cut_off_waits_no_longer_than_others_for_an_owner_that_hangs():
-    answers = iter([*[None] * 9, Scripted(Redirect("owner"))])
-    address, waited_s = dials(lambda address: next(answers, None), 12)[10]
-    assert address == "owner"
-    assert waited_s <= (session.TURN_WAIT + 2) * PATIENCE_S  # with the pause before the next dial
-
-
-def test_an_owner_that_is_named_again_after_a_timeout_is_given_longer():
-    made = dials(lambda address: None if address == "owner" else Scripted(Redirect("owner")), 7)
-    assert made[5][1] >= 4 * session.TURN_WAIT * PATIENCE_S
-
-
-def test_replicas_that_name_each_other_are_not_dialled_without_pause():
-    made = dials(lambda address: Scripted(Redirect("a" if address == "b" else "b")), 40)
-    assert all(spent_s > 0 for _, spent_s in made[1:])
+def test_replicas_that_have_no_owner_are_not_dialled_without_pause():
+    made = dials(lambda address: Scripted(TryAnother()), 40)
+    assert all(spent_s > 0 for _, spent_s in made)
 
 
 @pytest.mark.parametrize("patience_s", [1e-9, 86400])
 def test_no_welcome_keeps_a_farm_from_waiting_for_a_handshake_or_from_trying_one(patience_s):
-    wires = iter([Scripted(Welcome(None, patience_s), ConnectionResetError())])
-    made = dials(lambda address: next(wires, None), 50)
-    assert 10 < max(spent_s for _, spent_s in made) < 300
+    wires = [Scripted(Welcome(1, patience_s), ConnectionResetError())]
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        await asyncio.sleep(0 if wires else 10)
+        yield wires.pop() if wires else Signalling(0, answers=True)
+
+    assert run_farm(dial, 20)
 
 
-@pytest.fixture
-def virtual_time(monkeypatch):
-    def now_s():
-        return asyncio.get_running_loop().time()
-
-    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=now_s, time=now_s))
-
-
-def test_the_standby_named_last_is_dialled_while_the_owner_is_silent_and_greeted_after(virtual_time):
-    owner = Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S))
-    standby = Scripted(Redirect(None))
-    wires = iter([owner, standby])
+def test_another_replica_is_dialled_while_ours_is_silent_and_greeted_after():
+    other = Scripted(TryAnother())
+    wires = iter([Scripted(Welcome(1, PATIENCE_S)), other])
     made = dials(lambda address: next(wires, None), 3)
-    assert made[0][1] < 1.5 * PATIENCE_S
-    assert made[1][0] == "new"
-    assert 2 * PATIENCE_S <= standby.sent_s[0] < 2.1 * PATIENCE_S
+    assert made[0][1] <= 1.5 * PATIENCE_S + 0.01
+    assert made[1][0] != made[0][0]
+    assert 2 * PATIENCE_S <= other.sent_s[0] < 2.1 * PATIENCE_S
 
 
-def test_an_owner_that_pauses_just_after_our_handshake_is_soon_left(virtual_time):
-    wires = iter([Scripted(Welcome("standby", PATIENCE_S), ConnectionResetError()), Scripted()])
-    made = dials(lambda address: next(wires, None), 3)
-    assert made[0][0] == made[1][0]
-    assert made[1][1] < 2.1 * PATIENCE_S
+def test_a_replica_that_pauses_just_after_our_handshake_is_soon_left():
+    other = Scripted(TryAnother())
+    wires = iter([Scripted(Welcome(1, PATIENCE_S), ConnectionResetError()), Scripted(), other])
+    made = dials(lambda address: next(wires, None), 4)
+    assert made[0][0] == made[1][0] != made[2][0]
+    assert other.sent_s[0] < 2.1 * PATIENCE_S
+
+
+def test_in_a_round_a_silent_replica_is_left_within_three_seconds():
+    wires = [other := Signalling(0, answers=True), Signalling(0)]
+    assert run_farm(lambda address: contextlib.nullcontext(wires.pop()), 10, patience_s=5.0)
+    assert other.sent_s[0] == pytest.approx(3, abs=0.1)
+
+
+def test_a_line_that_is_slower_than_the_waits_gets_longer_ones_until_it_stays_connected():
+    made = []
+
+    class Slow(Signalling):
+        async def send(self, message):
+            asyncio.get_running_loop().call_later(20, self._inbox.put_nowait, Pong())
+
+    def dial(address):
+        made.append(now_s())
+        return contextlib.nullcontext(Slow(0))
+
+    assert run_farm(dial, 600, "a", patience_s=5.0) and made[-1] < 60
 
 
 class Signalling(Scripted):
     """Sends a signal every 10 s, and then says nothing unless it `answers` pings."""
 
-    def __init__(self, signals, answers=False):
+    def __init__(self, signals, answers=False, replicas=()):
         super().__init__()
         self._inbox, self._answers = asyncio.Queue(), answers
-        self._inbox.put_nowait(Welcome("standby", 5.0))
+        self._inbox.put_nowait(Welcome(1, 5.0, replicas))
         for number in range(signals):
             signal = Signal(1, number, 0, 0, 0, 0, 5, 0, True)
             asyncio.get_running_loop().call_later(10 * number, self._inbox.put_nowait, signal)
@@ -187,33 +221,24 @@ class Signalling(Scripted):
 
 
 def between_rounds(seconds, *arguments):
-    """When a farm that is owed no message pings a `Signalling` owner, and when it greets the standby."""
+    """When a farm that is owed no message pings a `Signalling` replica, and when it greets another."""
+    wires = {}
 
-    async def run():
-        owner, standby = Signalling(*arguments), Scripted()
-        speaker = SimpleNamespace(
-            hello=lambda lost: None, hear=lambda _: None, is_owed_a_message=lambda: False
-        )
+    def dial(address):
+        wire = Scripted() if address == "b" else Signalling(*arguments, replicas=(("b",),))
+        return contextlib.nullcontext(wires.setdefault(address, wire))
 
-        def dial(address):
-            return contextlib.nullcontext(standby if address == "standby" else owner)
-
-        running = asyncio.create_task(Session(["owner"], dial, speaker, 5.0).run())
-        await asyncio.sleep(seconds)
-        running.cancel()
-        return owner.sent_s[1:], standby.sent_s
-
-    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
-        return runner.run(run())
+    run_farm(dial, seconds, "a", 5.0, is_owed=False)
+    return wires["a"].sent_s[1:], wires.get("b", Scripted()).sent_s
 
 
-def test_signals_need_no_pings_and_their_silence_sends_a_farm_to_the_standby_within_seconds(virtual_time):
-    pings_s, greeted_s = between_rounds(520, 51)
+def test_signals_need_no_pings_and_their_silence_sends_a_farm_elsewhere_within_seconds():
+    pings_s, greeted_s = between_rounds(515, 51)
     assert pings_s == [pytest.approx(511, abs=0.01)]
     assert greeted_s[0] == pytest.approx(513, abs=0.2)
 
 
-def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking(virtual_time):
+def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking():
     pings_s, greeted_s = between_rounds(64, 2, True)
     assert (len(pings_s), greeted_s) == (2, [])
 

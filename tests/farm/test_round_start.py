@@ -62,12 +62,12 @@ async def test_an_opening_that_waited_through_a_pause_is_no_proof_of_a_wrong_clo
     rig, hang_ups = await charging(tmp_path), []
     client, time_s, uptime_s = rig.program.round_client, time.time, WallClock.uptime_s
     monkeypatch.setattr(client.link, "hang_up", lambda: hang_ups.append(True))
-    client.hello(None)
+    client.hello()
     monkeypatch.setattr(round_client, "time", SimpleNamespace(time=lambda: time_s() + 135, monotonic=time_s))
     monkeypatch.setattr(WallClock, "uptime_s", lambda clock: uptime_s(clock) + 135)
     rig.open(2, prices=PRICES)  # It was sent 135 s ago.
     assert hang_ups and not client.clock_is_wrong
-    client.hello(None)
+    client.hello()
     rig.open(2, prices=PRICES, skew_s=0 if is_clock_fast else -135)
     assert client.clock_is_wrong == is_clock_fast and len(hang_ups) == 1
 

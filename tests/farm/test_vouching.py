@@ -37,7 +37,7 @@ async def reboot(monkeypatch, rig, tmp_path):
 def would_open(rig) -> bool:
     """Whether an owner that has just started, and so has seen no jump, opens a round on this farm's word."""
     guard = ClockGuard(JumpDetector(read_clocks(rig)))
-    guard.heard("dairy", rig.program.round_client.hello(None).wall_s, time.monotonic())
+    guard.heard("dairy", rig.program.round_client.hello().wall_s, time.monotonic())
     return not guard.doubt(read_clocks(rig), Settings(NOW * 900), 1, {"dairy"})
 
 

@@ -16,9 +16,9 @@ from lowmere.core.protocol.messages import (
     Hello,
     Ping,
     Pong,
-    Redirect,
     Rejected,
     ToFarm,
+    TryAnother,
     Welcome,
 )
 from lowmere.core.protocol.outcome import Outcome
@@ -48,10 +48,10 @@ def played() -> World:
 
 def samples(name: str) -> tuple[object, list]:
     world = played()
-    connecting = [Welcome("a:1", 5.0), Redirect("a:1"), Pong(), Rejected(1, "late")]
+    connecting = [Welcome(1, 5.0, (("a:1",),)), TryAnother(), Pong(), Rejected(1, "late")]
     connecting += [Pong(1.0, 2, 3.0), signal_of(Decision(0.5, 0.1, 0.0, 20.0, 5.0, 60.0, True), 2, 3.0)]
     return {
-        "from a farm": (FromFarm, [*world.said[ONE], Hello(world.identities[ONE].card, True, "a:1"), Ping()]),
+        "from a farm": (FromFarm, [*world.said[ONE], Hello(world.identities[ONE].card, True), Ping()]),
         "a health report": (FromFarm, [HealthReport("1.2.0", ("meter", "battery"))]),
         "to a farm": (ToFarm, world.heard[ONE] + connecting),
         "outcome": (Outcome, [world.farms[ONE].outcome]),

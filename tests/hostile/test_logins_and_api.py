@@ -61,7 +61,7 @@ async def test_a_revoked_certificate_cannot_close_the_connections_of_the_farm_th
     assert await coop.admits(farm)
     host, port = farm.replicas[0].split(":")
     async with asyncio.timeout(60), dialler(farm.tls.client())(farm.replicas[0]) as wire:
-        await wire.send(Hello(farm.identity().card, False, None, farm.site))
+        await wire.send(Hello(farm.identity().card, False, farm.site))
         assert isinstance(await wire.receive(), Welcome)
         tls = stolen.tls.client()
         idle = [await asyncio.open_connection(host, port, ssl=tls) for _ in range(5 * CONNECTIONS_PER_FARM)]

@@ -58,7 +58,7 @@ class Rig:
         return Meters(feeder_id, dict(self.enrolments))
 
     def notice(self, number):
-        self.server.follow(SimpleNamespace(notice=number, owners={}, standbys={}, live=frozenset()))
+        self.server.follow(SimpleNamespace(notice=number, owners={}, live=frozenset()))
 
     def advance(self, seconds):
         self.worker_clock.advance(seconds)

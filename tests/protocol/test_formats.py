@@ -132,7 +132,7 @@ def test_farms_messages_are_as_they_were_released_unless_the_greeting_has_a_high
 
 def test_an_earlier_farms_greeting_is_refused_in_so_many_words() -> None:
     with pytest.raises(Malformed, match="written in format 1 by an earlier Lowmere, which must be upgraded"):
-        decode(released("Hello")[0], FromFarm)
+        decode(b"\x01" + written(Hello)[1:], FromFarm)
 
 
 def test_a_later_format_is_refused_in_so_many_words() -> None:

@@ -29,6 +29,7 @@ from lowmere.replica.coordinator.signing import Signer, SigningRecord
 from lowmere.runtime.clock import Clock
 from lowmere.store.client import Operation, Put
 from tests import one_farm
+from tests.coordinator.attending import attend
 from tests.schedules import workload
 from tests.schedules.etcd import Client
 from tests.schedules.history import Booted, Committed, Dispatched, FarmSaid, FarmSaved, OwnerSaid
@@ -264,8 +265,8 @@ class Farm:
                 self._connection.send(update)
 
     async def _be_attended(self, ownership: Ownership, connection: Connection) -> None:
-        if ownership.alive and (machine := ownership.owner.machine):
-            await ownership.owner.attend(machine, connection, workload.card(self.site_id), self._ready())
+        if ownership.alive and ownership.owner.machine:
+            await attend(ownership.owner, connection, workload.card(self.site_id), self._ready())
         connection.close()
 
     def _ready(self) -> Ready | None:

@@ -152,12 +152,12 @@ class RoundClient:
         if report := self.machine.live.repeat(self._clock.uptime_s()):
             await self.link.send(report)
 
-    def hello(self, lost: str | None) -> Hello:
-        """The first message on a connection. `lost` is the owner that it has just lost."""
+    def hello(self) -> Hello:
+        """The first message to an owner."""
         self._list_cache.refresh()
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
-        hello = self.machine.trust.hello(self.moment(), lost, self._vouched_s(), self._key_changes)
+        hello = self.machine.trust.hello(self.moment(), self._vouched_s(), self._key_changes)
         return replace(hello, live_sum=self.machine.live.ready())
 
     def hear(self, message: ToFarm) -> FromFarm | None:

@@ -1,6 +1,6 @@
-"""Runs a replica: an etcd member under its supervisor, and the workers, the API and the signer.
+"""Runs a replica: an etcd member under its supervisor, and the workers, relays, API and signer.
 
-The last three are processes of their own, and are started again if they die.
+The last four are processes of their own, and are started again if they die.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from lowmere.core.protocol.codec import NewerFormat
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.replica.api.server import Api
 from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.coordinator.relay import Relay
 from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.openadr.follower import follow_network_operator
@@ -44,15 +45,20 @@ HEARTBEAT_S = 1.0  # of the signer, to the replica's main process
 HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
 
-# The bodies of a worker's process, and of the API's or the signer's. They must be picklable.
+# The bodies of a worker's or a relay's process, and of the API's or the signer's. They must be picklable.
 Work = Callable[[ReplicaConfig, int], Coroutine[None, None, None]]
 Serve = Callable[[ReplicaConfig], Coroutine[None, None, None]]
 Body = Callable[[], Coroutine[None, None, None]]
 
 
 async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
-    """The body of a worker's process. A simulation gives its own, with another clock."""
+    """The body of a worker's or a relay's process. A simulation gives its own, with another clock."""
     await Worker(config, index, WallClock()).run()
+
+
+async def relay_on_wall_clock(config: ReplicaConfig, index: int) -> None:
+    """The body of a relay's process."""
+    await Relay(config, index).run()
 
 
 async def serve_on_wall_clock(config: ReplicaConfig) -> None:
@@ -72,22 +78,25 @@ def run_replica(
     work: Work = work_on_wall_clock,
     serve: Serve = serve_on_wall_clock,
     sign: Serve = sign_on_wall_clock,
+    relay: Work = relay_on_wall_clock,
 ) -> None:
     """Run a replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
-        asyncio.run(_replica(config, work, serve, sign))
+        asyncio.run(_replica(config, work, serve, sign, relay))
 
 
-async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve) -> None:
+async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work) -> None:
     _cancel_on(signal.SIGTERM)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(Supervisor(config.member).run())
         if config.outside_copy and len(current_peers(config.member)) == 1:
             await _check_against_outside_copy(config)
         for index in range(config.workers):
-            worker = partial(_once_compiled, partial(work, config, index))
+            worker = partial(_named, "lowmere-worker", partial(_once_compiled, partial(work, config, index)))
             tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker))
+            relaying = partial(_named, "lowmere-relay", partial(relay, config, index))
+            tasks.create_task(_keep_responsive(f"{config.member.name}/relay-{index}", relaying))
         tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
         tasks.create_task(_keep_responsive(f"{config.member.name}/signer", partial(sign, config)))
 
@@ -101,6 +110,13 @@ async def _check_against_outside_copy(config: ReplicaConfig) -> None:
         await restore_if_rolled_back(config, client, WallClock())
     finally:
         await client.close()
+
+
+async def _named(title: str, body: Body) -> None:
+    """Give the process a name by which `top` and `ps` tell it from the replica's others."""
+    with contextlib.suppress(OSError):
+        Path("/proc/self/comm").write_text(title)
+    await body()
 
 
 async def _once_compiled(body: Body) -> None:

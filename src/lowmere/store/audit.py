@@ -5,7 +5,7 @@ import secrets
 import time
 from collections.abc import Sequence
 from enum import StrEnum, auto
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from msgspec import Struct
 
@@ -79,6 +79,8 @@ class AuditEntry(Struct, frozen=True):
 
 class _BeatTime(Struct, frozen=True):
     """The time in a worker's heartbeat."""
+
+    FORMAT: ClassVar[int] = 2  # as the whole heartbeat's
 
     wall_s: float
 

@@ -55,13 +55,12 @@ class KeyChange(Struct, frozen=True, array_like=True):
 
 
 class Hello(Message, frozen=True):
-    """A farm's first message on a connection."""
+    """A farm's first message on a connection, and its answer to `OwnerChanged`."""
 
     FORMAT: ClassVar[int] = 3
 
     card: SignedMaskKey
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
-    lost: Address | None = None  # the owner that it can no longer reach
     site: Site | None = None  # as it was last listed
     wall_s: float | None = None  # its clock, by which the owner judges its own
     key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
@@ -78,27 +77,29 @@ class Hello(Message, frozen=True):
 class Welcome(Message, frozen=True):
     """The owner's answer to `Hello`. It is sent again whenever it changes."""
 
-    standby: Address | None  # where the feeder goes if this replica fails
+    fence: int  # the owner's fencing token
     # how long a silence may last, when a message is due, before the farm asks why
     patience_s: Annotated[float, Meta(gt=0, le=86400)]
-    replicas: tuple[tuple[Address, ...], ...] = ()  # each one's workers, since replicas are added and moved
+    replicas: tuple[tuple[Address, ...], ...] = ()  # each one's relays, since replicas are added and moved
 
 
-class Redirect(Message, frozen=True):
-    """This worker doesn't own the feeder: try that address, or with None any other."""
+class OwnerChanged(Message, frozen=True):
+    """From a relay: the session with the owner has ended. Say `Hello` again, for the next one."""
 
-    owner: Address | None
+
+class TryAnother(Message, frozen=True):
+    """This relay can reach no owner of the feeder, or its replica has no quorum."""
 
 
 class Ping(Message, frozen=True):
-    """Asks the owner for a `Pong`, to keep the connection alive and to compare clocks."""
+    """Keeps the connection alive, and compares clocks. The relay answers, unless it has an `uptime_s`."""
 
     wall_s: float | None = None  # as in Hello, since a clock may be set later
     uptime_s: float | None = None  # the farm's, to be echoed
 
 
 class Pong(Message, frozen=True):
-    """The owner's answer. A farm dates live signals by it: see signal.py."""
+    """The answer to a ping. A relay's is empty. A farm dates live signals by the owner's: see signal.py."""
 
     echo_s: float | None = None  # the ping's `uptime_s`
     fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
@@ -280,6 +281,7 @@ class Unmask(Message, frozen=True):
     farms: Number  # that are left
     sum_format: Number
     member: Annotated[int, Meta(ge=0, lt=GROUP_SIZE)]  # the keeper's place in its group
+    sections: bytes = b""  # of each farm that is left, by name, if the feeder has branches
 
 
 class MaskTotal(Message, frozen=True):
@@ -369,7 +371,18 @@ Instruction = (
     | NewRoundInputs
     | Absence
 )
-ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction | LiveToFarm
+ToFarm = (
+    Welcome
+    | Renewed
+    | Rotate
+    | OwnerChanged
+    | TryAnother
+    | Pong
+    | Rejected
+    | Receipt
+    | Instruction
+    | LiveToFarm
+)
 
 
 def from_farm(data: bytes) -> FromFarm:

@@ -92,7 +92,8 @@ class RunStep(ControlMessage, frozen=True):
     """Set the batteries for the step from `now_s`, once their farms are connected to these owners."""
 
     now_s: float
-    owners: dict[str, str]  # by feeder, the address of each that is worth waiting for
+    fences: dict[str, int]  # of the feeders that have a sound owner
+    faulty: tuple[str, ...] = ()  # the addresses of the relays whose replicas are under a fault
 
 
 class SendReports(ControlMessage, frozen=True):
@@ -210,7 +211,6 @@ class Ownership(Struct, frozen=True, array_like=True):
     """A worker's ownership of one feeder."""
 
     fence: int
-    address: str  # at which farms reach the worker
     has_lease: bool  # without which it sends no signal
     wants_readings: bool  # from the feeder's meters; if not, it steers by the live sum
 

@@ -100,18 +100,18 @@ class FarmHost:
         if message.now_s != self._next_step_s:
             return {}
         self._next_step_s += STEP_S
-        await self._await_connections(message.owners)
+        await self._await_connections(message)
         self._clock.set(message.now_s)
         battery_kw: dict[str, float] = defaultdict(float)
         for farm in self._farms.values():
             battery_kw[farm.feeder_id] += farm.step(message.now_s)
         return battery_kw
 
-    async def _await_connections(self, owners: dict[str, str]) -> None:
+    async def _await_connections(self, step: control.RunStep) -> None:
         """Let up to a step of real time pass while farms look for their owner, as their timeouts are real."""
 
         def is_searching(farm: SimulatedFarm) -> bool:
-            return farm.is_looking_for(owners.get(farm.feeder_id))
+            return farm.link.is_looking_for(step.fences.get(farm.feeder_id), step.faulty)
 
         searching = list(filter(is_searching, self._farms.values()))
         self._searched_s = Counter(

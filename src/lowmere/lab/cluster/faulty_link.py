@@ -9,7 +9,17 @@ from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.live_sum.messages import LiveToFarm, Report
-from lowmere.core.protocol.messages import FromFarm, Hello, Rejected, Signal, ToFarm, Welcome
+from lowmere.core.protocol.messages import (
+    FromFarm,
+    Hello,
+    OwnerChanged,
+    Ping,
+    Pong,
+    Rejected,
+    Signal,
+    ToFarm,
+    Welcome,
+)
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.plant.farm_faults import FarmFaults
@@ -19,23 +29,31 @@ STRAY_S = 5.0  # how long a copy that went to another replica waits for its answ
 _LIVE = Signal, *get_args(LiveToFarm)
 
 
+class _Session:
+    """The messages between a farm and one owner since `Hello`, whatever the faults then did with them."""
+
+    def __init__(self, address: str) -> None:
+        self.address = address  # of the relay
+        self.fence = self.sent = self.received = 0
+        self.on_received: Callable[[], object] = bool
+
+
 class _Counted:
-    """A real connection, and the messages that have crossed it, whatever the faults then did with them."""
+    """A real connection. Pings that the relay answers, and its answers, count for no session."""
 
     def __init__(self, address: str, connection: Connection) -> None:
-        self.address, self._connection = address, connection
-        self.sent = self.received = 0
+        self.address, self._connection, self.session = address, connection, _Session(address)
         self.delayed: deque[ToFarm] = deque()  # received, and not yet passed on
-        self.on_received: Callable[[], None] = lambda: None
 
     async def send(self, message: FromFarm) -> None:
-        self.sent += 1
+        is_for_relay = isinstance(message, Ping) and message.uptime_s is None
+        self.session.sent = 0 if isinstance(message, Hello) else self.session.sent + (not is_for_relay)
         await self._connection.send(message)
 
     async def receive(self) -> ToFarm:
         message = await self._connection.receive()
-        self.received += 1
-        self.on_received()
+        self.session.received += not (isinstance(message, Pong) and not message.fence)
+        self.session.on_received()
         return message
 
 
@@ -46,7 +64,7 @@ class FaultyLink:
         self, config: FarmConfig, dial: Connector, clock: Clock, seed: int, on_change: Callable[[], None]
     ) -> None:
         """`on_change` is called whenever `to_owner` or `can_connect` may have changed."""
-        self.to_owner: _Counted | None = None  # the connection on which it was welcomed, while that lasts
+        self.to_owner: _Session | None = None  # in which it was welcomed, while that lasts
         self._replicas, self._dial, self._on_change = config.replicas, dial, on_change
         self._faults = FarmFaults(config.site.site_id, seed)
         self.spoiler = self._faults.spoiler
@@ -63,6 +81,11 @@ class FaultyLink:
     def can_connect(self) -> bool:
         """Whether the farm has its link, and was not turned away when it last asked to be let in."""
         return self._plugged_in.is_set() and not self._is_turned_away
+
+    def is_looking_for(self, fence: int | None, faulty: tuple[str, ...]) -> bool:
+        """Whether it could have a session with the owner of this fence through a sound relay, and hasn't."""
+        has_found = self.to_owner and self.to_owner.fence == fence and self.to_owner.address not in faulty
+        return bool(fence) and not has_found and self.can_connect
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Take a new round's faults."""
@@ -94,10 +117,16 @@ class FaultyLink:
                     yield Connection(partial(self._send, counted), partial(self._receive, counted))
             finally:
                 self._plugs.remove(plug)
-                if counted and self.to_owner is counted:  # and not just a standby connection
-                    self.to_owner = None
-                    counted.on_received()
-                    self._on_change()
+                if counted:
+                    self._end_session(counted)
+
+    def _end_session(self, connection: _Counted) -> None:
+        session, connection.session = connection.session, _Session(connection.address)
+        connection.delayed.clear()
+        if self.to_owner is session:
+            self.to_owner = None
+            session.on_received()
+            self._on_change()
 
     async def _send(self, connection: _Counted, message: FromFarm) -> None:
         """Send a farm's message, which a fault may hold back, change or repeat."""
@@ -118,9 +147,16 @@ class FaultyLink:
                 break
             if not (self._site_faults.deaf and isinstance(message, Signal)):
                 connection.delayed.append(message)
-        if self.to_owner is not connection and isinstance(message, Welcome | Rejected):
+        if isinstance(message, OwnerChanged):
+            self._end_session(connection)
+        if (
+            isinstance(message, Rejected) and message.reason == "replaced"
+        ):  # by `_stray`, not by a second farm
+            raise ConnectionResetError("replaced by a copy from the faults file")
+        if self.to_owner is not connection.session and isinstance(message, Welcome | Rejected):
             self._is_turned_away = isinstance(message, Rejected)
-            self.to_owner = None if self._is_turned_away else connection
+            connection.session.fence = message.fence if isinstance(message, Welcome) else 0
+            self.to_owner = None if self._is_turned_away else connection.session
             self._on_change()
         if self._faults.vanishes_at(message):
             self.unplug()

@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from lowmere.lab.cluster.partition_proxy import PartitionProxy
+from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST, PartitionProxy
 from lowmere.lab.cluster.ports import BLOCK, LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.faults import STOPPING, ReplicaAction
@@ -81,7 +81,7 @@ class Replica(ReplicaProcess):
 
 
 class LocalCluster:
-    """A simulation's replicas, and the proxy that can cut the links between their stores."""
+    """A simulation's replicas, and the proxy that can cut the links between them."""
 
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
@@ -97,6 +97,13 @@ class LocalCluster:
     def has_majority(self) -> bool:
         """Whether more than half of the replicas are under no fault."""
         return 2 * len(self.sound) > len(self.replicas)
+
+    def faulty_relays(self) -> tuple[str, ...]:
+        """The addresses of the relays whose replicas are under a fault."""
+        faulty = (
+            server for server, replica in zip(self.servers, self.replicas, strict=True) if replica.faults
+        )
+        return tuple(f"{each.host}:{each.farm_port + n}" for each in faulty for n in range(each.workers))
 
     async def voters(self) -> dict[Replica, Status]:
         """The sound replicas that have a quorum."""
@@ -164,6 +171,8 @@ async def running_cluster(
         for replica, server in zip(members, servers, strict=True):
             for port in range(server.port, server.api_port) if proxied else ():
                 await cluster.proxy.forward(replica.number, port, port + _BEHIND_PROXY)
+            for port in range(server.farm_port, server.last_port + 1) if proxied else ():
+                await cluster.proxy.forward(replica.number, port, port, LINKS_PROXY_HOST)
             stack.callback(replica.kill)
             replica.suffer(())
         yield cluster

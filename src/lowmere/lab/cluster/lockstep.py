@@ -49,7 +49,7 @@ from lowmere.provision.keys import CoopKeys
 STANDBY_STEP_S = 60  # simulated; while all is well, a process that owns no feeder needs no more
 TROUBLED_SPEED = 20  # simulated seconds in a real one, while a feeder has no sound owner
 MOST_EXCHANGES = 20  # at one moment; far more than any protocol needs
-_NOT_OWNED = control.Ownership(0, "", has_lease=False, wants_readings=False)
+_NOT_OWNED = control.Ownership(0, has_lease=False, wants_readings=False)
 
 
 class Patience(NamedTuple):
@@ -217,11 +217,12 @@ class Lockstep:
 
     async def _step_farms(self, now_s: float) -> dict[str, float]:
         """Returns each feeder's battery power."""
-        owners = {
-            each.feeder_id: each.ownership.address for each in self._feeders.values() if each.has_sound_owner
+        fences = {
+            each.feeder_id: each.ownership.fence for each in self._feeders.values() if each.has_sound_owner
         }
+        step = control.RunStep(now_s, fences, self._cluster.faulty_relays())
         battery_kw = dict.fromkeys(self._feeders, 0.0)
-        for answer in self._take(await self._server.ask_hosts(lambda _: control.RunStep(now_s, owners))):
+        for answer in self._take(await self._server.ask_hosts(lambda _: step)):
             for feeder_id, kw in answer.battery_kw.items():
                 battery_kw[feeder_id] += kw
         return battery_kw

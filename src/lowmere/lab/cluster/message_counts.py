@@ -17,7 +17,7 @@ class CountedConnection(Protocol):
 
     sent: int
     received: int
-    on_received: Callable[[], None]  # also called when the connection ends
+    on_received: Callable[[], object]  # also called when the connection ends
 
 
 class MessageCounts:

@@ -11,6 +11,9 @@ from typing import NamedTuple
 
 from lowmere.lab.cluster.ports import LOOPBACK
 
+# Workers reach other replicas' relays at this address, and farms at the usual one, which is never cut.
+LINKS_PROXY_HOST = "127.0.0.2"
+
 
 class _Call(NamedTuple):
     callee: int
@@ -31,10 +34,10 @@ class PartitionProxy:
         self._looked_s = -math.inf
         self._looking = asyncio.Lock()
 
-    async def forward(self, replica: int, port: int, to_port: int) -> None:
+    async def forward(self, replica: int, port: int, to_port: int, host: str = LOOPBACK) -> None:
         """Relay connections from `port` to this replica's `to_port`."""
         relay = partial(self._relay, replica, to_port)
-        self._servers.append(await asyncio.start_server(relay, LOOPBACK, port))
+        self._servers.append(await asyncio.start_server(relay, host, port))
 
     def cut(self, mute: Iterable[int], deaf: Iterable[int]) -> None:
         """Hold back what the mute send and what is sent to the deaf, and nothing else."""

@@ -5,6 +5,7 @@ python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG
 
 import asyncio
 import sys
+import time
 from collections import ChainMap
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
@@ -18,14 +19,19 @@ from lowmere.core.secagg.live.values import Quantity, SumReading
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
 from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
+from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
 from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
-from lowmere.replica.coordinator.gateway import PeerSocket
 from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.relay import Relay
+from lowmere.replica.coordinator.relay_links import RelayConnector, relay_connector
+from lowmere.replica.coordinator.relayed_session import RelayedSession
 from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.launcher import run_replica
 from lowmere.runtime.logs import log_to_stderr
+
+FASTEST = 1000  # simulated seconds in a real one, by which relays limit a farm's messages
 
 # By the kind of entry, and whether it is stored yet.
 POINTS: dict[tuple[type[Entry], bool], control.FaultPoint] = {
@@ -43,7 +49,6 @@ class PacedProcess:
     def __init__(self, runner: control.Channel, tick: control.Tick) -> None:
         self.clock = MachineClock(tick.now_s)
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
-        self.address = ""  # the worker's
         self._runner, self._released = runner, asyncio.Event()
         self._load_steps_kw: dict[str, float] = {}
         self._seen: WeakSet[Owner] = WeakSet()
@@ -96,14 +101,12 @@ class PacedProcess:
         steer(reading._replace(total_kw=reading.total_kw + step_kw))
 
     def _connections(self) -> Mapping[str, CountedConnection]:
-        each = [cast(dict[str, PeerSocket], owner.connections) for owner in self._owners()]
-        return each[0] if len(each) == 1 else ChainMap[str, PeerSocket](*each)
+        each = [cast(dict[str, RelayedSession], owner.connections) for owner in self._owners()]
+        return each[0] if len(each) == 1 else ChainMap[str, RelayedSession](*each)
 
     def _owned(self) -> dict[str, control.Ownership]:
         return {
-            owner.feeder_id: control.Ownership(
-                owner.fence, self.address, signals.has_lease, owner.live_sum.wants_readings
-            )
+            owner.feeder_id: control.Ownership(owner.fence, signals.has_lease, owner.live_sum.wants_readings)
             for owner in self._owners()
             if (signals := owner.signals)
         }
@@ -124,12 +127,27 @@ async def work(address: str, replica: int, config: ReplicaConfig, index: int) ->
     """Run one of the replica's workers, on the runner's clock."""
 
     async def run(paced: PacedProcess) -> None:
-        paced.worker = Worker(config, index, paced.clock, paced.probe)
-        paced.address = f"{config.host}:{config.farm_port + index}"
+        paced.worker = Worker(config, index, paced.clock, paced.probe, _through_proxy(config, index))
         await paced.worker.run()
 
     log_late_compiling()
     await _paced(address, replica, run)
+
+
+def _through_proxy(config: ReplicaConfig, index: int) -> RelayConnector | None:
+    """If the replica's store is behind the partition proxy, its links to other replicas go through it too."""
+    if not config.member.listen_peer_port:
+        return None
+    connect = relay_connector(config, index, config.replica_list_cache())
+    own = {f"{config.host}:{config.farm_port + number}" for number in range(config.workers)}
+    return lambda address: connect(
+        address if address in own else address.replace(config.host, LINKS_PROXY_HOST)
+    )
+
+
+async def relay(config: ReplicaConfig, index: int) -> None:
+    """Run one of the replica's relays."""
+    await Relay(config, index, lambda: FASTEST * time.monotonic()).run()
 
 
 async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
@@ -160,4 +178,4 @@ if __name__ == "__main__":
     replica_config = read_replica_config(Path(sys.argv[3]))
     log_to_stderr(replica_config.member.name)
     place = sys.argv[1], int(sys.argv[2])
-    run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place))
+    run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place), relay)

@@ -4,15 +4,11 @@ The API checks the token of each post, and connects to the workers as that meter
 """
 
 import asyncio
-import ssl
-import tempfile
 import time
 from datetime import datetime
-from pathlib import Path
 from typing import Annotated, NoReturn
 
 from aiohttp import web
-from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec import Meta, Struct
 
 from lowmere.client.meter_session import MeterSession
@@ -21,7 +17,7 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.meter_monitor import LATE_S
 from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.errors import Unavailable, UserError
-from lowmere.replica.api.login import NOT_OURS, TLS_KEY, bearer_token, own_fingerprint
+from lowmere.replica.api.login import NOT_OURS, bearer_token, own_fingerprint
 from lowmere.replica.api.routes import Conflict, NoOwner, RequestContext, Routes
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.heartbeat import (
@@ -31,8 +27,6 @@ from lowmere.replica.coordinator.heartbeat import (
     refuse_if_outvoted,
 )
 from lowmere.runtime.clock import Clock
-from lowmere.runtime.pki.authority import write_certificate
-from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.runtime.pki.tokens import holder_of
 from lowmere.store.client import Client
 from lowmere.store.credentials import Register, read_meters, read_register
@@ -110,9 +104,9 @@ class Forwarder:
         if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
             raise web.HTTPUnauthorized(text="this token is not that meter's, or has been revoked")
         if holder not in self._posters:
-            tls = self._tls(feeder_id, meter_id, request.app[TLS_KEY].public_key())
-            first_worker = f"{self._config.host}:{self._config.farm_port}"
-            self._posters[holder] = _Poster(MeterSession([first_worker], tls, self._clock, self._kept))
+            tls = self._config.tls_for_farm_port(meter_id, meter_of=feeder_id)
+            first_relay = f"{self._config.host}:{self._config.farm_port}"
+            self._posters[holder] = _Poster(MeterSession([first_relay], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
         poster.used_s, poster.is_alone = time.monotonic(), len(meters.joined) == 1
         return f"meter {meter_id} of feeder {feeder_id}"
@@ -120,14 +114,6 @@ class Forwarder:
     def _sweep(self) -> None:
         for holder in [holder for holder, poster in self._posters.items() if poster.is_spent()]:
             self._posters.pop(holder).task.cancel()
-
-    def _tls(self, feeder_id: str, meter_id: str, key: ec.EllipticCurvePublicKey) -> ssl.SSLContext:
-        certificate = self._config.farm_authority().sign(meter_id, key, meter_of=feeder_id)
-        with tempfile.TemporaryDirectory() as folder:  # The ssl module reads certificates only from files.
-            own = self._config.member.tls
-            files = TlsFiles(str(Path(folder) / "crt"), own.key, own.trusted)
-            write_certificate(Path(files.certificate), certificate)
-            return files.client()
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/readings", role="meter")

@@ -1,5 +1,6 @@
 """A replica's config. Relative paths start from the config's folder."""
 
+import os
 import ssl
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +11,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.runtime.config import Hex, read_config
-from lowmere.runtime.pki.authority import Authority, load_key
+from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.etcd.config import MemberConfig
@@ -99,7 +100,7 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The contents of a replica's config file."""
 
     host: str  # as farms reach it
-    farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
+    farm_port: Annotated[int, Meta(ge=1, le=65535)]  # relay n listens on this port plus n
     workers: Annotated[int, Meta(ge=1, le=64)]
     signing_key: str  # path of its own
     cluster_key: Hex  # public; checks the replica list
@@ -124,6 +125,17 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
         """The authority with which this replica signs farms' and meters' certificates."""
         certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
         return Authority(load_key(Path(self.farm_authority_key)), certificate)
+
+    def tls_for_farm_port(self, name: str, meter_of: str | None = None) -> ssl.SSLContext:
+        """A client's context with this replica's key, under the only authority that farms' ports accept."""
+        own = self.member.tls
+        certificate = self.farm_authority().sign(
+            name, load_key(Path(own.key)).public_key(), meter_of=meter_of
+        )
+        # The ssl module reads certificates only from files. One in memory works on a full disk too.
+        with os.fdopen(os.memfd_create("certificate"), "wb", buffering=0) as file:
+            file.write(certificate_pem(certificate))
+            return TlsFiles(f"/proc/self/fd/{file.fileno()}", own.key, own.trusted).client()
 
 
 def read_replica_config(path: Path) -> ReplicaConfig:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import math
 import ssl
@@ -9,23 +10,26 @@ import struct
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
-from functools import cached_property, partial
+from functools import partial
+from typing import NamedTuple
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
-from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import (
     MAX_FARM_MESSAGE_BYTES,
     NAMED_FOR,
     FromFarm,
     Rejected,
     ToFarm,
-    from_farm,
 )
 from lowmere.core.protocol.meter_messages import ToMeter
 from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
-from lowmere.runtime.pki.authority import fingerprint
+from lowmere.replica.coordinator.greeting import read_message
+from lowmere.replica.coordinator.link import MAX_BATCH_BYTES, Wire
+from lowmere.runtime.pki.authority import public_der
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
+from lowmere.runtime.pki.websocket import receive_bytes
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +38,7 @@ BYTES_PER_MESSAGE = 8192  # A longer message counts as several.
 MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say, beyond what we said in one go
 MAX_UNPROVEN_BYTES = 128 * 2**10  # received, until the register has accepted the key
 MAX_ANSWERED_BYTES = 256 * 2**10  # A longer message closes the connection.
+WORKERS_PATH = "/link"
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
@@ -64,6 +69,11 @@ class RateLimitedLog:
         message = "farm %s misbehaved: %r (and %d times since it was last named)"
         log.warning(message, site_id, what, more, extra={"farm": site_id})
 
+    def add_rejection(self, site_id: str, answer: Rejected) -> None:
+        """Log a rejection that no honest farm would have earned."""
+        if answer.reason in NAMED_FOR or answer.reason == "unknown":
+            self.add(site_id, f"{answer.reason}: {answer.detail}")
+
     def add_excess(self, site_id: str, key: bytes, refusal: str | None) -> None:
         """Log a key with too many connections. If the register refuses it, its holder is not the farm."""
         if time.monotonic() >= self._key_logged_s.get(key, -math.inf) + LOG_EVERY_S:
@@ -87,32 +97,26 @@ class PeerSocket:
         self.admit = admit  # Call it once the register has accepted the key.
         self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
-        self.key = peer_key(transport)
+        self.key_der = public_der(peer_key(transport))
         self._burst_bytes = self._longest_burst_bytes = 0  # of long messages, in one turn of the event loop
         self.count_rate_by(time.monotonic)
-        # By these a simulation knows when every message has been handled, and its clock may move on.
-        self.sent = self.received = 0
-        self.on_received: Callable[[], None] = lambda: None  # also at the connection's end
 
-    @cached_property
+    @property
     def fingerprint(self) -> bytes:
         """The SHA-256 of the peer's TLS key."""
-        return fingerprint(self.key)
+        return hashlib.sha256(self.key_der).digest()
 
     def count_rate_by(self, uptime_s: Callable[[], float]) -> None:
         """Apply the limit on messages a second by this clock, from now on."""
         self._uptime_s, self._messages, self._counted_since_s = uptime_s, 0, uptime_s()
 
     async def receive(self) -> FromFarm | Rejected | None:
-        """The next message; or the rejection to send, if it can't be read; or None at the end."""
+        """As `receive_bytes`, but the message is decoded."""
         data = await self.receive_bytes()
-        try:
-            return from_farm(data) if isinstance(data, bytes) else data
-        except Malformed as error:
-            return Rejected(0, "malformed", str(error))
+        return None if data is None else read_message(data)
 
     async def receive_bytes(self) -> bytes | Rejected | None:
-        """As `receive`, but a message is left encoded."""
+        """The next message; or the rejection to send, if its size or framing is wrong; or None at the end."""
         while True:
             await self._throttle()
             message = await self._websocket.receive()
@@ -120,8 +124,6 @@ class PeerSocket:
                 self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
             elif message.type is not WSMsgType.PONG:
                 break
-        self.received += 1
-        self.on_received()
         if message.type is WSMsgType.ERROR:
             code = getattr(message.data, "code", None)  # Without one, the network failed and not the farm.
             return code and Rejected(0, "oversized" if code == WSCloseCode.MESSAGE_TOO_BIG else "malformed")
@@ -136,8 +138,7 @@ class PeerSocket:
 
     def reject(self, answer: Rejected) -> None:
         """Send a rejection, and log the peer if no honest farm would have earned it."""
-        if answer.reason in NAMED_FOR or answer.reason == "unknown":
-            self._bad_peers.add(self.site_id, f"{answer.reason}: {answer.detail}")
+        self._bad_peers.add_rejection(self.site_id, answer)
         self.write(frame(answer))
 
     def write(self, framed: bytes) -> None:
@@ -152,12 +153,15 @@ class PeerSocket:
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES + self._longest_burst_bytes:
             self._transport.abort()
         else:
-            self.sent += 1
             self._transport.write(framed)
 
     def close(self) -> None:
         """Drop the connection at once, with anything that is unsent."""
         self._transport.abort()
+
+    def finish(self) -> None:
+        """Close the connection, after what has been written."""
+        self._transport.close()
 
     def _end_burst(self) -> None:
         self._burst_bytes = 0
@@ -169,90 +173,126 @@ class PeerSocket:
             self._messages, self._counted_since_s = 0, self._uptime_s()
 
 
+class Workers(NamedTuple):
+    """How a port takes workers' links. Both functions are given the fingerprint of the peer's key."""
+
+    is_listed: Callable[[bytes], bool]
+    serve: Callable[[bytes, Wire], Awaitable[None]]
+
+
+def _turn_away(request: web.BaseRequest, bad_peers: RateLimitedLog) -> web.Response:
+    if transport := request.transport:
+        if certificate := transport.get_extra_info("peercert"):
+            bad_peers.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
+        transport.abort()
+    return web.Response(status=400)
+
+
+class _Http(web.RequestHandler):
+    limiter: HandshakeLimiter
+    bad_peers: RateLimitedLog
+    received_bytes = 0
+
+    def data_received(self, data: bytes) -> None:
+        self.received_bytes += len(data)
+        if self.received_bytes > MAX_UNPROVEN_BYTES and self.limiter.is_unproven(self) and self.transport:
+            self.transport.abort()
+        else:
+            super().data_received(data)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        super().connection_lost(exc)
+        self.limiter.ended(self)
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        """A WebSocket keeps its last error, whose traceback would keep the TLS buffers, in a cycle."""
+        try:
+            return await super().finish_response(request, resp, start_time)
+        finally:
+            if isinstance(resp, web.WebSocketResponse) and (error := resp.exception()):
+                error.__traceback__ = error.__context__ = None
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp would log a traceback for each bad request, and no name."""
+        return (
+            _turn_away(request, self.bad_peers)
+            if status < 500
+            else super().handle_error(request, status, exc, message)
+        )
+
+
 async def serve(
     host: str,
     port: int,
     tls: ssl.SSLContext,
     converse: Callable[[PeerSocket], Awaitable[None]],
-    refusal: Callable[[str, bytes], str | None],
+    on_excess: Callable[[str, bytes], None],
     converse_with_meter: Callable[[str, PeerSocket], Awaitable[None]],
     headers: Callable[[], Mapping[str, str]] = dict,
     most_waiting: Callable[[], int] = int,
     is_registered: Callable[[str, bytes], bool] = lambda site_id, key: False,
+    workers: Workers | None = None,
+    peer_log: RateLimitedLog | None = None,
 ) -> None:
     """Serve farms and meters on a port, until cancelled.
 
     The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
-    `refusal` says, for the log, why a key's fingerprint is known not to speak for a farm. `headers` go with
+    `on_excess` is given the name and fingerprint of a key with too many connections. `headers` go with
     each answer, and hold the replica list. `most_waiting` and `is_registered` are for `HandshakeLimiter`.
     """
-    bad_peers = RateLimitedLog()
-
-    def turn_away(request: web.BaseRequest) -> web.Response:
-        if transport := request.transport:
-            if certificate := transport.get_extra_info("peercert"):
-                bad_peers.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
-            transport.abort()
-        return web.Response(status=400)
-
-    class Http(web.RequestHandler):
-        received_bytes = 0
-
-        def data_received(self, data: bytes) -> None:
-            self.received_bytes += len(data)
-            if self.received_bytes > MAX_UNPROVEN_BYTES and limiter.is_unproven(self) and self.transport:
-                self.transport.abort()
-            else:
-                super().data_received(data)
-
-        def connection_lost(self, exc: BaseException | None) -> None:
-            super().connection_lost(exc)
-            limiter.ended(self)
-
-        async def finish_response(
-            self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
-        ) -> tuple[web.StreamResponse, bool]:
-            """A WebSocket keeps its last error, whose traceback would keep the TLS buffers, in a cycle."""
-            try:
-                return await super().finish_response(request, resp, start_time)
-            finally:
-                if isinstance(resp, web.WebSocketResponse) and (error := resp.exception()):
-                    error.__traceback__ = error.__context__ = None
-
-        def handle_error(
-            self,
-            request: web.BaseRequest,
-            status: int = 500,
-            exc: BaseException | None = None,
-            message: str | None = None,
-        ) -> web.StreamResponse:
-            """aiohttp would log a traceback for each bad request, and no name."""
-            return turn_away(request) if status < 500 else super().handle_error(request, status, exc, message)
+    bad_peers = peer_log or RateLimitedLog()
 
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
+        is_link = request.path == WORKERS_PATH
         # A little over the limit still gets a typed answer; far over it, the connection is closed.
         websocket = web.WebSocketResponse(
-            max_msg_size=MAX_ANSWERED_BYTES + 1, compress=False, timeout=1, autoping=False
+            max_msg_size=MAX_BATCH_BYTES if is_link else MAX_ANSWERED_BYTES + 1,
+            compress=False,
+            timeout=1,
+            autoping=False,
         )
         transport = request.transport
         certificate = transport and transport.get_extra_info("peercert")
         if not transport or not certificate or not _is_plain(request, websocket):
-            return turn_away(request)
+            return _turn_away(request, bad_peers)
+        admit = partial(limiter.admit, request.protocol)
+        connection = PeerSocket(common_name(certificate), websocket, transport, bad_peers, admit)
+        if is_link and not (workers and workers.is_listed(connection.fingerprint)):
+            transport.abort()
+            return web.Response(status=403)
         with contextlib.suppress(ConnectionError):
             websocket.headers.update(headers())
             await websocket.prepare(request)
-            admit = partial(limiter.admit, request.protocol)
-            connection = PeerSocket(common_name(certificate), websocket, transport, bad_peers, admit)
-            feeder_id = metered_feeder(certificate)
-            await (converse(connection) if feeder_id is None else converse_with_meter(feeder_id, connection))
+            if is_link and workers:
+                admit()
+                stream = Wire(websocket.send_bytes, partial(receive_bytes, websocket))
+                with contextlib.closing(connection):
+                    await workers.serve(connection.fingerprint, stream)
+            elif (feeder_id := metered_feeder(certificate)) is None:
+                await converse(connection)
+            else:
+                await converse_with_meter(feeder_id, connection)
         return websocket if websocket.prepared else web.Response(status=400)
 
     loop, server = asyncio.get_running_loop(), web.Server(handle)
-    http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
-    limiter = HandshakeLimiter(
+
+    def http() -> _Http:
+        protocol = _Http(server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
+        protocol.limiter, protocol.bad_peers = limiter, bad_peers
+        return protocol
+
+    limiter: HandshakeLimiter = HandshakeLimiter(
         tls,
         http,
-        lambda site_id, key: bad_peers.add_excess(site_id, key, refusal(site_id, key)),
+        on_excess,
         most_waiting,
         is_registered,
     )

@@ -30,12 +30,10 @@ def read_message(data: bytes | Rejected) -> FromFarm | Rejected:
         return Rejected(0, "malformed", str(error))
 
 
-def read_greeting(
-    data: bytes | Rejected, site_id: str, enrolment_key: bytes
-) -> Hello | Renew | OtherFormat | Rejected:
+def read_greeting(data: bytes, site_id: str, enrolment_key: bytes) -> Hello | Renew | OtherFormat | Rejected:
     """The first message from the holder of this farm's certificate, or why it is refused."""
     # In every format a message is the format's byte, an array's header of one or three bytes, and a tag.
-    if isinstance(data, bytes) and _HELLO_TAG in data[2 : 4 + len(_HELLO_TAG)] and data[0] != Hello.FORMAT:
+    if _HELLO_TAG in data[2 : 4 + len(_HELLO_TAG)] and data[0] != Hello.FORMAT:
         return OtherFormat(data[0])
     first = read_message(data)
     if not isinstance(first, Hello | Renew):

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ from lowmere.store.client import Client, Get, Item, Operation, Put, RevisionIs, 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
 # An owner's event loop is busy for longer with a larger feeder. Taking that for death would only hand the
-# same load, and all the farms' handshakes, to the next worker.
+# same load to the next worker.
 BEAT_S_PER_FARM = 0.0001
 
 
@@ -45,10 +45,11 @@ class WrongClock(Unavailable):
 class Heartbeat(Struct, frozen=True):
     """What a worker stores, every `beat_s`, to show that it is alive."""
 
+    FORMAT: ClassVar[int] = 2
+
     worker: WorkerId
     wall_s: float
     has_given_up: bool = False  # It hears of no quorum. On a slow disk its heartbeats may still be stored.
-    standbys: dict[str, WorkerId] = {}  # for its feeders
     resigned: dict[str, Resignation] = {}  # the feeders that it has lately been unable to serve
     strays: tuple[Stray, ...] = ()  # since its last heartbeat
     is_slow: bool = False  # Its store answers, but late. It owns feeders only if no other can.
@@ -65,7 +66,6 @@ class ClusterView:
     live: frozenset[WorkerId]  # and with a clock that can be trusted
     owners: dict[str, WorkerId]
     fences: dict[str, int]  # the revision at which each feeder's owner was stored
-    standbys: dict[str, WorkerId]  # where each feeder's owner last said that its farms should go
     missed: dict[WorkerId, int]  # how many of our heartbeats have passed since each worker's last
     notice: int = 0  # changes whenever the operator changes anything
     list_revision: int = 0  # of the stored replica list
@@ -178,7 +178,6 @@ class HeartbeatSender:
     async def beat(
         self,
         deadline_s: float,
-        standbys: dict[str, WorkerId],
         resigned: dict[str, Resignation],
         strays: tuple[Stray, ...],
         *,
@@ -189,9 +188,7 @@ class HeartbeatSender:
     ) -> ClusterView | None:
         """Store a heartbeat. Returns the cluster as of that write; None if it has no settings yet."""
         me, seen = self._worker, self._detector.last
-        mine = Heartbeat(
-            me, time.time(), has_given_up, standbys, resigned, strays, is_slow, gives_way, lacks_witness
-        )
+        mine = Heartbeat(me, time.time(), has_given_up, resigned, strays, is_slow, gives_way, lacks_witness)
         put = Put(f"{layout.WORKERS}{me.replica}/{me.index}", encode(mine))
         gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
         operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
@@ -211,12 +208,6 @@ class HeartbeatSender:
             live,
             owners,
             {layout.feeder_of(item.key): item.revision for item in stored_owners},
-            {
-                feeder_id: standby
-                for each in seen.values()
-                for feeder_id, standby in each.beat.standbys.items()
-                if owners.get(feeder_id) == each.beat.worker
-            },
             {each.beat.worker: int(self._beats - each.seen_at) for each in seen.values()},
             revision_of(notices),
             revision_of(lists),

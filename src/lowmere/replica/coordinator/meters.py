@@ -21,9 +21,10 @@ from lowmere.core.protocol.meter_messages import (
 )
 from lowmere.replica.coordinator import placement
 from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.heartbeat import ClusterView
 from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.relayed_session import RelayedSession
 from lowmere.runtime.clock import Clock
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.credentials import Meters, read_meters
@@ -39,7 +40,7 @@ class _Meter:
     """One admitted connection."""
 
     feeder_id: str
-    connection: PeerSocket
+    connection: RelayedSession
     directions: tuple[bool, tuple[str, ...]] | None = None  # as last sent
 
 
@@ -52,6 +53,7 @@ class MeterServer:
         self._config, self._client, self._clock, self._owner_of = config, client, clock, owner_of
         self._replicas = config.replica_list_cache()
         self._view: ClusterView | None = None
+        self._standbys: dict[str, dict[str, placement.WorkerId]] = {}  # by the replica that would fail
         self._admitted: set[_Meter] = set()
         # For each feeder whose meters have come here: the store's notice before they were read, and them.
         self._known: dict[str, tuple[int, Meters]] = {}
@@ -59,6 +61,8 @@ class MeterServer:
 
     def follow(self, view: ClusterView | None) -> None:
         """Take the worker's latest view, after it has taken and left feeders. None means no quorum."""
+        if not (view and self._view) or (view.owners, view.live) != (self._view.owners, self._view.live):
+            self._standbys = {}
         self._view = view
         self._has_news.set()
         for meter in self._admitted:
@@ -80,10 +84,9 @@ class MeterServer:
                 for feeder_id in list(self._known):
                     await self._meters_of(feeder_id)
 
-    async def converse(self, feeder_id: str, connection: PeerSocket) -> None:
+    async def converse(self, feeder_id: str, connection: RelayedSession) -> None:
         """Serve one meter until its connection ends. Both ids are from its certificate."""
         meter = _Meter(feeder_id, connection)
-        connection.count_rate_by(self._clock.uptime_s)  # A simulated hour's readings come within a second.
         try:
             if await self._admits(meter, read_again=True):
                 connection.admit()
@@ -135,7 +138,7 @@ class MeterServer:
         self._tell_owner(meters)  # It may have taken the feeder since they were read.
         return not reason
 
-    def _refusal(self, meters: Meters, connection: PeerSocket) -> str | None:
+    def _refusal(self, meters: Meters, connection: RelayedSession) -> str | None:
         """Why a connection may not speak for its meter. A listed replica may, for one that posts to APIs."""
         enrolment, key = meters.enrolments.get(connection.site_id), connection.fingerprint
         if enrolment and enrolment.posts_to_api and enrolment.key:
@@ -174,11 +177,19 @@ class MeterServer:
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
             owner.follow_meters(meters)
 
+    def _standby(self, view: ClusterView, feeder_id: str) -> placement.WorkerId | None:
+        if not (owner := view.owners.get(feeder_id)):
+            return None
+        if owner.replica not in self._standbys:
+            chosen = placement.standbys(view.sizes, view.owners, view.live, owner.replica, view.resigned)
+            self._standbys[owner.replica] = chosen
+        return self._standbys[owner.replica].get(feeder_id)
+
     def _direct(self, meter: _Meter) -> None:
         if not (view := self._view):
             meter.connection.close()
             return
-        both = view.owners.get(meter.feeder_id), view.standbys.get(meter.feeder_id)
+        both = view.owners.get(meter.feeder_id), self._standby(view, meter.feeder_id)
         workers = {each.address for each in both if each and each in view.live}
         workers |= {addresses[0] for addresses in placement.addresses(view.live)}
         owner = self._owner_of(meter.feeder_id)

@@ -36,7 +36,7 @@ from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_guard import LATE_ROUNDS, ClockGuard, ClockReading, is_in_the_future
 from lowmere.replica.coordinator.clock_judge import FarmsVerdict
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
+from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.live_sum import LiveSum
 from lowmere.replica.coordinator.peer import Peer
 from lowmere.replica.coordinator.roster_sync import RosterSync
@@ -92,9 +92,12 @@ class Owner:
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
         tell_meters: Callable[[Compare | None], None] = lambda compare: None,
+        on_change: Callable[[], None] = lambda: None,
     ) -> None:
         """`compare_clocks` returns only if the other replicas agree with our clock as it is now. `guard`
-        holds rounds when all their clocks may be wrong together. `tell_meters` is as for `LiveSum`."""
+        holds rounds when all their clocks may be wrong together. `tell_meters` is as for `LiveSum`.
+        `on_change` is called when the feeder has been loaded, and when it has ended."""
+        self._on_change = on_change
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
@@ -150,6 +153,7 @@ class Owner:
                 self.machine = machine
                 self.loaded.set()
                 self.live_sum.begin(signals)
+                self._on_change()
                 tasks.create_task(self.live_sum.run())
                 tasks.create_task(self.live_sum.keep_absences(self._log.put_absences))
                 tasks.create_task(self._follow_clock(machine))
@@ -165,19 +169,9 @@ class Owner:
         finally:
             self.machine = self.signals = self.live_sum.signals = None
             self.loaded.set()
+            self._on_change()  # First, so that relays keep the farms' connections for the next owner.
             for connection in self.connections.values():
                 connection.close()
-
-    async def attend(
-        self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey, ready: Ready | None = None
-    ) -> None:
-        """Serve one farm until its connection ends."""
-        self.joined(connection, card, ready)
-        try:
-            while (message := await connection.receive()) and self._is_current(connection):
-                self.received(connection, message)
-        finally:
-            self.left(connection)
 
     def joined(self, connection: Peer, card: SignedMaskKey, ready: Ready | None = None) -> None:
         """Take in a farm that has been admitted, and bring it up to date."""
@@ -202,7 +196,8 @@ class Owner:
         match message:
             case Ping():
                 self.heard_clock(site_id, message.wall_s)
-                connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
+                if message.uptime_s is not None:  # The relay has answered any other.
+                    connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
             case Ack():
                 self.acknowledged[site_id] = message.round
                 return
@@ -260,7 +255,7 @@ class Owner:
         self.live_sum.follow()
 
     def announce(self, welcome: Welcome) -> None:
-        """Set the welcome for farms, and send it to those that are here if it names a new standby."""
+        """Set the welcome for farms, and send it to those that are here if it has changed."""
         if welcome != self.welcome:
             self.welcome, framed = welcome, frame(welcome)
             for connection in self.connections.values():

@@ -4,7 +4,9 @@ The worker gives it each view of the cluster, and carries out the actions that c
 costs only time, since every change of owner is conditional on the feeder's fence.
 """
 
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 from lowmere.replica.coordinator import placement
@@ -40,16 +42,14 @@ class Assign(NamedTuple):
     worker: WorkerId
 
 
-def decide(
-    me: WorkerId, view: ClusterView, held: Mapping[str, Holding], deserted: Collection[str] = ()
-) -> list[Leave | Assign]:
-    """What this worker should do now, in order. It takes `deserted` feeders even from a live owner."""
+def decide(me: WorkerId, view: ClusterView, held: Mapping[str, Holding]) -> list[Leave | Assign]:
+    """What this worker should do now, in order."""
     left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
     kept = held.keys() - left
     actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
     owners = {feeder_id: worker for feeder_id, worker in view.owners.items() if feeder_id not in view.vacant}
     for feeder_id, worker in placement.place(view.sizes, owners, view.live, view.resigned).items():
-        if feeder_id not in kept and (worker == me or feeder_id in deserted):
+        if feeder_id not in kept and worker == me:
             actions.append(Assign(feeder_id, view.fences.get(feeder_id, 0), me))
     if kept and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned)):
         feeder_id, taker = move
@@ -63,6 +63,33 @@ def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holdin
         return True
     # After a failure, only once the others can know of it, or we would take the feeder straight back.
     return holding.has_ended and (feeder_id in view.vacant or not holding.has_failed)
+
+
+class LostWorkers:
+    """The workers that relays have lost. Relays know of a death at once, and the store only after seconds."""
+
+    def __init__(self, me: WorkerId) -> None:
+        self._me = me
+        self._views: dict[WorkerId, int] = {}  # that have come since each was lost
+
+    def report(self, by_relay: Iterable[tuple[str, frozenset[WorkerId]]], majority: int) -> bool:
+        """Take each relay's replica and the workers that it has lost. Returns whether any is newly lost.
+
+        It takes every relay of a majority of replicas, since fewer may be the ones that are cut off or busy.
+        """
+        by_replica: dict[str, frozenset[WorkerId]] = {}
+        for replica, workers in by_relay:
+            by_replica[replica] = by_replica.get(replica, workers) & workers
+        votes = Counter(worker for workers in by_replica.values() for worker in workers - {self._me})
+        before = self._views
+        self._views = {worker: before.get(worker, 0) for worker in votes if votes[worker] >= majority}
+        return bool(self._views.keys() - before.keys())
+
+    def leave_out(self, view: ClusterView) -> ClusterView:
+        """The view, in which a lost worker is live only if it has stored a heartbeat since it was lost."""
+        dead = {worker for worker, views in self._views.items() if view.missed.get(worker, 0) >= views}
+        self._views = {worker: views + 1 for worker, views in self._views.items()}
+        return replace(view, live=view.live - dead) if dead & view.live else view
 
 
 class StorePace:

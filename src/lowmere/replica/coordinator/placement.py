@@ -6,7 +6,7 @@ from types import MappingProxyType
 
 from msgspec import Struct
 
-# A move makes every farm of a feeder reconnect, so it has to be worth this much of the giver's load.
+# A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
 
 
@@ -16,7 +16,7 @@ class WorkerId(Struct, frozen=True, order=True):
     replica: str
     index: int
     address: str
-    run: str  # new at every start: a restarted worker has lost its predecessor's connections
+    run: str  # new at every start: a restarted worker has lost its predecessor's state
 
     @property
     def name(self) -> str:

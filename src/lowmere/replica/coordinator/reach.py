@@ -1,7 +1,7 @@
 """Whether farms can reach their feeder's owner. It does no I/O, and reads no clock.
 
-An owner that farms can't reach hears nothing of it from them. So the workers that send them back to it say so
-in their heartbeats, and the owner counts.
+A relay that has no link to the owner sends its farms away, and the owner hears nothing of them. So that
+relay's worker names them in its heartbeats, and the owner counts.
 """
 
 import math
@@ -9,7 +9,8 @@ from collections.abc import Collection, Iterable
 
 from msgspec import Struct
 
-from lowmere.client.session import MAX_CONNECT_S, TURN_WAIT
+from lowmere.client.dials import MAX_CONNECT_S
+from lowmere.client.silence import GREETING_WAIT
 from lowmere.core.protocol.settings import Timings
 
 MOST_STRAYS = 256  # in one heartbeat. Those that are left out come again.
@@ -17,14 +18,14 @@ FORGET_S = 3 * MAX_CONNECT_S  # A farm that is still looking has been round the 
 
 
 class Stray(Struct, frozen=True, array_like=True):
-    """A farm that has lost a live owner, and was sent back to it. Only the owner can judge its key."""
+    """A farm that a relay has sent away, for want of an owner. Only the owner can judge its key."""
 
     site_id: str
     fingerprint: bytes
 
 
 class Reach:
-    """One owner's count of the farms that keep asking other workers for it. Times are monotonic seconds."""
+    """One owner's count of the farms that keep asking relays for it in vain. Times are monotonic seconds."""
 
     def __init__(self) -> None:
         self._arrived_s: dict[str, float] = {}
@@ -46,7 +47,7 @@ class Reach:
 
     def cut_off(self, now_s: float, timings: Timings) -> set[str]:
         """The farms that have been looking for longer than they would wait for their turn at a busy owner."""
-        longest_s = min(TURN_WAIT * timings.patience_s, MAX_CONNECT_S)
+        longest_s = min(GREETING_WAIT * timings.patience_s, MAX_CONNECT_S)
         self._strayed_s = {each: at for each, at in self._strayed_s.items() if now_s < at[1] + FORGET_S}
         return {each for each, (first_s, last_s) in self._strayed_s.items() if last_s >= first_s + longest_s}
 

@@ -45,13 +45,13 @@ class Resignations:
         """Note that a farm has reached one of our owners."""
         self._reach.setdefault(owner, Reach()).arrived(time.monotonic(), site_id)
 
-    def sent_back(self, stray: Stray) -> None:
-        """Note a farm that we have sent back to the owner that it says it has lost."""
+    def sent_away(self, stray: Stray) -> None:
+        """Note a farm for which our relay had no owner."""
         if len(self._strays) < MOST_STRAYS:
             self._strays[stray.site_id] = stray
 
     def take_strays(self) -> tuple[Stray, ...]:
-        """The farms that were sent back since the last call."""
+        """The farms that were sent away since the last call."""
         strays, self._strays = tuple(self._strays.values()), {}
         return strays
 

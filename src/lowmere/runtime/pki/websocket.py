@@ -6,18 +6,25 @@ import random
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import asynccontextmanager
-from typing import NoReturn, cast
+from typing import TYPE_CHECKING, NoReturn, cast
 
 import aiohttp
 
 from lowmere.runtime.pki.replica_list_cache import KeyedResponse, ReplicaListCache
+
+if TYPE_CHECKING:
+    from aiohttp.web import WebSocketResponse
 
 ASK_S = 30.0
 
 
 @asynccontextmanager
 async def open_websocket(
-    address: str, tls: ssl.SSLContext, max_message_bytes: int, kept: ReplicaListCache | None = None
+    address: str,
+    tls: ssl.SSLContext,
+    max_message_bytes: int,
+    kept: ReplicaListCache | None = None,
+    path: str = "/",
 ) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
     """A connection to host:port. Raises OSError if there is none to be had.
 
@@ -36,7 +43,9 @@ async def open_websocket(
         timeout=aiohttp.ClientTimeout(), middlewares=[remember], response_class=KeyedResponse
     ) as session:
         try:
-            websocket = await session.ws_connect(f"wss://{address}/", ssl=tls, max_msg_size=max_message_bytes)
+            websocket = await session.ws_connect(
+                f"wss://{address}{path}", ssl=tls, max_msg_size=max_message_bytes
+            )
         except (aiohttp.ClientError, ValueError) as error:  # A worker can name any address.
             raise ConnectionError(str(error)) from None
         with (
@@ -80,7 +89,7 @@ async def keep_asking_for_lists(
         await asyncio.gather(*map(ask, addresses()))
 
 
-async def receive_bytes(websocket: aiohttp.ClientWebSocketResponse) -> bytes:
+async def receive_bytes(websocket: "aiohttp.ClientWebSocketResponse | WebSocketResponse") -> bytes:
     """The next message. Raises OSError once the connection is gone."""
     message = await websocket.receive()
     if message.type is not aiohttp.WSMsgType.BINARY:

@@ -119,14 +119,11 @@ class Trust:
         share_kw = max(self.site.share_kw, self.saved.roster_share_kw) or self.installed.share_kw
         return self.site if share_kw == self.site.share_kw else replace(self.site, share_kw=share_kw)
 
-    def hello(
-        self, moment: Clocks, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]
-    ) -> Hello:
+    def hello(self, moment: Clocks, wall_s: float | None, key_changes: tuple[KeyChange, ...]) -> Hello:
         """The first message on a connection."""
         return Hello(
             self.identity.card,
             self.rebooted,
-            lost,
             self.listed,
             wall_s,
             key_changes,

@@ -1,0 +1,90 @@
+"""Dialling several addresses side by side, so that one that hangs delays a farm by seconds at most."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from lowmere.client.connection import Connection, Connector
+
+# A busy replica shakes hands in turn, and a line may be slow, so an address's first dial keeps its place.
+MAX_CONNECT_S = 120.0
+# But its packets may have been lost, and TCP resends ever more slowly. So after a while, short dials are made
+# beside it. These are multiples of the farm's patience.
+REDIAL_AFTER, REDIAL_FOR = 4, 2
+
+
+@dataclass(eq=False)
+class Dial:
+    """One attempt to connect. It holds its connection open until `close`."""
+
+    address: str
+    began_s: float
+    task: asyncio.Task[None] | None = None
+    connection: Connection | None = None  # once the handshake is over
+
+    def close(self) -> None:
+        """Give up the attempt, or hang up."""
+        if self.task:
+            self.task.cancel()
+
+
+class Dials:
+    """The attempts that are under way. Nothing is said on any until it is taken."""
+
+    def __init__(self, connect: Connector, on_failure: Callable[[str, OSError], None]) -> None:
+        self._connect, self._on_failure = connect, on_failure
+        self._dials: list[Dial] = []
+        self._news = asyncio.Event()
+
+    @property
+    def has_answer(self) -> bool:
+        """Whether a handshake is complete."""
+        return any(dial.connection for dial in self._dials)
+
+    def start(self, address: str, patience_s: float) -> bool:
+        """Dial an address, unless enough is under way there. Returns whether it did."""
+        now_s = asyncio.get_running_loop().time()
+        began_s = [dial.began_s for dial in self._dials if dial.address == address]
+        if len(began_s) > 1 or (began_s and now_s < began_s[0] + REDIAL_AFTER * patience_s):
+            return False
+        self._dials.append(dial := Dial(address, now_s))
+        dial.task = asyncio.create_task(
+            self._hold(dial, REDIAL_FOR * patience_s if began_s else MAX_CONNECT_S)
+        )
+        return True
+
+    async def wait(self, wait_s: float, *, ends_at_failure: bool = False) -> None:
+        """Return once a handshake is complete, or after `wait_s`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                while not self.has_answer:
+                    self._news.clear()
+                    await self._news.wait()
+                    if ends_at_failure:
+                        return
+
+    def take(self) -> Dial | None:
+        """The earliest dial that has its connection, if any has. The others are then given up."""
+        if taken := next((dial for dial in self._dials if dial.connection), None):
+            self._dials.remove(taken)
+            self.close()
+        return taken
+
+    def close(self) -> None:
+        """Give up every dial that has not been taken."""
+        while self._dials:
+            self._dials.pop().close()
+
+    async def _hold(self, dial: Dial, wait_s: float) -> None:
+        try:
+            async with asyncio.timeout(wait_s) as deadline, self._connect(dial.address) as dial.connection:
+                deadline.reschedule(None)
+                self._news.set()
+                await asyncio.Future()
+        except OSError as error:
+            self._on_failure(dial.address, error)
+        finally:
+            if dial in self._dials:
+                self._dials.remove(dial)
+                self._news.set()

@@ -1,0 +1,62 @@
+"""How long a farm's connection may be silent. It does no I/O, and reads no clock.
+
+A replica that is paused or has lost power closes nothing. So a farm pings when a message is overdue, and
+leaves if that gets no answer.
+"""
+
+import math
+
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol.signal import LIFE_S
+
+IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
+# One replica's word sets the patience. Beyond these, a farm would finish no greeting, or sleep for days.
+MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
+# A message may be this late before the farm pings, and the ping has twice as long: in seconds, or as a
+# fraction of the patience if that is more.
+LATE_S, LATE = 1.0, 0.2
+PING_BACKOFF = 1.2  # Each ping that brings only its answer makes the next one wait this much longer.
+GREETING_WAIT = 8  # for an owner's welcome, in multiples of the patience
+LONGEST_WAIT_S = 120.0
+
+
+class SilenceLimits:
+    """The waits of one farm, from what it has lately heard. Times are monotonic seconds."""
+
+    def __init__(self, patience_s: float) -> None:
+        self.patience_s = patience_s
+        self.heard_s = 0.0
+        self._signalled_s = self._owed_s = -math.inf  # when a tick last came, and a message was last due
+        self._pings = 0  # since anything but their answers came
+        self._stretch = 1.0  # of every wait. The silence may be our own slow line, busy with a long message.
+
+    def set_patience(self, patience_s: float) -> None:
+        """Go by an owner's figure, within bounds."""
+        self.patience_s = min(max(patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
+
+    def heard(self, now_s: float, *, is_tick: bool = False, is_pong: bool = False) -> None:
+        """Note a message. Polls and live signals come at every tick, so they are a heartbeat at no cost."""
+        self.heard_s, self._pings = now_s, min(self._pings + 1, 100) if is_pong else 0
+        if is_tick:
+            self._signalled_s = now_s
+
+    def gave_up(self) -> None:
+        """Note that a connection was left for its silence. The next is given twice as long."""
+        self._stretch = min(2 * self._stretch, LONGEST_WAIT_S / MIN_PATIENCE_S)
+
+    @property
+    def greeting_s(self) -> float:
+        """How long to wait for an owner's welcome, on a connection that answers pings."""
+        return min(GREETING_WAIT * self.patience_s * self._stretch, LONGEST_WAIT_S)
+
+    def waits_s(self, now_s: float, is_owed_a_message: bool) -> tuple[float, float]:
+        """How long the connection may be silent before a ping, and how long it then has to answer."""
+        late_s, is_ticking = max(LATE_S, LATE * self.patience_s), now_s < self._signalled_s + LIFE_S
+        silence_s = PERIOD_S + late_s if is_ticking else IDLE_PING_S
+        if is_owed_a_message:
+            silence_s = min(silence_s, self.patience_s, late_s * PING_BACKOFF**self._pings)
+            self._owed_s = now_s
+        elif now_s > self._owed_s + self.patience_s:  # The line has carried all that was due.
+            self._stretch = 1.0
+        answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
+        return silence_s, min(answer_s * self._stretch, LONGEST_WAIT_S)

@@ -1,0 +1,137 @@
+"""Three workers and three relays on a model of the store, with farms that stay connected through faults."""
+
+import asyncio
+
+import pytest
+
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import Hello, Ping, Pong, Rejected, TryAnother, Welcome
+from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
+from lowmere.replica.coordinator.link_messages import LinkMessage, Write
+from lowmere.replica.coordinator.owner import Owner
+from tests.coordinator.pipes import Farm, settle
+from tests.coordinator.test_resignations import FARMS, three_workers
+from tests.coordinator.test_worker import OWNER_KEY
+from tests.protocol.test_formats import released
+from tests.schedules import workload
+from tests.schedules.loop import JumpingLoop
+
+
+@pytest.fixture
+async def scene(monkeypatch, tmp_path):
+    async with three_workers(monkeypatch, tmp_path) as scene:
+        scene.farms = [scene.connect("abc"[row % 3], Farm(site_id)) for row, site_id in enumerate(FARMS)]
+        await scene.beats(1)
+        assert all(farm.is_in for farm in scene.farms)
+        yield scene
+
+
+def ownership(scene) -> Owner:
+    (owner,) = scene.workers[scene.owner().replica].owners()
+    return owner
+
+
+async def test_farms_follow_a_dead_workers_successor_within_a_beat_on_the_connections_that_they_have(scene):
+    dead = scene.owner().replica
+    del scene.workers[dead]
+    scene.network.block(*((dead, relay) for relay in "abc"))
+    await settle()
+    await scene.beats(1)
+    assert all(farm.is_open and farm.is_in for farm in scene.farms)
+    assert {farm.of_kind(Welcome)[-1].fence for farm in scene.farms} == {ownership(scene).fence}
+    assert ownership(scene).connections.keys() == set(FARMS)
+
+
+async def test_one_replicas_relay_cannot_depose_an_owner(scene):
+    before, owner = scene.items[OWNER_KEY], scene.owner().replica
+    scene.network.block((owner, min(set("abc") - {owner})))
+    await scene.beats(10)
+    assert scene.items[OWNER_KEY] == before
+
+
+async def test_an_owner_that_does_not_know_of_its_successor_reaches_no_farm(scene):
+    old = ownership(scene)
+    del scene.workers[scene.owner().replica]  # It stops beating, but keeps its links and its claim.
+    connections = list(old.connections.values())
+    await scene.beats(7)
+    for connection in connections:
+        connection.has_ended = False  # as if the relay's word were still on its way
+        connection.reject(Rejected(0, "late"))
+        connection.close()
+    await settle()
+    assert all(farm.is_in and not farm.of_kind(Rejected) for farm in scene.farms)
+
+
+async def test_a_relay_answers_pings_while_the_owner_is_silent(scene):
+    scene.network.stalled = {(scene.owner().replica, relay) for relay in "abc"}
+    scene.farms[0].say(Ping(1.0))
+    await settle()
+    assert scene.farms[0].of_kind(Pong) == [Pong()]
+
+
+async def test_only_the_owner_answers_a_ping_that_dates_signals(scene):
+    scene.farms[0].say(Ping(None, 7.0))
+    await settle()
+    assert [(pong.echo_s, pong.fence) for pong in scene.farms[0].of_kind(Pong)] == [
+        (7, ownership(scene).fence)
+    ]
+
+
+async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):
+    alone = min(set("abc") - {scene.owner().replica})
+    scene.network.block(*((worker, alone) for worker in "abc" if worker != alone))
+    await settle()
+    farm = scene.connect(alone, Farm(FARMS[0]))
+    await settle()
+    assert farm.heard == [TryAnother()] and not farm.is_open
+
+
+async def test_a_second_controller_on_another_relay_replaces_the_first_which_is_told(scene):
+    first, second = scene.farms[0], scene.connect("b", Farm(FARMS[0]))
+    await settle()
+    assert second.is_in and not first.is_open and first.heard[-1].reason == "replaced"
+    assert FARMS[0] in ownership(scene).connections
+
+
+async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
+    farm = scene.farms[0]
+    farm._hello = Hello(workload.card(FARMS[1]), False)
+    scene.workers[scene.owner().replica]._leave(workload.FEEDER_ID)
+    await scene.beats(2)
+    assert not farm.is_open and all(other.is_in for other in scene.farms[1:])
+
+
+async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
+    monkeypatch.setattr(Owner, "heard_clock", lambda *_: 1 / 0)
+    scene.farms[0].say(Ping(1.0))
+    await settle()
+    assert [farm for farm in scene.farms if not farm.is_in] == scene.farms[:1]
+
+
+async def test_a_farm_on_another_wire_format_is_refused_counts_as_absent_and_is_listed(scene):
+    scene.farms[0].finish()
+    relay = min(set("abc") - {scene.owner().replica})
+    farm = scene.connect(relay, Farm(FARMS[0], first=released("Hello")[0]))
+    await settle()
+    assert [message.detail[-17:] for message in farm.heard] == ["upgrade this farm"]
+    report = ownership(scene).new_reports[FARMS[0]]
+    assert (report.software, report.faults) == ("wire-format-1", ("format",))
+    assert FARMS[0] not in ownership(scene).machine.participants.present
+
+
+def test_a_link_sends_equal_frames_once_keeps_each_sessions_order_and_ends_in_silence():
+    batches = []
+
+    async def send(data):
+        batches.append(decode(data, list[LinkMessage]))
+
+    async def run():
+        link = Link(Wire(send, asyncio.Future), beat_s=1.0)
+        for session, framed in (1, b"a"), (2, b"a"), (3, b"b"), (3, b"a"), (1, b"b"):
+            link.write(session, framed)
+        await link.run(encode)
+        return asyncio.get_running_loop().time()
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        assert runner.run(run()) == pytest.approx(SILENT_BEATS, abs=0.1)
+    assert batches[0] == [Write([1, 2], b"a"), Write([3, 1], b"b"), Write([3], b"a")]
