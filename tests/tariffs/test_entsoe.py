@@ -46,6 +46,11 @@ def test_quarter_hours_are_read_and_a_point_that_is_left_out_repeats_the_last(se
     assert set(found[23:]) == {0.05}
 
 
+def test_the_token_is_in_no_log_even_when_debugging(server, caplog):
+    caplog.set_level("DEBUG")
+    assert np.isfinite(by_interval()).any() and TOKEN not in caplog.text
+
+
 def test_prices_that_are_not_published_yet_are_no_error(server):
     assert day_ahead_prices("IE_SEM", START, END) == []
 

@@ -12,7 +12,7 @@ from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.tariff import UsualPrices, prices, reference_price
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.farm.state import Saved
-from lowmere.core.protocol.messages import NewRoundInputs
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs, SiteConfig
 from lowmere.core.protocol.owner.by_tariff import by_tariff
 from lowmere.core.protocol.price_book import DayAhead, PriceBook, TariffTerms
 from lowmere.core.protocol.settings import Prices
@@ -20,6 +20,7 @@ from lowmere.core.protocol.summing import outlook_digest
 from lowmere.core.protocol.validation import validate_outlook
 from lowmere.errors import UserError
 from lowmere.provision.review import InputReview
+from tests.protocol.world import World
 
 NIGHT = Rate("23:00", "08:00", import_price=0.16)
 DUBLIN = TariffTerms("Europe/Dublin", 0.33, 0.06, (NIGHT,))
@@ -75,6 +76,23 @@ def test_a_farm_that_is_cut_off_over_a_clock_change_still_knows_its_tariff():
     usual.hear(heard := decode(encode(Saved(outlook=heard)), Saved).outlook)  # as after a reboot
     assert prices(heard, now + DAY - 1, 2)[0].tolist() == pytest.approx([0.01, 0.33])
     np.testing.assert_array_equal(prices(usual.after(heard), later, DAY), DUBLIN.prices(later, DAY))
+
+
+def test_a_farm_that_is_moved_to_another_tariff_does_not_plan_on_the_old_one_in_fallback():
+    (world := World()).play(1)
+    farm = world.farms["farm-00"]
+    heard = farm.limits.outlook
+    for price, later in (9.0, 0), (0.25, 4):
+        day = pack([price] * 2 * DAY)
+        world.tell(
+            "farm-00",
+            NewRoundInputs(replace(heard, first=heard.first + later, import_price=day, export_price=day)),
+        )
+        farm.limits.active_limits(world.moment)
+    world.tell("farm-00", SiteConfig(replace(farm.trust.listed, tariff_id="flat"), 1, 99))
+    world.tell("farm-00", FallBack(2))
+    outlook = farm.limits.active_limits(world.moment).outlook
+    assert prices(outlook, heard.now + 5 * DAY, DAY)[0] == pytest.approx(0.25)
 
 
 def test_a_markets_price_is_added_to_the_rates_and_is_unknown_until_it_is_fetched():

@@ -10,6 +10,7 @@ import typer
 
 from lowmere.cli.inputs import Insist, Timezone
 from lowmere.cli.remote import Json, show
+from lowmere.core.grid.plausibility import LIKELY_PEAK
 from lowmere.errors import UserError
 
 farm = typer.Typer(
@@ -18,7 +19,6 @@ farm = typer.Typer(
 
 FarmToml = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
 SHOWN_MESSAGES = 6
-LIKELY_PEAK = 20  # times the larger of a farm's share and its battery's kW
 
 
 @farm.command()

@@ -70,7 +70,7 @@ class CapChange(Struct, frozen=True):
 class FleetSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """A fleet folder's fleet.toml, which may be left out."""
 
-    timezone: str = "UTC"  # by whose clock the farms work
+    timezone: str  # by whose clock the farms work
 
     def __post_init__(self) -> None:
         try:

@@ -1,5 +1,6 @@
 """Finding each farm's meter file for `lowmere fleet import`, and reading it as a trace."""
 
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -47,7 +48,7 @@ def meter_paths(source: Path, rows: Sequence[Row], candidates: Sequence[Path]) -
         if name := row.cells.get("meter_file"):
             column, wanted = "meter_file", f"the file {name}"
             found = [source / name] if (source / name).is_file() else []
-        elif mprn := row.cells.get("mprn"):
+        elif mprn := re.sub(r"\.0$|[\s.,]", "", row.cells.get("mprn", "")):  # as a spreadsheet may write it
             column, wanted = "mprn", f"one CSV file with {mprn} in its name"
             found = [path for path in candidates if mprn in path.stem.replace("-", "_").split("_")]
         else:

@@ -3,6 +3,7 @@
 That library reads the token from ENTSOE_API_KEY, and any other address from ENTSOE_ENDPOINT_URL.
 """
 
+import logging
 import os
 from datetime import datetime, timedelta
 from typing import NamedTuple
@@ -32,6 +33,8 @@ def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPe
         from entsoe.parsers import parse_prices
     except ImportError:
         raise UserError("entsoe-py is missing: install lowmere[entsoe] on the replicas") from None
+    for library in "entsoe", "urllib3":  # Their lower levels log the request, which has the token.
+        logging.getLogger(library).setLevel(logging.ERROR)
     if not (token := os.environ.get("ENTSOE_API_KEY")):
         raise UserError("ENTSOE_API_KEY is not set for this replica")
     try:

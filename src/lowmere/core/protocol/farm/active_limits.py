@@ -22,7 +22,11 @@ class LimitSelector:
 
     def __init__(self, trust: Trust) -> None:
         self._trust, self._usual_prices = trust, UsualPrices()
-        self._prices_under = 0.0, False  # the hold on charging under which those were heard
+        self._prices_under = (
+            0.0,
+            False,
+            "",
+        )  # the hold on charging and the tariff under which those were heard
         self.open_round = 0  # the last that it heard open
         self.outlook = trust.saved.outlook  # that round's tariff and caps
         self.new_outlook = trust.saved.revised  # heard since the last `Open`
@@ -76,8 +80,9 @@ class LimitSelector:
 
     def active_limits(self, moment: Clocks) -> ActiveLimits:
         """What it must obey. Its last award holds while it waits for the next outcome."""
-        if (hold := (self._trust.replicas.charge_from_s, self.is_charging_held)) != self._prices_under:
-            self._usual_prices, self._prices_under = UsualPrices(), hold  # They may be a thief's (P7).
+        under = self._trust.replicas.charge_from_s, self.is_charging_held, self._trust.listed.tariff_id
+        if under != self._prices_under:  # The usual prices may be a thief's (P7), or another tariff's.
+            self._usual_prices, self._prices_under = UsualPrices(), under
         if outlook := self.new_outlook or self.outlook:
             self._usual_prices.hear(outlook)
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
