@@ -22,6 +22,8 @@ from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.price_book import terms_doubts
 from lowmere.provision.rosters import (
     CHECK_COLUMNS,
+    CONSTRAINT_COLUMNS,
+    EXPORT_CAP,
     FEEDER_COLUMNS,
     INSTALLED,
     LIMIT_COLUMNS,
@@ -37,8 +39,8 @@ from lowmere.runtime.tables.cells import BadInput, read_rows, read_table
 from lowmere.runtime.tables.table import column_key, shortened
 
 # Every column that the formats name, whether or not it is used yet.
-KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS)
-KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, "tariff_id")
+KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS, EXPORT_CAP)
+KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 
