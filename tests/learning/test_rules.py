@@ -9,22 +9,67 @@ from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.rules import rule_named, rule_names
-from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
+from lowmere.learning.strategies.strategy import aggregated
+from lowmere.learning.update import ALPHA, MAX_STEP, PARAMETERS, LocalUpdate
 from tests.limits.coop import FEEDER, Coop
 
 COUNT = len(PARAMETERS)
 
 
+def update(step, reward_change=0.01, violation_change=0.0, reward=0.0):
+    changes = {"reward_change": reward_change, "violation_change": violation_change}
+    return LocalUpdate(pack(step + np.zeros(COUNT)), reward, 0.0, b"", **changes)
+
+
+def merged(rule, updates, parameters=STARTING_POLICY.parameters):
+    return aggregated(rule_named(rule).strategy, parameters, updates, {})
+
+
 def learned(rule, honest_steps, liars, rounds=200):
-    """Liars push every parameter up, with the best score. Honest farms have the least weight."""
-    rule, parameters = rule_named(rule).strategy, np.zeros(COUNT)
+    """Liars push every parameter up, with the best scores. An honest gain is as large as its step."""
+    parameters, lies = STARTING_POLICY.parameters, [update(MAX_STEP, 1e9, reward=1e9)] * liars
     for _ in range(rounds):
-        steps = np.vstack([np.full((liars, COUNT), MAX_STEP), honest_steps()])
-        rewards = np.where(np.arange(len(steps)) < liars, 1e9, 0.0)
-        parameters = rule.aggregate(parameters, steps, rule.weights(rewards, np.zeros(len(steps)))).clip(
-            -1, 1
-        )
-    return parameters
+        honest = [update(step, float(np.abs(step).max())) for step in honest_steps()]
+        parameters = merged(rule, lies + honest, parameters).parameters
+    return unpack(parameters)
+
+
+def test_a_weight_follows_the_change_in_reward_less_violation_and_not_the_level():
+    changes = (0.04, 0.0), (0.04, 0.02 / ALPHA), (0.04, 0.04 / ALPHA), (0.04, 0.08 / ALPHA)
+    weights = merged("default", [update(0.1, *change, reward=k) for k, change in enumerate(changes)]).weights
+    assert 4 * unpack(weights) == pytest.approx([1, 0.5, 0, -1], abs=1e-6)
+
+
+def test_claiming_the_top_score_earns_no_more_weight_than_the_median_farms():
+    honest = [update(0.1, gain) for gain in np.linspace(0.01, 0.2, 20)]
+    weights = unpack(merged("default", [update(0.1, 1e308, -1e308, 1e308), *honest]).weights)
+    assert weights[0] == np.median(weights) == pytest.approx(1 / 21)
+
+
+def test_parameters_fade_to_neutral_in_three_days_with_no_evidence():
+    parameters = pack(np.resize([1, -1], COUNT))
+    for _ in range(72):
+        parameters = merged("default", [update(0.0, 0.0)] * 9, parameters).parameters
+    assert not unpack(parameters).any()
+
+
+def test_a_rules_state_survives_a_change_of_owner_and_ends_with_an_order_to_go_back():
+    def step(state, earlier=None):
+        merge, outlook = CheckedMerge(FEEDER, "fedadam"), Coop().outlook  # as a new owner would make it
+        proposal = merge.propose(state, STARTING_POLICY, outlook, {"00": update(0.1)}, earlier)
+        decision = merge.decide(proposal, STARTING_POLICY, outlook, (), None)
+        return unpack(proposal.candidates[0].parameters)[0], decision.state
+
+    first, state = step(b"")
+    assert first == pytest.approx(0.02 * 0.01 / (np.sqrt(0.99e-6 + 1e-4) + 1e-3))
+    assert step(state)[0] > 1.3 * first and step(state) == step(state)
+    assert step(step(state, STARTING_POLICY)[1])[0] == first
+
+
+def test_a_rules_state_is_limited_in_size():
+    hoarder = rule_named("default").strategy._replace(optimiser=lambda step, _: (step, {"a": np.zeros(5000)}))
+    with pytest.raises(ValueError, match="5000 numbers, but may have at most 4096"):
+        aggregated(hoarder, STARTING_POLICY.parameters, [update(0.1)], {})
 
 
 def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean():
@@ -59,8 +104,10 @@ def test_reward_raises_a_weight_and_violation_lowers_it(rule):
 @pytest.mark.parametrize("rule", rule_names())
 def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
     rng, ids = np.random.default_rng(0), [site.site_id for site in FEEDER.sites[:24]]
-    honest = {i: LocalUpdate(pack(rng.uniform(-0.1, 0.1, COUNT)), *rng.random(2), b"") for i in ids}
-    lying = honest | {"03": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, b"")}
+    honest = {i: update(rng.uniform(-0.1, 0.1, COUNT), *rng.random(3)) for i in ids}
+    lying = honest | {
+        "03": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, b"", reward_change=1e308, violation_change=-1e308)
+    }
     first, second, backwards = (
         CheckedMerge(FEEDER, rule).propose(b"", STARTING_POLICY, Coop().outlook, updates)
         for updates in (honest, lying, dict(reversed(lying.items())))
