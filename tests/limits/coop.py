@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.limits.envelope import binding_limits
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.peaks import declaration
 from lowmere.core.protocol.farm import local
@@ -63,11 +64,20 @@ class Coop:
             self.checked = [row for row in rows if row not in left_out and has_sum]
             each_kw = [local.check_vector(self.farms[row], self.now, self.bids[row]) for row in self.checked]
             ids = [self.farms[row].site.site_id for row in self.checked]
-            decision = merge.decide(proposal, self.policy, outlook, ids, spoil(sum(each_kw)) if ids else None)
+            summed_kw = spoil(self._summed(ids, each_kw)) if ids else None
+            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw)
             self.published, self.limit, self.result = decision.policy, decision.limit, decision.verdict
             self.state, self.policy = decision.state, decision.policy or self.policy
             self.held |= dict.fromkeys(rows, (self.policy, self.limit))
         return self
+
+    def _summed(self, ids, each_kw):
+        if not self.feeder.branches:
+            return sum(each_kw)
+        sections = dict(
+            zip((site.site_id for site in self.feeder.installed_sites), self.feeder.sections, strict=True)
+        )
+        return np.eye(self.feeder.section_count)[[sections[each] for each in ids]].T @ np.array(each_kw)
 
     def update(self, farm):
         declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
@@ -108,6 +118,7 @@ class Coop:
 
     def active(self, row, **changes):
         policy, limit = self.held.get(row, (STARTING_POLICY, None))
+        limit = limit and binding_limits(limit, self.farms[row].site.branch_id)[0]
         return local.ActiveLimits(policy, limit, self.outlook, False, False, self.bids.get(row))._replace(
             **changes
         )

@@ -55,6 +55,10 @@ def _cap_answer(found: Findings) -> Headline:
     detail += f", and be in breach for {hours:,g} h." if hours else "."
     if export := found.accounts.export_over_cap(ours.draw_kw).max():
         detail += f" Export reached {export:.1%} of the cap, which limits only import."
+    for each in sorted(ours.other_caps, key=lambda each: -each.peak_over_cap)[:3]:
+        detail += f" The {each.name} of {each.feeder_id} reached {each.peak_over_cap:.1%} of its own cap."
+    if curtailed_kwh := found.run.curtailed_kw.sum() / INTERVALS_PER_HOUR:
+        detail += f" {curtailed_kwh:,.0f} kWh of solar were curtailed, which the saving leaves out."
     if operated := sum(each.change.kind in _CAP_CHANGES for each in found.run.operations):
         detail += f" This counts {counted(operated, 'change')} that the operator made to the cap."
     question, over = "Did the cap hold?", int((found.accounts.over_cap(ours.draw_kw).round(4) > 1).sum())

@@ -1,0 +1,86 @@
+"""One farm under an export cap: its lease, its battery and the limit on its solar."""
+
+import math
+
+import pytest
+
+from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
+from lowmere.core.control.meter_validator import SiteRatings
+from lowmere.core.control.planner import BatteryParams, Targets
+from lowmere.core.control.step import Bounds, StepInputs, turn
+from lowmere.core.control.tracking import new_states
+
+DEMAND_KW, SUN_KW, SHARE_KW = 10.0, 110.0, 20.0
+
+
+class SunnyFarm:
+    """Its plan wants no charging. Its battery and inverter obey by the next sample, 2 s later."""
+
+    def __init__(self, battery_kw=0.0, share_kw=SHARE_KW):
+        bounds = Bounds(0.0, 50.0, export_share_kw=share_kw, export_kw=200.0)
+        self.inputs = StepInputs(Targets(), bounds, BatteryParams(400.0, battery_kw, 1.0, 0.0))
+        self.state, self.signal, self.now_s = new_states(1)[0], NO_SIGNAL, 900.0
+        self.battery_kw, self.solar_kw, self.is_stalled = 0.0, SUN_KW, False
+
+    @property
+    def export_kw(self):
+        return self.solar_kw - DEMAND_KW - self.battery_kw
+
+    def run(self, seconds, **signal):
+        for _ in range(seconds // 2):
+            if signal and self.now_s % 10 == 0:
+                self.signal = HeardSignal(self.now_s, increment=1.0, response_s=5.0)._replace(**signal)
+            self.sample(-self.export_kw + 1e-9 * self.now_s)
+            self.battery_kw = 0.0 if self.is_stalled else float(self.state["setpoint_kw"])
+            self.solar_kw = min(SUN_KW, float(self.state["solar_limit_kw"]))
+            self.now_s += 2
+        return pytest.approx((self.export_kw, self.battery_kw), abs=0.01)
+
+    def sample(self, grid_kw):
+        figures, ratings = (
+            (grid_kw, self.solar_kw, self.battery_kw, 100.0),
+            SiteRatings(self.inputs.battery.kw, 50.0, 200.0),
+        )
+        turn(self.state, (self.now_s, self.now_s), figures, ratings, self.inputs, self.signal)
+
+
+def test_with_no_export_cap_solar_is_never_limited():
+    farm = SunnyFarm(50.0, share_kw=math.inf)
+    assert farm.run(20, export_cut=1.0) == (100, 0) and farm.state["solar_limit_kw"] == math.inf
+
+
+def test_a_lease_is_zero_at_boot_rises_by_increments_and_lapses_to_the_share():
+    farm = SunnyFarm()
+    assert farm.run(20) == (SHARE_KW, 0)
+    assert farm.run(20, export_cut=0.0, export_increment=0.1) == (SHARE_KW + 40, 0)
+    assert farm.run(20, increment=1.0) == (SHARE_KW, 0)  # These signals say nothing of export.
+
+
+def test_a_cut_takes_its_part_of_the_measured_export_but_none_of_the_share():
+    farm = SunnyFarm()
+    farm.run(20, export_cut=0.0, export_increment=1.0)
+    assert farm.run(10, export_cut=0.3) == (70, 0)
+    assert farm.run(10, export_cut=1.0) == (SHARE_KW, 0)
+
+
+@pytest.mark.parametrize("share_kw", [0.0, SHARE_KW])
+@pytest.mark.parametrize("battery_kw", [50.0, 150.0])
+def test_the_battery_takes_all_that_it_can_before_any_solar_is_curtailed(battery_kw, share_kw):
+    farm = SunnyFarm(battery_kw, share_kw)
+    assert farm.run(120, export_cut=1.0) == (share_kw, min(battery_kw, 100 - share_kw))
+
+
+def test_a_battery_that_stalls_or_has_no_grant_causes_no_export():
+    farm = SunnyFarm(150.0)
+    farm.run(60, export_cut=1.0)
+    assert farm.run(2, export_cut=1.0, cut=1.0, increment=0.0) == (SHARE_KW, 0)
+    farm.run(58, export_cut=1.0)
+    farm.is_stalled = True
+    assert farm.run(4, export_cut=1.0) == (SHARE_KW, 0)
+
+
+def test_with_a_sample_that_cannot_be_true_solar_keeps_to_the_share():
+    farm = SunnyFarm()
+    farm.run(20, export_cut=0.0, export_increment=1.0)
+    farm.sample(-9000.0)
+    assert farm.state["solar_limit_kw"] == SHARE_KW
