@@ -16,7 +16,7 @@ from tests.secagg.eavesdrop import Seen, eavesdrop, eavesdrop_quietly, set_noise
 from tests.secagg.live_attacks import LiveView
 from tests.secagg.rebuild import Attacker
 
-ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids")
+ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids", "plans")
 SAMPLE = 60  # farms whose median is the typical one
 TRIALS = 6  # of the links' faults, since one farm's figures vary widely with those
 

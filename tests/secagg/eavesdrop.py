@@ -35,7 +35,9 @@ class Seen:
 
     targets: dict[str, int]
     noise_kw: float
-    updates: np.ndarray  # farm x round x (steps, reward, violation, peaks); NaN where there was none
+    updates: (
+        np.ndarray
+    )  # farm x round x (steps, reward, violation, their changes, peaks); NaN where there was none
     rounds: list[int] = field(default_factory=list)  # of each sum that could be opened
     sets: list[np.ndarray] = field(default_factory=list)  # who was in it
     sums_kw: list[np.ndarray] = field(default_factory=list)
@@ -70,7 +72,8 @@ class Tap:
         row = self._fleet.row(site_id)
         if isinstance(message, Update):
             told = message.contribution
-            values = [*unpack(told.step), told.reward, told.violation, *unpack(told.peaks)]
+            scores = told.reward, told.violation, told.reward_change, told.violation_change
+            values = [*unpack(told.step), *scores, *unpack(told.peaks)]
             self._seen.updates[row, message.round - 1, : len(values)] = values
         elif isinstance(message, MaskedShare):
             if row in self._seen.targets.values():
@@ -127,7 +130,7 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
-        seen = Seen(targets, owner.config.noise_kw, np.full((len(by_size), fleet.rounds, 14), np.nan))
+        seen = Seen(targets, owner.config.noise_kw, np.full((len(by_size), fleet.rounds, 16), np.nan))
         study._owners[feeder_id] = Tap(owner, fleet, seen)
         study.run()
     return seen
@@ -139,7 +142,7 @@ def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, noise_kw: floa
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
-        seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 14), np.nan))
+        seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 16), np.nan))
         seen.battery_kw, add_hour = np.zeros((len(fleet.site_ids), 4 * fleet.rounds)), study.folder.add_hour
 
         def note_hour(site_id, round, hour):

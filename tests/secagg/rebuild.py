@@ -14,6 +14,8 @@ from tests.secagg.eavesdrop import Seen
 # Where things lie in a draw or a sum.
 LOAD, DAYS = slice(DAY), slice(DAY, DAY + WEEK_DAYS * DAY // BLOCK)
 BIDS = slice(DAYS.stop, DAYS.stop + STEPS * BID_SPAN)
+PLANNED = slice(BIDS.stop, None)
+SCORES = slice(6, 10)
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -102,6 +104,14 @@ class Attacker:
             clues += [routine_kw, *(np.roll(own_kw.ravel(), -4 * hours) for hours in (0, 1, 2, 24))]
         return clues
 
+    def from_plans(self, farm: int) -> list[np.ndarray]:
+        """Planned charging shows the surplus that a farm expects, and the energy that it has just used."""
+        pairs, own_kw = self._pairs(farm), np.zeros((24 * self._days, DAY))
+        own_kw[self._rounds[pairs]] = (self._sums_kw[pairs] - self._sums_kw[pairs + 1])[:, PLANNED]
+        hours = np.arange(len(own_kw))
+        first_hour_kw, day_kw = own_kw.reshape(-1, 24, 4)[hours, hours % 24], own_kw.mean(1).repeat(4)
+        return [np.tile(own_kw.mean(0), self._days), first_hour_kw.ravel(), day_kw, np.roll(day_kw, -4)]
+
     def _pairs(self, farm: int) -> np.ndarray:
         """The sums whose retries differ from them by this farm alone."""
         differ = self._sets[:-1] ^ self._sets[1:]
@@ -110,7 +120,7 @@ class Attacker:
     def from_scalars(self, farm: int) -> list[np.ndarray]:
         """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""
         updates = self._seen.updates[farm]
-        rows = [np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]]
+        rows = [np.abs(updates[:, 0]), *updates[:, SCORES].T]
         changes = [np.roll(row, -lag - 1) - np.roll(row, -lag) for row in rows for lag in (0, 24)]
         return [np.repeat(row * band, 4) for row in changes for band in self._price_bands()]
 
@@ -121,7 +131,7 @@ class Attacker:
         A change of limits moves it too, so the fit is also tried without the largest tenth of its changes.
         """
         updates = self._seen.updates[farm]
-        moves = np.diff([np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]], append=np.nan).T
+        moves = np.diff([np.abs(updates[:, 0]), *updates[:, SCORES].T], append=np.nan).T
         hourly_kw = np.where(self._metered[farm], self._net_kw[farm], np.nan).reshape(-1, 4).mean(1)
         true_kw = np.append(np.full(24, np.nan), hourly_kw[24:] - hourly_kw[:-24])[: len(moves)]
         known, explained = np.isfinite(true_kw) & np.isfinite(moves).all(1), [0.0]

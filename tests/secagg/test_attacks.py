@@ -19,7 +19,7 @@ def attack(noise_kw=None):
     attacker, farm = Attacker(fleet, seen), seen.targets["middling"]
     assert len(seen.rounds) > fleet.rounds, "retried checks must have been opened too"
     summed = attacker.from_sums(farm) + attacker.from_retries(farm) + attacker.from_days(farm)
-    summed += attacker.from_bids(farm)
+    summed += attacker.from_bids(farm) + attacker.from_plans(farm)
     return (
         attacker.recovered(farm, attacker.from_draws(farm), day_to_day=True),
         attacker.recovered(farm, summed, day_to_day=True),

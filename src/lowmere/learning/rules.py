@@ -5,6 +5,7 @@ from importlib.metadata import entry_points
 from typing import NamedTuple
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.learning.price import dual_ascent
 from lowmere.learning.strategies.fedadam import FEDADAM
 from lowmere.learning.strategies.fedavg import FEDAVG
 from lowmere.learning.strategies.frozen import FROZEN
@@ -39,7 +40,7 @@ class Rule(NamedTuple):
     penalty: float = 1.0  # the part of that price, from 0 to 1, that farms put on violation when they train
 
 
-_DEFAULT = Rule(VOTE, highest_that_fits)
+_DEFAULT = Rule(VOTE, highest_that_fits, dual_ascent)
 _EQUAL_WEIGHTS = _DEFAULT._replace(strategy=VOTE._replace(gains=None))
 _BUILT_IN = {
     "fedavg": Rule(FEDAVG, unrestrained),

@@ -1,4 +1,4 @@
-"""What each farm puts in the hourly secure sum: 268 values from its own last seven days.
+"""What each farm puts in the hourly secure sum: 364 values from its own last seven days.
 
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats, slots_from
+from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
@@ -25,6 +25,7 @@ LAYOUT = SumLayout(
     load_kw=(DAY,),
     days_kw=(WEEK_DAYS, DAY // BLOCK),
     bid_kw=(STEPS, BID_SPAN),
+    planned_kw=(DAY,),
 )
 
 
@@ -34,6 +35,7 @@ class Summed(NamedTuple):
     load_kw: Floats  # by slot: the week's mean of demand less solar
     days_kw: Floats  # day x block: the highest demand, as if there were no sun
     bid_kw: Floats  # step x interval: the week's mean draw, had the bids at that step been awarded
+    planned_kw: Floats  # by slot: the charging that is planned. It moves the learned price, and no limit.
 
     def worst_day_kw(self, shift: int) -> Floats:
         """By slot, the highest demand of any day, within `shift` slots either way."""
@@ -69,6 +71,7 @@ def farms_values(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
+        planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
     )
 
 

@@ -19,7 +19,7 @@ from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.secagg.noise import NOISE_MEAN
-from lowmere.learning.price import MOST, overload
+from lowmere.learning.price import FADE, MOST, overload
 from lowmere.learning.rules import Rule, rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
@@ -126,7 +126,7 @@ class CheckedMerge:
         if not self._rule.price:
             return b""
         if summed_kw is None or not limit.nominal_cap_kw:
-            return last
+            return pack(FADE * unpack(last))
         sections = [LAYOUT.unpack(row)["planned_kw"] for row in np.atleast_2d(summed_kw) if row.any()]
         planned_kw, inside = np.sum(sections, 0) - len(sections) * NOISE_MEAN * self._noise_kw, set(checked)
         kwh = sum(site.battery.kwh for site in self._feeder.installed_sites if site.site_id in inside)

@@ -25,7 +25,7 @@ MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the la
 MAX_KEY_CHANGES = 128  # in a Hello
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
 # A question or an answer in another format is passed over.
-SUM_FORMAT = 4
+SUM_FORMAT = 5
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[

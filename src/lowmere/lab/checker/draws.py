@@ -19,6 +19,7 @@ from lowmere.lab.checker.unmasking import (
     GROUPS,
     LOAD,
     PLACES,
+    PLANNED,
     PRIME,
     TOP_LEVEL,
     UNIT_KW,
@@ -83,6 +84,7 @@ class Draws:
             true_kw[LOAD] = meter.mean_load_kw(now) + np.roll(meter.hiding_kw(now), now)
             true_kw[DAYS] = meter.demands_kw(now).reshape(-1, BLOCK).max(1)
             self._fill_from_bids(true_kw, layout, bids, step_kw, draw.connection.import_kw)
+            true_kw[PLANNED] = true_kw[PLANNED].clip(0, self._archive.fleet.site(self._site_id).battery.kw)
             true_kw = true_kw.clip(lows * UNIT_KW, (lows + TOP_LEVEL * steps) * UNIT_KW)
             self._judge_values(draw, layout, values_kw, true_kw, step_kw)
         evidence = self._archive.evidence[self._feeder_id].get(draw.round)
@@ -127,7 +129,10 @@ class Draws:
         errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
         example = "drew for a connection of {}, not {}"
         is_own = tuple(draw.connection) == self._connection
-        for claim, section in (Invariant.DRAW, slice(BIDS.start)), (Invariant.BIDS, BIDS):
+        for claim, section in (
+            (Invariant.DRAW, slice(BIDS.start)),
+            (Invariant.BIDS, slice(BIDS.start, PLANNED.stop)),
+        ):
             if not is_own:
                 self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
             else:
@@ -141,7 +146,9 @@ class Draws:
         fresh = {seed for seed in seeds if self._hidden_by.setdefault(seed, digest) == digest}
         keepers = [card.site_id for group in check.keepers for card in group]
         hidden = len(fresh) == GROUPS and len(set(keepers)) == len(keepers) and check.noise_kw > 0
-        sections = (words[len(PLACES) * each.start : len(PLACES) * each.stop] for each in (LOAD, DAYS, BIDS))
+        sections = (
+            words[len(PLACES) * each.start : len(PLACES) * each.stop] for each in (LOAD, DAYS, BIDS, PLANNED)
+        )
         shows = not opened or any(map(shows_through, sections)) or shows_through(opened.blinds, most=0.5)
         self._expect(
             Invariant.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt

@@ -17,6 +17,7 @@ from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
 from lowmere.lab.checker.observations import RoundObservations, Subtotal
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.checker.unmasking import (
+    DRAW,
     PRIME,
     UNIT_KW,
     IntegerArray,
@@ -112,7 +113,7 @@ def recompute(
                 _judge_total(check.round, keeper, total, due, expect)
     noise_kw = noise.sum((0, 1)) * UNIT_KW
     rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5).sum(0)
-    summed_kw = whole.values_kw + noise_kw + rounding_kw
+    summed_kw = whole.values_kw + noise_kw + rounding_kw * (layout.kinds != DRAW)
     return Recomputed(summed_kw, whole.true_kw, whole.true_kw + noise_kw, whole.risen_kw)
 
 

@@ -38,22 +38,23 @@ COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
 GROUPS, GROUP_SIZE = 3, 3  # of keepers
 MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
-BOUND, NET_BOUND = 1, 2  # the kinds of value: from 0, or from the export connection
+DRAW, BOUND, NET_BOUND = 0, 1, 2  # the kinds of value. BOUND is from 0, and the others from the export limit.
 PRICES = 10  # at which farms bid
 BLOCK = 6  # slots, of which a day's value is the highest
-# The sum's sections: the week's mean load, each day's demand, and the mean draw under each bid.
+# The sum's sections: the week's mean load, each day's demand, the mean draw under each bid, and plans.
 LOAD = slice(0, DAY)
 DAYS = slice(LOAD.stop, LOAD.stop + 7 * DAY // BLOCK)
 BIDS = slice(DAYS.stop, DAYS.stop + PRICES * BID_SPAN)
+PLANNED = slice(BIDS.stop, BIDS.stop + DAY)
 
 
 class TableLayout:
     """The sizes and ranges of a check's sum, and the context that binds its masks."""
 
     def __init__(self, feeder_id: str, check: Check) -> None:
-        self.length = BIDS.stop
+        self.length = PLANNED.stop
         self.kinds = np.full(self.length, NET_BOUND, np.uint8)
-        self.kinds[DAYS] = BOUND
+        self.kinds[DAYS], self.kinds[PLANNED] = BOUND, DRAW
         self.digits = math.ceil(self.length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
         subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()
