@@ -9,6 +9,7 @@ from pathlib import Path
 from lowmere.client.connection import dialler
 from lowmere.client.renewal import expiry_trouble, keep_renewed
 from lowmere.core.control.dispatch import has_battery
+from lowmere.core.control.sun import SunForecast
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, prices
 from lowmere.core.protocol.farm import local
@@ -30,6 +31,7 @@ from lowmere.farm.reason import Situation, reason
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
+from lowmere.farm.weather import keep_forecasting
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
@@ -77,6 +79,8 @@ class FarmApp:
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._writer.keep_writing())
                 tasks.create_task(self.keep_reporting_health())
+                if weather := self._config.weather:
+                    tasks.create_task(keep_forecasting(weather, self._plan_by))
                 tasks.create_task(self._keep_following_switch())
                 if self.page:
                     tasks.create_task(self.page.run())
@@ -89,6 +93,9 @@ class FarmApp:
         """Stop the battery, and save what has been measured."""
         await self.loop.stop()
         await self._writer.write(2 * LOCK_WAIT_S)
+
+    def _plan_by(self, sun: SunForecast) -> None:
+        self.round_client.machine.battery.planning.sun = sun
 
     async def _renewal(self, address: str) -> bytes:
         return await self.round_client.link.new_certificate(self._config.identity().card, address)

@@ -26,6 +26,7 @@ from lowmere.errors import UserError
 from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import is_claimed
+from lowmere.farm.weather import WeatherConfig
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.config import BadConfig, Hex, naming, read_config
 from lowmere.runtime.pki.checks import check_file, check_folder, check_tls
@@ -78,6 +79,9 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Turn it on with `lowmere farm page`. See journal/the-farmers-page.md.
     page: PageConfig | None = None
     home_assistant: Server | None = None  # where to show the page's figures too
+    # Given, plans use a forecast of the sun, which helps a sunny farm. Off by default, since it tells
+    # an outside service roughly where the farm is. journal/a-better-planner.md has the gain.
+    weather: WeatherConfig | None = None
 
     def key_files(self) -> KeyFiles:
         """The farm's private keys on disk."""
