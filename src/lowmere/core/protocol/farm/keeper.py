@@ -72,7 +72,7 @@ class FarmKeeper:
             return Reaction()
         if ask.sum_format != SUM_FORMAT:
             return Reaction()
-        total, key = self._keeping[1].total(ask.left_out, ask.farms, ask.member)
+        total, key = self._keeping[1].total(ask.left_out, ask.farms, ask.member, ask.sections)
         return Reaction(reply=MaskTotal(ask.round, ask.attempt, total, SUM_FORMAT, key))
 
     def discard_rounds_after(self, latest: int) -> None:

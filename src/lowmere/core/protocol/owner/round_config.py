@@ -30,9 +30,7 @@ class RoundConfig:
         site_ids = frozenset(site.site_id for site in feeder.installed_sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
         connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
-        sections = dict(
-            zip((site.site_id for site in feeder.installed_sites), bytes(len(site_ids)), strict=True)
-        )
+        sections = dict(zip((site.site_id for site in feeder.installed_sites), feeder.sections, strict=True))
         return cls(settings, feeder, merge, site_ids, noise_kw, connections, sections)
 
 

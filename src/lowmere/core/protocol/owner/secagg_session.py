@@ -130,7 +130,15 @@ class SecAggSession:
         if self.left_out is not None and keeper not in self._totals and len(self.passed) >= MIN_SUM:
             member = next(group.index(keeper) for group in self.groups if keeper in group)
             asked.append(
-                Unmask(check.round, check.attempt, self.left_out, len(self.passed), check.sum_format, member)
+                Unmask(
+                    check.round,
+                    check.attempt,
+                    self.left_out,
+                    len(self.passed),
+                    check.sum_format,
+                    member,
+                    self._sections,
+                )
             )
         return asked
 
@@ -187,7 +195,7 @@ class SecAggSession:
         connections += [[]] * (feeder.section_count - len(connections))
         totals = [self._total_of(group) or b"" for group in self.groups]
         summed_kw = reveal(self._context, connections, totals + self.partial.totals())
-        return summed_kw[0, :]
+        return summed_kw if feeder.branches else summed_kw[0, :]
 
     def _total_of(self, group: list[str]) -> bytes | None:
         return agreed_total({each: self._totals[each] for each in self._backers(group) & self._totals.keys()})

@@ -1,0 +1,41 @@
+"""On a feeder with branches, the hourly sum has a total for each."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import DAY, Branch
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.records import Verified
+from tests.protocol.test_relays import RelayedWorld
+
+
+def verified(*counts):
+    """A round up to the keepers' totals, with so many farms on no branch, and on each of two."""
+    world = RelayedWorld(sum(counts))
+    names = np.repeat(["", "east", "west"], counts).tolist()
+    sites = tuple(
+        replace(site, branch_id=name) for site, name in zip(world.sites.values(), names, strict=True)
+    )
+    feeder = replace(world.terms.feeder, sites=sites, branches=(Branch("east", 600.0), Branch("west", 600.0)))
+    world.terms = RoundConfig.of(world.terms.settings, feeder)
+    world.take_over()
+    return world, world.run(1, until=Verified)
+
+
+@pytest.mark.parametrize(("counts", "summed"), [((8, 16, 12), (8, 16, 12)), ((3, 12, 7), (0, 12, 0))])
+def test_each_section_of_eight_farms_or_more_is_summed_and_nobody_is_named_for_the_rest(counts, summed):
+    world, entry = verified(*counts)
+    world.deliver()
+    assert len(entry.left_out) == sum(counts) - sum(summed) and not entry.named
+    excess_kw = world.owner.session.reveal()[:, :DAY].mean(1) - 22.5 * np.array(summed)
+    assert (excess_kw >= 0).all() and (excess_kw <= 60 * np.sign(summed)).all()
+
+
+def test_a_keeper_gives_no_total_for_a_section_of_seven():
+    world, _ = verified(8, 8, 8)
+    keeper = world.owner.session.groups[0][0]
+    (asked,) = world.owner.session.questions(keeper)
+    with pytest.raises(Malformed, match="each section at least 8"):
+        world.tell(keeper, replace(asked, sections=b"\1" + asked.sections[1:]))
