@@ -64,8 +64,6 @@ def read_rosters(
     for roster in rosters:
         if part_of_sum_room(roster) > 1:
             raise BadInput(f"{sites}: {too_large_to_sum(roster)}")
-        if roster.branches:
-            raise BadInput(f"{feeders}: the secure sums can't total branches yet")
         if problem := layout_problem(roster):
             raise BadInput(f"{sites}: {problem}")
     return site_ids, rosters

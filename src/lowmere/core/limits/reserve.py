@@ -117,6 +117,8 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
     import_kw, export_kw = _connections_kw(feeder, sunless)
     if not import_kw.any():
         return 0.0
+    if feeder.export_cap_kw is not None:  # All that floors may hide would come off the export cap.
+        return float((import_kw + export_kw).max())
     most_kw = (import_kw * min(2 * feeder.cap_kw / import_kw.sum(), 1.0)).clip(1.0)
     guards_kw = np.ceil(np.linspace(1, 0, 101) * (import_kw + export_kw).max())
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)

@@ -1,0 +1,175 @@
+"""Branches and export caps through whole runs: fleet folders, studies, simulations and `verify`."""
+
+import dataclasses
+import json
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Battery, Branch
+from lowmere.lab.checker.breaches import judge_breaches
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.faults import read_faults
+from lowmere.lab.fleet.folder import HISTORY, CapChange, read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.scenario import first_interval_of
+from lowmere.lab.study.study import Study, StudyOptions
+from lowmere.runtime.tables.cells import BadInput
+from tests.cluster.runs import Run, simulate
+
+FARMS, ON_BRANCH, BRANCH_KW, EXPORT_KW = 24, 12, 500.0, 700.0
+
+
+def like_farms(metered=False, **figures):
+    """Each draws about 20 kW, on a feeder with room for all their batteries. The first hours are cheap."""
+    fleet = generate(FARMS, 1, days=9, seed=1)
+    (feeder,) = fleet.feeders
+    listing = {
+        "share_kw": 40.0,
+        "battery": Battery(240.0, 30.0, 0.95, 0.01),
+        "import_kw": 70.0,
+        "export_kw": 90.0,
+    }
+    sites = tuple(replace(site, **listing) for site in feeder.sites)
+    demand_kw = 20 * np.random.default_rng(0).lognormal(0, 0.03, fleet.demand_kw.shape)
+    return dataclasses.replace(
+        fleet,
+        feeders=(replace(feeder, cap_kw=1600.0, sites=sites, metered=metered, **figures),),
+        demand_kw=demand_kw,
+        solar_kw=0 * demand_kw,
+        import_price=np.roll(fleet.import_price, 16),
+    )
+
+
+def branched(metered=False):
+    """The branch's load rises by half in the second round, which no check has foreseen."""
+    fleet = like_farms(metered, branches=(Branch("mill", BRANCH_KW),))
+    (feeder,) = fleet.feeders
+    sites = (replace(site, branch_id="mill" * (n < ON_BRANCH)) for n, site in enumerate(feeder.sites))
+    fleet.demand_kw[:ON_BRANCH, HISTORY + 6 :] *= 1.5
+    return dataclasses.replace(fleet, feeders=(replace(feeder, sites=tuple(sites)),))
+
+
+def sunny(metered=False):
+    """The sun comes out in the second round. Batteries can take about half of the excess."""
+    fleet = like_farms(metered, export_cap_kw=EXPORT_KW)
+    fleet.solar_kw[:] = 1.5 * fleet.demand_kw[::-1]
+    fleet.solar_kw[:, HISTORY + 6 :] *= 4.5
+    fleet.solar_kw[-8:] = 0  # so that the others need leases, beyond their shares
+    return dataclasses.replace(
+        fleet, import_price=0 * fleet.import_price + 0.1, export_price=0 * fleet.export_price + 0.1
+    )
+
+
+def study(fleet, folder, faults=None):
+    (folder / "faults.json").write_text(json.dumps(faults or {}))
+    injected = read_faults(folder / "faults.json", fleet, None)
+    Study(fleet, folder / "run", StudyOptions(rounds=4, processes=1), injected).run()
+    return Run(fleet, folder / "run")
+
+
+def peak(run):
+    summary = run.manifest["summary"]
+    assert summary["breaches"] == 0
+    return max(summary["other_peaks"].values())
+
+
+def events(fleet, do, farms, **more):
+    return {"events": [{"round": 2, "do": do, "sites": list(fleet.site_ids[:farms]), "rounds": 3, **more}]}
+
+
+@pytest.mark.parametrize("metered", [False, True])
+def test_a_branch_is_filled_and_held_through_a_rise_while_other_farms_charge_freely(tmp_path, metered):
+    run = study(branched(metered), tmp_path)
+    assert 0.8 < peak(run) < 1
+    others = [
+        row["battery_kw"] for row in run.rows("dispatch") if not run.fleet.site(row["site_id"]).branch_id
+    ]
+    assert max(others) > 25
+
+
+@pytest.mark.parametrize(
+    ("do", "farms", "more"), [("cut_off", 3, {}), ("cut_off", 6, {}), ("spoil", 1, {"how": "understate"})]
+)
+def test_a_branch_is_held_when_its_farms_are_cut_off_or_one_lies(tmp_path, do, farms, more):
+    fleet = branched()
+    run = study(fleet, tmp_path, events(fleet, do, farms, **more))
+    assert peak(run) < 1 and all(row["signalled"] > 0.9 for row in run.rows("signal")[1:])
+
+
+def test_a_cut_on_a_branch_in_mid_round_is_held(tmp_path):
+    fleet = branched()
+    start = first_interval_of(fleet, 1) + 2
+    cut = CapChange(fleet.feeders[0].feeder_id, start, start + 4, 260.0, start, "mill")
+    assert 0.9 < peak(study(dataclasses.replace(fleet, caps=(cut,)), tmp_path)) < 1
+
+
+@pytest.mark.parametrize(("metered", "least"), [(False, 0.7), (True, 0.9)])
+def test_sudden_sun_goes_to_batteries_first_and_the_rest_is_curtailed_to_the_cap(tmp_path, metered, least):
+    run = study(sunny(metered), tmp_path)
+    assert least < peak(run) < 1
+    curtailed = [row for row in run.rows("dispatch") if row["curtailed_kw"] > 5]
+    charging_kw = [row["battery_kw"] for row in curtailed]
+    assert (
+        np.median(charging_kw) > 27 and min(charging_kw) > 20
+    )  # A test of the meters cuts charging briefly.
+
+
+@pytest.mark.parametrize("how", ["silent", "stuck", "half", "high"])
+def test_the_export_cap_is_held_when_one_meter_fails(tmp_path, how):
+    faults = {"events": [{"round": 2, "do": "meter", "how": how, "rounds": 3}]}
+    assert peak(study(sunny(True), tmp_path, faults)) < 1
+
+
+@pytest.mark.parametrize(
+    ("do", "farms", "more"), [("cut_off", 8, {}), ("cut_off", FARMS, {}), ("spoil", 1, {"how": "overstate"})]
+)
+def test_the_export_cap_is_held_when_farms_are_cut_off_or_one_lies(tmp_path, do, farms, more):
+    fleet = sunny()
+    assert peak(study(fleet, tmp_path, events(fleet, do, farms, **more))) < 1
+
+
+def test_verify_finds_the_breach_of_a_branch_and_of_an_export_cap():
+    for fleet, name in (branched(), "branch mill"), (sunny(), "export"):
+        farms_kw, report = dict.fromkeys(fleet.site_ids, np.full(8, 30.0)), CheckReport()
+        judge_breaches(fleet, (), [sum(farms_kw.values())], report, farms_kw)
+        assert name in str(report.examples[Invariant.NO_BREACH])
+
+
+def test_a_fleet_folder_keeps_branches_their_cuts_and_the_export_cap(tmp_path):
+    fleet = branched()
+    feeder = replace(fleet.feeders[0], export_cap_kw=EXPORT_KW)
+    feeder = replace(feeder, sites=(replace(feeder.sites[0], curtails=False), *feeder.sites[1:]))
+    start = first_interval_of(fleet, 1)
+    caps = (CapChange(feeder.feeder_id, start, start + 4, 260.0, start, "mill"),)
+    write_fleet(dataclasses.replace(fleet, feeders=(feeder,), caps=caps), tmp_path)
+    found = read_fleet(tmp_path)
+    assert (found.feeders, found.caps) == ((feeder,), caps)
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "words"),
+    [
+        ("branches.csv", "mill", "yard", r"sites.csv, row 2, column branch_id: 'mill' is not a branch"),
+        ("branches.csv", "500", "400", "the shares on branch mill .* over its cap of 400 kW"),
+        ("branches.csv", "500.0", "much", "branches.csv, row 2, column cap_kw"),
+        ("sites.csv", ",mill,", ",,", r"branch mill .* would have 7 farm\(s\)"),
+    ],
+)
+def test_a_wrong_layout_in_the_files_is_refused(tmp_path, file, old, new, words):
+    write_fleet(branched(), tmp_path)
+    (tmp_path / file).write_text((tmp_path / file).read_text().replace(old, new, 5))
+    with pytest.raises(BadInput, match=words):
+        read_fleet(tmp_path)
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("make", [branched, sunny])
+def test_a_simulation_holds_the_cap_while_its_owner_is_killed_and_is_verified(tmp_path, make):
+    faults = {"events": [{"round": 2, "do": "kill", "replica": "owner", "phase": "live", "at_s": 1800}]}
+    run = simulate(make(), tmp_path, faults, rounds=3, farms_per_process=12)
+    assert 0.7 < peak(run) < 1
+    report = verify_run(run.path, run.fleet, 1)
+    assert (report.examples, +report.gaps) == ({}, {})
