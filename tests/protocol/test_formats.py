@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from msgspec import inspect
 
+from lowmere.core.grid.repeating_tariff import Rate, RepeatingTariff
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
@@ -23,6 +24,7 @@ from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.records import Entry, Evidence, Head
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap, Timings
@@ -58,9 +60,13 @@ KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, 
 KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
 KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
 KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
-KINDS |= by_name(Absences, OpenAdrLink, Turn)
+KINDS |= by_name(Absences, OpenAdrLink, Turn, TariffTerms)
+RATES = "Europe/Dublin", 0.5, 0.25, (Rate("23:00", "08:00", ("sat",), (1,), 0.125, 0.0625),)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
+    Rate: RATES[-1][0],
+    RepeatingTariff: RepeatingTariff(*RATES),
+    TariffTerms: TariffTerms(*RATES, DayAhead("entsoe", "BE", 1.5, 0.75), "EUR"),
     Timings: Timings(4.0, 5.0, 1.0, 2.0, 0.5),
     Peer: Peer("a", "https://a:1", "https://a:2", "https://a:3"),
 }
