@@ -5,7 +5,16 @@ import asyncio
 import pytest
 
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.messages import Hello, Ping, Pong, Rejected, TryAnother, Welcome
+from lowmere.core.protocol.messages import (
+    SUM_FORMAT,
+    Hello,
+    MaskedShare,
+    Ping,
+    Pong,
+    Rejected,
+    TryAnother,
+    Welcome,
+)
 from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
 from lowmere.replica.coordinator.link_messages import LinkMessage, Write
 from lowmere.replica.coordinator.owner import Owner
@@ -15,6 +24,8 @@ from tests.coordinator.test_worker import OWNER_KEY
 from tests.protocol.test_formats import released
 from tests.schedules import workload
 from tests.schedules.loop import JumpingLoop
+
+SHARE = MaskedShare(1, 1, bytes(64), bytes(44), (100, 50), SUM_FORMAT)
 
 
 @pytest.fixture
@@ -135,3 +146,24 @@ def test_a_link_sends_equal_frames_once_keeps_each_sessions_order_and_ends_in_si
     with asyncio.Runner(loop_factory=JumpingLoop) as runner:
         assert runner.run(run()) == pytest.approx(SILENT_BEATS, abs=0.1)
     assert batches[0] == [Write([1, 2], b"a"), Write([3, 1], b"b"), Write([3], b"a")]
+
+
+async def test_a_share_stays_at_its_relay_and_the_owner_hears_only_that_it_came(scene, monkeypatch):
+    told = []
+    monkeypatch.setattr(Owner, "from_relay", lambda _, relay, message: told.append((relay, message)))
+    monkeypatch.setattr(Owner, "received", lambda *arguments: told.append(arguments))
+    scene.farms[1].say(SHARE)
+    await settle()
+    ((relay, held),) = told
+    assert relay.startswith("b/")
+    assert [(site_id, share.masked) for site_id, share, _ in held.shares] == [(FARMS[1], b"")]
+
+
+async def test_a_relay_holds_nothing_for_a_connection_that_the_owner_has_not_admitted(scene, monkeypatch):
+    told = []
+    monkeypatch.setattr(Owner, "from_relay", lambda *arguments: told.append(arguments))
+    monkeypatch.setattr(Owner, "received", lambda *arguments: told.append(arguments))
+    monkeypatch.setattr("lowmere.replica.coordinator.reception.refusal", lambda *_: "not its key")
+    scene.connect("b", impostor := Farm(FARMS[1])).say(SHARE)
+    await settle()
+    assert not told and not impostor.is_open and scene.farms[1].is_in

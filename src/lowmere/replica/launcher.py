@@ -41,7 +41,7 @@ log = logging.getLogger(__name__)
 
 RESTART_S = 0.5
 OUTDATED_S = 10.0  # before a process that is too old for the store tries again
-HEARTBEAT_S = 1.0  # of the signer, to the replica's main process
+HEARTBEAT_S = 1.0  # of the signer or a relay, to the replica's main process
 HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
 
@@ -96,7 +96,9 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve,
             worker = partial(_named, "lowmere-worker", partial(_once_compiled, partial(work, config, index)))
             tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker))
             relaying = partial(_named, "lowmere-relay", partial(relay, config, index))
-            tasks.create_task(_keep_responsive(f"{config.member.name}/relay-{index}", relaying))
+            tasks.create_task(
+                _keep_responsive(f"{config.member.name}/relay-{index}", relaying, compiles=True)
+            )
         tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
         tasks.create_task(_keep_responsive(f"{config.member.name}/signer", partial(sign, config)))
 
@@ -127,7 +129,7 @@ async def _once_compiled(body: Body) -> None:
     await body()
 
 
-async def _keep_responsive(name: str, body: Body) -> None:
+async def _keep_responsive(name: str, body: Body, *, compiles: bool = False) -> None:
     """Keeps a process running, and replaces it if it hangs.
 
     Another worker takes over from a hung one, but nothing can stand in for the signer. Its successor starts
@@ -136,7 +138,9 @@ async def _keep_responsive(name: str, body: Body) -> None:
     ours, theirs = socket.socketpair()
     with ours, theirs:
         ours.setblocking(False)
-        await _keep_running(name, partial(_with_heartbeats, body, theirs), ours)
+        beating: Body = partial(_with_heartbeats, body, theirs)
+        # Compiling comes first, since a process is given longer for its first heartbeat.
+        await _keep_running(name, partial(_once_compiled, beating) if compiles else beating, ours)
 
 
 async def _with_heartbeats(body: Body, heartbeats: socket.socket) -> None:

@@ -12,6 +12,12 @@ from typing import Protocol
 LOOP_TURNS = 6  # of the event loop, in which a task that was woken has run, and has set its next timer
 
 
+async def let_tasks_run() -> None:
+    """Return once the tasks that have been woken are waiting again."""
+    for _ in range(LOOP_TURNS):
+        await asyncio.sleep(0)
+
+
 class CountedConnection(Protocol):
     """One end of a farm's connection."""
 
@@ -43,8 +49,7 @@ class MessageCounts:
 
     async def newly_sent(self) -> dict[str, int]:
         """The count of each connection that is new, or has sent something, since the last call."""
-        for _ in range(LOOP_TURNS):
-            await asyncio.sleep(0)
+        await let_tasks_run()
         before = self._reported
         self._reported = {site_id: (each, each.sent) for site_id, each in self._connections().items()}
         return {site_id: now[1] for site_id, now in self._reported.items() if before.get(site_id) != now}

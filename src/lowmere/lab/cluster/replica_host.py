@@ -4,6 +4,7 @@ python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG
 """
 
 import asyncio
+import contextlib
 import sys
 import time
 from collections import ChainMap
@@ -18,7 +19,7 @@ from lowmere.core.protocol.records import Accepted, Decided, Entry, Sealed, Summ
 from lowmere.core.secagg.live.values import Quantity, SumReading
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
-from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts
+from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts, let_tasks_run
 from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
 from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
@@ -81,9 +82,18 @@ class PacedProcess:
                 self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):
                 await self._counts.catch_up(message.sent, message.wait_s)
+                await self._await_relays(message.wait_s)
                 self.clock.wake_sleepers()
+                await let_tasks_run()
+                await self._await_relays(message.wait_s)
                 sent = await self._counts.newly_sent()
                 self._runner.send(control.Owned(self._owned(), sent, self.clock.next_timer_s()))
+
+    async def _await_relays(self, wait_s: float) -> None:
+        if self.worker:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    await self.worker.relays.until_answered()
 
     def _owners(self) -> list[Owner]:
         """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""
@@ -147,6 +157,7 @@ def _through_proxy(config: ReplicaConfig, index: int) -> RelayConnector | None:
 
 async def relay(config: ReplicaConfig, index: int) -> None:
     """Run one of the replica's relays."""
+    log_late_compiling()
     await Relay(config, index, lambda: FASTEST * time.monotonic()).run()
 
 

@@ -71,11 +71,6 @@ class SimulatedFarm:
         self.link.begin(round, faults)
         self._disk.begin(faults)
 
-    def is_looking_for(self, owner: str | None) -> bool:
-        """Whether it could be connected to the owner at this address, and isn't."""
-        connection = self.link.to_owner
-        return bool(owner) and (not connection or connection.address != owner) and self.link.can_connect
-
     def step(self, now_s: float) -> float:
         """Take one control step. Returns the kW that its battery and curtailment add until the next."""
         self._disk.crash_if_due()  # The round gave it nothing to save.

@@ -8,6 +8,7 @@ import hashlib
 
 from lowmere.core.protocol.codec import Message
 from lowmere.core.protocol.messages import Rejected, SignedReplicaList
+from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
 from lowmere.replica.coordinator.placement import WorkerId
 
 # From a worker.
@@ -49,6 +50,14 @@ class HangUp(Message, frozen=True):
     session: int
 
 
+class ForRelay(Message, frozen=True):
+    """An owner's message about the shares that the relay holds for it."""
+
+    feeder_id: str
+    fence: int
+    message: ToRelay
+
+
 # From a relay.
 
 
@@ -68,6 +77,16 @@ class Forward(Message, frozen=True):
 
     session: int
     data: bytes | Rejected
+
+
+class ForOwner(Message, frozen=True):
+    """What the relay has to say about those shares. By its counts, a simulation knows what is on its way."""
+
+    feeder_id: str
+    fence: int
+    messages: list[FromRelay]
+    sessions: list[int]  # one for each message of a farm that this stands for
+    answered: int  # how many `ForRelay` it stands for
 
 
 class Detach(Message, frozen=True):
@@ -112,7 +131,8 @@ class WrongFormat(Message, frozen=True):
 
 
 Notice = SentAway | Misbehaved | TooManyConnections | WrongFormat
-LinkMessage = Claims | Registered | Write | Admit | HangUp | Attach | Forward | Detach | Lost | Notice
+_FromWorker = Claims | Registered | Write | Admit | HangUp | ForRelay
+LinkMessage = _FromWorker | Attach | Forward | ForOwner | Detach | Lost | Notice
 
 
 def key_digest(site_id: str, fingerprint: bytes) -> bytes:

@@ -17,10 +17,12 @@ from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
 from lowmere.core.protocol.meter_messages import Compare, Excess
+from lowmere.core.protocol.relay.machine import LOCAL
+from lowmere.core.protocol.relay.messages import LiveFromRelay
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.gateway import frame
-from lowmere.replica.coordinator.peer import Peer
+from lowmere.replica.coordinator.peer import Peer, ShareHolder
 from lowmere.replica.coordinator.signal_sender import SignalSender
 from lowmere.runtime.clock import Clock
 
@@ -48,6 +50,8 @@ class LiveSum:
         self._feedback, self._tell_meters = feedback, tell_meters
         self._compared: tuple[Compare, float] | None = None  # the last question, and the sum behind it
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
+        self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
+        self._fence = fence
         self._sleep: asyncio.Task[None] | None = None
         self._wake_s, self._logged_deals = math.inf, 0
 
@@ -102,12 +106,12 @@ class LiveSum:
         self._flush()
         self._tell_meters(None)
 
-    def joined(self, card: SignedMaskKey, ready: Ready | None) -> None:
+    def joined(self, card: SignedMaskKey, ready: Ready | None, relay: str = LOCAL) -> None:
         """A farm has connected."""
         if not ready:
             self.left(card.site_id)
             return
-        self.machine.joined(self._clock.now_s(), card, ready)
+        self.machine.joined(self._clock.now_s(), card, ready, relay)
         self._flush()
 
     def read_excess(self, excess: Excess) -> bool:
@@ -129,6 +133,17 @@ class LiveSum:
             self._take(reading)
         self._flush()
 
+    def from_relay(self, name: str, message: LiveFromRelay) -> None:
+        """Take a relay's message."""
+        if reading := self.machine.from_relay(self._clock.now_s(), name, message):
+            self._take(reading)
+        self._flush()
+
+    def relay_lost(self, name: str) -> None:
+        """A relay is gone, with its farms' stocks."""
+        self.machine.relay_lost(self._clock.now_s(), name)
+        self._flush()
+
     def _take(self, reading: SumReading) -> None:
         assert self.machine.plan
         self.on_reading(reading)
@@ -147,6 +162,9 @@ class LiveSum:
 
     def _flush(self) -> None:
         machine = self.machine
+        for name, question in machine.relay_outbox():
+            if relay := self.relays.get(name):
+                relay.send(self._feeder_id, self._fence, question)
         for site_ids, message in machine.outbox():
             framed = frame(message)
             for site_id in site_ids:

@@ -32,13 +32,15 @@ from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
+from lowmere.core.protocol.relay.machine import LOCAL
+from lowmere.core.protocol.relay.messages import FromRelay, LiveFromRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_guard import LATE_ROUNDS, ClockGuard, ClockReading, is_in_the_future
 from lowmere.replica.coordinator.clock_judge import FarmsVerdict
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.live_sum import LiveSum
-from lowmere.replica.coordinator.peer import Peer
+from lowmere.replica.coordinator.peer import Peer, ShareHolder
 from lowmere.replica.coordinator.roster_sync import RosterSync
 from lowmere.replica.coordinator.signal_sender import Lease, SignalSender
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -115,6 +117,7 @@ class Owner:
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
         self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters)
+        self._relays = self.live_sum.relays
         self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
         self._wakeup = asyncio.Event()
@@ -173,17 +176,25 @@ class Owner:
             for connection in self.connections.values():
                 connection.close()
 
-    def joined(self, connection: Peer, card: SignedMaskKey, ready: Ready | None = None) -> None:
-        """Take in a farm that has been admitted, and bring it up to date."""
+    def joined(
+        self,
+        connection: Peer,
+        card: SignedMaskKey,
+        ready: Ready | None = None,
+        relay: ShareHolder | None = None,
+    ) -> None:
+        """Take in an admitted farm, and bring it up to date. With no `relay`, its shares come here."""
         if not (machine := self.machine):
             return
         if earlier := self.connections.get(card.site_id):
             earlier.reject(Rejected(0, "replaced", "a newer connection has this farm's keys"))
             earlier.close()
         self.connections[card.site_id], self._cards[card.site_id] = connection, card
-        machine.joined(self._now(), card)
+        if relay:
+            self._relays[relay.name] = relay
+        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL)
         self._flush(machine)
-        self.live_sum.joined(card, ready)
+        self.live_sum.joined(card, ready, holder)
 
     def received(self, connection: Peer, message: FromFarm | Rejected) -> None:
         """Take a farm's message, or the rejection that it has earned by sending none that can be read."""
@@ -224,6 +235,23 @@ class Owner:
             self.machine.participants.left(self._now(), connection.site_id)
             self.live_sum.left(connection.site_id)
             self._wakeup.set()
+
+    def from_relay(self, name: str, message: FromRelay) -> None:
+        """Take a relay's message about the shares that it holds."""
+        if not (machine := self.machine):
+            return
+        if isinstance(message, LiveFromRelay):
+            self.live_sum.from_relay(name, message)
+        else:
+            machine.from_relay(self._now(), name, message)
+            self._flush(machine)
+
+    def relay_lost(self, name: str) -> None:
+        """Note that the link to a relay has ended, and so its shares are gone."""
+        if self._relays.pop(name, None) and (machine := self.machine):
+            machine.relay_lost(self._now(), name)
+            self._flush(machine)
+            self.live_sum.relay_lost(name)
 
     def _is_current(self, connection: Peer) -> bool:
         return self.connections.get(connection.site_id) is connection
@@ -517,6 +545,9 @@ class Owner:
             self.feedback.follow(*news)
             self.live_sum.noise_kw = machine.config.noise_kw
             self.live_sum.follow()
+        for name, question in machine.relay_outbox():
+            if relay := self._relays.get(name):
+                relay.send(self.feeder_id, self.fence, question)
         for site_ids, message in machine.outbox():
             if isinstance(message, Open):
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.

@@ -1,8 +1,10 @@
-"""A connected farm or meter, as an owner sees it. A simulation can stand in for it without a socket."""
+"""Farms, meters and relays, as an owner sees them. A simulation can stand in for them without a socket."""
 
-from typing import Protocol
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
 
 from lowmere.core.protocol.messages import Rejected
+from lowmere.core.protocol.relay.messages import ToRelay
 
 
 class Peer(Protocol):
@@ -22,3 +24,10 @@ class Peer(Protocol):
 
     def close(self) -> None:
         """End the connection. The owner is told later, so its connections may be walked meanwhile."""
+
+
+class ShareHolder(NamedTuple):
+    """The relay that holds a farm's shares."""
+
+    name: str  # its replica's, a slash, and a number that is new for each link
+    send: Callable[[str, int, ToRelay], None]  # given the owner's feeder and fence

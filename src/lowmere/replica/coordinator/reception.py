@@ -10,14 +10,14 @@ from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.link_messages import Registered, key_digest
 from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.peer import Peer
+from lowmere.replica.coordinator.peer import Peer, ShareHolder
 from lowmere.replica.coordinator.roster_sync import is_shut_out, key_refusal, refusal
 from lowmere.runtime.pki.authority import offered_key
 from lowmere.store.client import Client
 from lowmere.store.credentials import Register, read_register
 
 
-def answer_hello(owner: Owner, connection: Peer, hello: Hello) -> bool:
+def answer_hello(owner: Owner, connection: Peer, hello: Hello, relay: ShareHolder) -> bool:
     """Welcome a farm and give it to a loaded owner, or tell it why not. Returns whether it was welcomed."""
     machine, register, card = owner.machine, owner.roster_sync.register, hello.card
     assert machine and owner.welcome
@@ -38,7 +38,7 @@ def answer_hello(owner: Owner, connection: Peer, hello: Hello) -> bool:
         return False
     connection.write(frame(owner.welcome))
     owner.roster_sync.greet(connection, hello)
-    owner.joined(connection, card, hello.live_sum)
+    owner.joined(connection, card, hello.live_sum, relay)
     return True
 
 

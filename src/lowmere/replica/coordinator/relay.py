@@ -4,7 +4,7 @@
     meter ─ relay ── the relay's own worker
 
 It has no store, and signs nothing. The owner decides who is admitted. When a feeder's owner changes, its
-farms say `Hello` again on the connections that they have.
+farms say `Hello` again on the connections that they have. Farms' masked shares stay here, to be added up.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from lowmere.core.protocol.messages import (
     Renew,
     TryAnother,
 )
+from lowmere.core.protocol.relay.messages import Held
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator import gateway
@@ -37,12 +38,12 @@ from lowmere.replica.coordinator.gateway import PeerSocket, RateLimitedLog, fram
 from lowmere.replica.coordinator.greeting import OtherFormat, read_greeting, read_message
 from lowmere.replica.coordinator.link import LEAST_BEAT_S, Link, Wire
 from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.coordinator.relay_sums import RelaySums
 
 log = logging.getLogger(__name__)
 
 HELLO_S = 10.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
-MAX_PING_BYTES = 32
 _OWNER_CHANGED, _TRY_ANOTHER, _PONG = frame(OwnerChanged()), frame(TryAnother()), frame(Pong())
 
 
@@ -55,6 +56,7 @@ class _Worker:
     claims: wire.Claims | None = None
     registered: bytes = b""
     clients: dict[int, "_Client"] = field(default_factory=dict)  # by session
+    sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
 
 
 @dataclass(eq=False, slots=True)
@@ -66,6 +68,7 @@ class _Client:
     hello: bytes | None = None  # that waits for an owner
     worker: _Worker | None = None  # with which it has a session
     session: int = 0
+    sums: RelaySums | None = None  # once the owner has admitted it; until then it may be an impostor
 
 
 @dataclass(eq=False)
@@ -207,13 +210,15 @@ class Relay:
 
     def _take(self, farm: _Client, feeder: _Feeder, card: SignedMaskKey, data: bytes | Rejected) -> None:
         """Between sessions a message is dropped, as on a broken connection. The next owner asks again."""
-        message = read_message(data) if not farm.worker or _size(data) <= MAX_PING_BYTES else None
+        message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
         if isinstance(message, Ping) and message.uptime_s is None:
             farm.socket.write(_PONG)
             if message.wall_s is None:
                 return
-        if farm.worker:
+        if farm.sums and isinstance(message, Held):
+            farm.sums.from_farm(farm.session, farm.socket.site_id, message)
+        elif farm.worker:
             farm.worker.link.send(wire.Forward(farm.session, data), _size(data))
         elif isinstance(message, Hello) and isinstance(data, bytes):
             if message.card == card:
@@ -249,7 +254,9 @@ class Relay:
 
     def _detach(self, client: _Client) -> None:
         if worker := client.worker:
-            client.worker = None
+            if client.sums:  # The owner must hear of a farm's last message before it hears that it has left.
+                client.sums.flush()
+            client.worker = client.sums = None
             del worker.clients[client.session]
             worker.link.send(wire.Detach(client.session))
 
@@ -309,6 +316,10 @@ class Relay:
                         client.socket.write(message.framed)
             case wire.Admit() if client := worker.clients.get(message.session):
                 client.socket.admit()
+                if (feeder := client.feeder) and feeder.owner:
+                    client.sums = worker.sums[feeder.feeder_id, feeder.owner[1]]
+            case wire.ForRelay() if sums := worker.sums.get((message.feeder_id, message.fence)):
+                sums.from_owner(message.message)
             case wire.HangUp() if client := worker.clients.get(message.session):
                 self._hang_up(client)
             case wire.Registered():
@@ -324,6 +335,9 @@ class Relay:
             return
         place, is_first = (claims.worker.replica, claims.worker.index), not worker.claims
         worker.claims, worker.link.beat_s = claims, claims.beat_s
+        worker.sums = {
+            claim: worker.sums.get(claim) or RelaySums(worker.link, *claim) for claim in claims.fences.items()
+        }
         worker.link.is_local = claims.worker.replica == self._place[0]
         if place == self._place:  # Another's word would outlast its revocation.
             self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import ssl
 import time
@@ -11,10 +12,13 @@ from functools import lru_cache, partial
 
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.messages import Rejected
+from lowmere.core.protocol.relay.messages import ToRelay
 from lowmere.replica.coordinator import link_messages as wire
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.gateway import WORKERS_PATH, RateLimitedLog
 from lowmere.replica.coordinator.link import MAX_BATCH_BYTES, Link, Wire
+from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator.peer import ShareHolder
 from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.replica.coordinator.relayed_session import RelayedSession
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
@@ -51,9 +55,11 @@ def relay_connector(config: ReplicaConfig, index: int, kept: ReplicaListCache) -
 @dataclass(eq=False)
 class _LinkedRelay:
     replica: str
+    name: str  # as in `ShareHolder`
     link: Link
     sessions: dict[int, RelayedSession] = field(default_factory=dict)
     lost: frozenset[WorkerId] = frozenset()
+    unanswered: int = 0  # of our `ForRelay`
 
 
 class RelayLinks:
@@ -65,13 +71,15 @@ class RelayLinks:
         connect: RelayConnector,
         begin: Callable[[RelayedSession, bytes | Rejected | None], Awaitable[None]],
         on_notice: Callable[[wire.Notice | wire.Lost], None],
+        owner_of: Callable[[str], Owner | None],
     ) -> None:
         """`begin` is given each new session with a farm's first message, or None for a meter."""
         self.bad_peers = RateLimitedLog()
         self._claims, self._registered = claims, wire.Registered(b"")
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
-        self._has_news = asyncio.Event()
+        self._owner_of, self._numbers = owner_of, itertools.count()
+        self._has_news, self._has_answer = asyncio.Event(), asyncio.Event()
         self._relays: list[_LinkedRelay] = []
         self._beginning: set[asyncio.Task[None]] = set()
 
@@ -101,6 +109,12 @@ class RelayLinks:
         """For each linked relay: its replica, and the workers that it has lost."""
         return [(relay.replica, relay.lost) for relay in self._relays]
 
+    async def until_answered(self) -> None:
+        """Return once no owner's question is on its way to a relay, or back. A simulation waits for that."""
+        while any(relay.unanswered for relay in self._relays):
+            self._has_answer.clear()
+            await self._has_answer.wait()
+
     async def run(self) -> None:
         """Keep the links, until cancelled."""
         dialling: dict[tuple[str, str], asyncio.Task[None]] = {}
@@ -124,7 +138,11 @@ class RelayLinks:
             with contextlib.suppress(OSError):
                 async with asyncio.timeout(CONNECT_S) as deadline, self._connect(address) as stream:
                     deadline.reschedule(None)
-                    await self._serve(_LinkedRelay(replica, Link(stream, self._claims.beat_s)))
+                    await self._serve(
+                        _LinkedRelay(
+                            replica, f"{replica}/{next(self._numbers)}", Link(stream, self._claims.beat_s)
+                        )
+                    )
                     log.info("lost the link to the relay at %s", address)
             if loop.time() > dialled_s + LONGEST_RETRY_S:
                 retry_s = FIRST_RETRY_S
@@ -144,13 +162,21 @@ class RelayLinks:
             self._relays.remove(relay)
             for session in relay.sessions.values():
                 session.end()
+            for owner in filter(None, map(self._owner_of, self._claims.fences)):
+                owner.relay_lost(relay.name)
+            self._has_answer.set()
 
     def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
         match message:
             case wire.Forward() if session := relay.sessions.get(message.session):
                 session.deliver(message.data)
+            case wire.ForOwner():
+                self._take_sums(relay, message)
             case wire.Attach() if not self._is_outdated(message):
-                relay.sessions[message.session] = begun = RelayedSession(relay.link, message, self.bad_peers)
+                holder = ShareHolder(relay.name, partial(self._ask, relay))
+                relay.sessions[message.session] = begun = RelayedSession(
+                    relay.link, message, self.bad_peers, holder
+                )
                 self._beginning.add(task := asyncio.create_task(self._begin_safely(begun, message.first)))
                 task.add_done_callback(self._beginning.discard)
             case wire.Detach() if session := relay.sessions.pop(message.session, None):
@@ -161,7 +187,25 @@ class RelayLinks:
             case wire.SentAway() | wire.Misbehaved() | wire.TooManyConnections() | wire.WrongFormat():
                 self._on_notice(message)
 
-    def _is_outdated(self, session: RelayedSession | wire.Attach) -> bool:
+    def _ask(self, relay: _LinkedRelay, feeder_id: str, fence: int, message: ToRelay) -> None:
+        if self._claims.fences.get(feeder_id) == fence:
+            relay.unanswered += 1
+            relay.link.send(wire.ForRelay(feeder_id, fence, message))
+
+    def _take_sums(self, relay: _LinkedRelay, batch: wire.ForOwner) -> None:
+        relay.unanswered -= batch.answered
+        self._has_answer.set()
+        for session in filter(None, map(relay.sessions.get, batch.sessions)):
+            session.count_held()
+        if self._is_outdated(batch) or not (owner := self._owner_of(batch.feeder_id)):
+            return
+        for message in batch.messages:
+            try:
+                owner.from_relay(relay.name, message)
+            except Exception:  # The link carries other feeders too.
+                log.exception("passing over a message from relay %s", relay.name, extra=owner.fields)
+
+    def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner) -> bool:
         return bool(session.fence) and self._claims.fences.get(session.feeder_id) != session.fence
 
     async def _begin_safely(self, session: RelayedSession, first: bytes | Rejected | None) -> None:

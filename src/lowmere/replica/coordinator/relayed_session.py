@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import logging
-from collections import deque
 from collections.abc import Callable
 from typing import Protocol, cast
 
@@ -15,7 +14,7 @@ from lowmere.replica.coordinator.gateway import RateLimitedLog, frame
 from lowmere.replica.coordinator.greeting import read_message
 from lowmere.replica.coordinator.link import ITEM_BYTES, Link
 from lowmere.replica.coordinator.link_messages import Admit, Attach, HangUp
-from lowmere.replica.coordinator.peer import Peer
+from lowmere.replica.coordinator.peer import Peer, ShareHolder
 
 log = logging.getLogger(__name__)
 
@@ -39,13 +38,13 @@ class RelayedSession:
     sent = received = 0
     on_received: Callable[[], object] = bool  # also called at the session's end
 
-    def __init__(self, link: Link, attach: Attach, bad_peers: RateLimitedLog) -> None:
+    def __init__(self, link: Link, attach: Attach, bad_peers: RateLimitedLog, relay: ShareHolder) -> None:
         self.site_id, self.feeder_id, self.fence = attach.name, attach.feeder_id, attach.fence
         self.fingerprint = hashlib.sha256(attach.key).digest()
-        self.has_ended = False
+        self.relay, self.has_ended = relay, False
         self._link, self._number, self._key_der, self._bad_peers = link, attach.session, attach.key, bad_peers
         self._listener: Listener | None = None
-        self._unread: deque[bytes | Rejected] = deque()
+        self._unread: list[bytes | Rejected] = []
         self._unread_bytes = 0
         self._arrival: asyncio.Future[None] | None = None
 
@@ -81,7 +80,7 @@ class RelayedSession:
         """Give `listener` all of a farm's messages, beginning with those that are queued."""
         self._listener = listener
         while self._unread:
-            self._pass_on(listener, self._unread.popleft())
+            self._pass_on(listener, self._unread.pop(0))
         if self.has_ended:
             self.end()
 
@@ -93,7 +92,7 @@ class RelayedSession:
         if not self._unread:
             return None
         self._unread_bytes -= _size(self._unread[0])
-        return self._unread.popleft()
+        return self._unread.pop(0)
 
     def deliver(self, data: bytes | Rejected) -> None:
         """Take a message from the relay."""
@@ -107,6 +106,11 @@ class RelayedSession:
         self._wake()
         if self._unread_bytes > MAX_UNREAD_BYTES:
             self.close()
+
+    def count_held(self) -> None:
+        """Note a message that stayed at the relay."""
+        self.received += 1
+        self.on_received()
 
     def end(self) -> None:
         """End the session, and leave the peer's connection to the relay."""

@@ -94,7 +94,9 @@ class Worker:
         self._hastened_turn = -DEAD_AFTER_BEATS
         self._registered = RegisteredKeys()
         connect = connect or relay_connector(config, index, self._kept)
-        self.relays = RelayLinks(self._claims(), connect, self._begin_session, self._take_notice)
+        self.relays = RelayLinks(
+            self._claims(), connect, self._begin_session, self._take_notice, self._owner_of
+        )
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -319,7 +321,7 @@ class Worker:
             return False
         if not refusal(owner.roster_sync.register, session):
             self._resignations.arrived(owner, session.site_id)
-        if is_welcome := answer_hello(owner, session, hello):
+        if is_welcome := answer_hello(owner, session, hello, session.relay):
             session.admit()
             session.listen(owner)
         return is_welcome
