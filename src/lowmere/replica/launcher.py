@@ -5,6 +5,7 @@ The last four are processes of their own, and are started again if they die.
 
 import asyncio
 import contextlib
+import gc
 import logging
 import multiprocessing
 import os
@@ -44,6 +45,9 @@ OUTDATED_S = 10.0  # before a process that is too old for the store tries again
 HEARTBEAT_S = 1.0  # of the signer or a relay, to the replica's main process
 HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
+# A full collection walks every connection and stops the event loop, so collections are made rare. Few objects
+# here are in cycles. See journal/relays-that-add.md.
+COLLECTOR_THRESHOLDS = 20_000, 10, 10
 
 # The bodies of a worker's or a relay's process, and of the API's or the signer's. They must be picklable.
 Work = Callable[[ReplicaConfig, int], Coroutine[None, None, None]]
@@ -126,6 +130,9 @@ async def _once_compiled(body: Body) -> None:
     survive_a_bad_cache()
     warm_up_live_sum()
     warm_up_ledger()
+    gc.collect()
+    gc.freeze()  # No later collection need walk the modules and the compiler.
+    gc.set_threshold(*COLLECTOR_THRESHOLDS)
     await body()
 
 
