@@ -45,7 +45,7 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     listen_client_port: int | None = None
     listen_supervisor_port: int | None = None
     threads: int = 1  # that run etcd's code at once. Idle ones spin whenever a heartbeat wakes them.
-    heartbeat_ms: int = 50
+    heartbeat_ms: int = 100
     election_ms: int = 500
     compaction_s: int = 30  # how long superseded values are kept
     snapshot_entries: int = 5000  # etcd holds this many log entries in memory, and 5,000 more

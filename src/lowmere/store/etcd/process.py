@@ -17,7 +17,9 @@ from lowmere.store.etcd.disk import MemberDisk
 
 OLDEST_PATCH = 28  # of 3.5; scripts/install-etcd has the same rule
 MAX_LOG_BYTES = 16 * 2**20
-_PR_SET_PDEATHSIG = 1
+# Go's monitor thread naps for 20 µs, many times, whenever etcd has run. With this slack the naps merge.
+TIMER_SLACK_NS = 1_000_000
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
 
 
 def find_etcd(configured: str | None = None) -> str:
@@ -62,7 +64,8 @@ class Etcd:
         self.log_path = disk.root / "etcd.log"
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
-        def die_with_parent() -> None:
+        def prepare_child() -> None:
+            prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
             prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             if os.getppid() != parent:
                 os._exit(1)
@@ -75,7 +78,7 @@ class Etcd:
                 stderr=log,
                 env={key: value for key, value in os.environ.items() if not _steers_etcd(key)}
                 | {"GOMAXPROCS": str(config.threads)},
-                preexec_fn=die_with_parent,
+                preexec_fn=prepare_child,
             )
         self.pid = self._process.pid
 
@@ -141,6 +144,8 @@ def _flags(
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": f"{config.compaction_s}s",
+        # A write is safe once it is in the log, from which etcd redoes whatever its database lacks.
+        "backend-batch-interval": "10s",
         "snapshot-count": config.snapshot_entries,
         "max-txn-ops": MAX_OPERATIONS,
         "max-request-bytes": MAX_REQUEST_BYTES,
