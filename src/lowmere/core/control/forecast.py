@@ -54,7 +54,8 @@ def of_coming_kind(demand_kw):  # type: ignore[no-untyped-def]
     """
     level = np.empty((WEEK_DAYS, DAY))
     for day in range(WEEK_DAYS):
-        level[day] = _smoothed(demand_kw[day], KIND_SPAN)
+        for column, kw in enumerate(_smoothed(demand_kw[day], KIND_SPAN)):
+            level[day, column] = kw
     level /= KIND_GAP * demand_kw.mean() + 1e-9
     kind_kw, total = np.zeros((WEEK_DAYS, DAY)), np.zeros((WEEK_DAYS, DAY))
     for day in range(WEEK_DAYS):

@@ -270,5 +270,6 @@ def planned_power_kw(values, net_kw, inputs, battery, stored_kwh):  # type: igno
     """The battery's kW, scenario x interval, under a plan that has values for all DAY steps."""
     power_kw = np.empty_like(net_kw)
     for scenario in range(len(net_kw)):
-        power_kw[scenario] = follow(values, net_kw[scenario], inputs, battery, stored_kwh)[0]
+        for step, kw in enumerate(follow(values, net_kw[scenario], inputs, battery, stored_kwh)[0]):
+            power_kw[scenario, step] = kw
     return power_kw

@@ -7,6 +7,7 @@ from lowmere.core.grid.site import DAY
 
 Floats = NDArray[np.float64]
 Bools = NDArray[np.bool_]
+_TWO_DAYS = np.tile(np.arange(DAY), 2)
 
 
 def pack(values: ArrayLike) -> bytes:
@@ -21,4 +22,4 @@ def unpack(data: bytes) -> Floats:
 
 def slots_from(now: int) -> NDArray[np.int64]:
     """The slot of each of the day's intervals from `now`."""
-    return (now + np.arange(DAY)) % DAY
+    return _TWO_DAYS[now % DAY : now % DAY + DAY].copy()

@@ -66,7 +66,10 @@ class MeterHistory:
 
     def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
-        self.record(interval, np.array([demand_kw]), np.array([solar_kw]))
+        if not (abs(demand_kw) <= MAX_READING_KW and abs(solar_kw) <= MAX_READING_KW):
+            demand_kw = solar_kw = np.nan
+        place = interval % KEPT
+        self._intervals[place], self._kw[0, place], self._kw[1, place] = interval, demand_kw, solar_kw
 
     def most_solar_kw(self, now: int) -> float:
         """The most sun at this time of day in the week before interval `now`."""
@@ -220,7 +223,9 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
         baseline[column], metered = _fill_column(demand, solar, sound, column, working, highest_kw)
         known += metered
     shape, peak_kw = (WEEK_DAYS, DAY), peak_kw if peak_kw < np.inf else 0.0
-    spikes = np.where(as_read > demand, as_read - demand, 0.0).reshape(shape)
+    for index in range(WEEK):
+        as_read[index] = as_read[index] - demand[index] if as_read[index] > demand[index] else 0.0
+    spikes = as_read.reshape(shape)
     return demand.reshape(shape), solar.reshape(shape), baseline, known, spikes, sound.reshape(shape), peak_kw
 
 

@@ -92,21 +92,36 @@ def envelope_for(
     """
     if limits is None:
         return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), np.zeros(DAY))
+    left, closed_kw, discharge, headroom = _for_every_farm(allowance, limits, now, demand_rise)
+    expected_kw = week.baseline_kw if load_kw is None else np.append(load_kw, week.baseline_kw[1:])
+    limit_kw = np.maximum(np.minimum(expected_kw, week.demand_kw.mean(0)), 0) + left * site.battery.kwh
+    limit_kw, discharge = (
+        np.minimum(np.where(left > 0, limit_kw, closed_kw), site.import_kw),
+        discharge.copy(),
+    )
+    if demand_rise is not None:
+        return OperatingEnvelope(limit_kw, limit_kw, discharge)
+    even_kw = headroom * bounded_claim_kwh(site, claim_kwh)
+    planned_kw = np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
+    own_kw = np.maximum(week.baseline_kw + OWN_SHARES * even_kw, 0)
+    return OperatingEnvelope(limit_kw, planned_kw, discharge, own_kw)
+
+
+@lru_cache(maxsize=16)
+def _for_every_farm(
+    allowance: bytes, limits: SafetyLimits, now: int, demand_rise: float | None
+) -> tuple[Floats, Floats, Floats, Floats]:
+    """By interval: the allowance that is left, the limit where none is, the discharge and the headroom."""
     slots, age = slots_from(now), now - limits.issued + np.arange(DAY)
     allowed = np.minimum(unpack(allowance), unpack(limits.fallback_allowance))[slots]
     growth = (demand_rise or 0.0) + FALLBACK_GROWTH * age / DAY
     left = np.where(age < limits.fallback_life, allowed - growth * unpack(limits.fallback_slope)[slots], 0.0)
-    expected_kw = week.baseline_kw if load_kw is None else np.append(load_kw, week.baseline_kw[1:])
-    limit_kw = np.maximum(np.minimum(expected_kw, week.demand_kw.mean(0)), 0) + left * site.battery.kwh
     # Storing its surplus was checked for the caps that were known, so it needs a farm that would hear of one.
-    limit_kw = np.where(left > 0, limit_kw, np.where((allowed >= 0) & (demand_rise is None), 0.0, -np.inf))
-    limit_kw, discharge = np.minimum(limit_kw, site.import_kw), unpack(limits.required_discharge)[slots]
+    closed_kw = np.where((allowed >= 0) & (demand_rise is None), 0.0, -np.inf)
+    discharge = unpack(limits.required_discharge)[slots]
     if demand_rise is not None:  # Once the limits' forecast is old, only the share says when to discharge.
-        return OperatingEnvelope(limit_kw, limit_kw, np.where(age < DISCHARGE_LIFE, discharge, 0.0))
-    even_kw = np.maximum(unpack(limits.headroom)[slots], 0) * bounded_claim_kwh(site, claim_kwh)
-    planned_kw = np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
-    own_kw = np.maximum(week.baseline_kw + OWN_SHARES * even_kw, 0)
-    return OperatingEnvelope(limit_kw, planned_kw, discharge, own_kw)
+        discharge = np.where(age < DISCHARGE_LIFE, discharge, 0.0)
+    return left, closed_kw, discharge, np.maximum(unpack(limits.headroom)[slots], 0)
 
 
 def award_kw(site: Site, limits: SafetyLimits, bids: Bids | None, now: int, load_kw: float) -> float | None:

@@ -7,6 +7,7 @@ secret they know. The second link lets a farm make its mask key itself, with the
 """
 
 import hashlib
+from functools import lru_cache
 from typing import Annotated, Self
 
 import msgspec
@@ -99,6 +100,7 @@ def _sign(private_key: bytes, purpose: str, *fields: str | bytes) -> bytes:
     return Ed25519PrivateKey.from_private_bytes(private_key).sign(_statement(purpose, *fields))
 
 
+@lru_cache(maxsize=2048)  # Farms that share a process, as in a study, verify the same cards.
 def _verifies(key: bytes, signature: bytes, purpose: str, *fields: str | bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, _statement(purpose, *fields))
