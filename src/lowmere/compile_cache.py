@@ -19,15 +19,15 @@ log = logging.getLogger(__name__)
 COMPILED_LATE = "is missing from the warm-up, so it is compiled in mid-run"
 
 
-def has_cache_folder() -> bool:
-    """Whether this user can write one of the folders that numba tries, in its order."""
+def cache_folder() -> Path | None:
+    """The first folder that this user can write, of those that numba tries."""
     user_cache = os.environ.get("XDG_CACHE_HOME", os.path.expanduser("~/.cache"))  # noqa: PTH111 (no home)
     folders = (
         os.environ.get("NUMBA_CACHE_DIR"),
         Path(__file__).with_name("__pycache__"),
         Path(user_cache, "numba"),
     )
-    return any(_is_writable(Path(folder)) for folder in folders if folder)
+    return next(filter(_is_writable, (Path(folder) for folder in folders if folder)), None)
 
 
 def make_cache_optional() -> None:
@@ -35,7 +35,7 @@ def make_cache_optional() -> None:
 
     Call it before any compiled function is defined. It loads numba, which is slow, only if it must.
     """
-    if has_cache_folder():
+    if cache_folder():
         return
     from numba.core.dispatcher import Dispatcher
 
@@ -55,12 +55,13 @@ def survive_a_bad_cache(is_trusted: bool = True) -> None:
     `is_trusted`, the cache is overwritten without being read.
     """
     from numba.core.caching import Cache
+    from numba.core.runtime import rtsys
 
     key_cache_by_contents()
-    load, save = Cache.load_overload, Cache.save_overload
+    load, save = Cache._load_overload, Cache.save_overload
 
     def load_or_miss(self: Any, signature: Any, context: Any) -> Any:
-        context.refresh()
+        rtsys.initialize(context)  # and not the whole compiler, which only a miss needs
         try:
             return load(self, signature, context) if is_trusted else None
         except Exception:

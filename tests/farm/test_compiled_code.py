@@ -18,7 +18,7 @@ class FarmApp:
     async def run(self): print(double(21), "loaded" if double.stats.cache_hits else "compiled")
 
 for name, contents in {
-    "lowmere.core.protocol.farm.local": {"warm_up": lambda: double(1)},
+    "lowmere.core.protocol.farm.local": {"warm_up": lambda: print(double(1), file=open("warm-ups", "a"))},
     "lowmere.farm.app": {"FarmApp": FarmApp},
     "lowmere.farm.config": {
         "driver_of": print,
@@ -41,7 +41,7 @@ def start(tmp_path):
 
     def run(before: str = "") -> str:
         command = ["sh", "-c", f'{before} exec "$0" -BPm lowmere.farm farm.toml', sys.executable]
-        done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        done = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
         assert done.returncode == 0, done.stderr
         return done.stdout.strip()
 
@@ -55,6 +55,11 @@ def test_a_damaged_cache_is_mended(start, tmp_path, files, contents):
     [path] = (tmp_path / "cache").rglob(files)
     path.write_bytes(contents)
     assert start() == "42 loaded"
+
+
+def test_a_second_start_runs_no_warm_up(start, tmp_path):
+    assert [start(), start()] == ["42 loaded"] * 2
+    assert (tmp_path / "warm-ups").read_text() == "2\n"
 
 
 def test_it_runs_with_a_cold_cache_on_a_full_disk(start):

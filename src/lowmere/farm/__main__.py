@@ -1,50 +1,24 @@
 """The program that `lowmere farm run` becomes, with the folder claimed. It loads only what it needs."""
 
-import asyncio
 import contextlib
 import signal
-import subprocess
 import sys
 from functools import partial
 from pathlib import Path
 
-import uvloop
-
-from lowmere.compile_cache import has_cache_folder, survive_a_bad_cache
 from lowmere.errors import UserError
-from lowmere.runtime.logs import log_to_stderr
-
-_WARM_UP = """
-from lowmere.compile_cache import survive_a_bad_cache
-from lowmere.core.protocol.farm.local import warm_up
-survive_a_bad_cache({})
-warm_up()
-"""
-
-
-def _fill_planner_cache() -> None:
-    """In a process of its own, since the compiler never gives its memory back.
-
-    If this fails, the controller compiles for itself, in the middle of its first round.
-    With no cache to hand the code over, it is compiled in this process, before the first round.
-    """
-    if has_cache_folder():
-        for is_trusted in True, False:  # Damaged code may load, and then crash the process.
-            if not subprocess.run(
-                [sys.executable, "-Pc", _WARM_UP.format(is_trusted)], check=False
-            ).returncode:
-                break
-    else:
-        from lowmere.core.protocol.farm.local import warm_up
-
-        warm_up()
+from lowmere.farm.compiling import fill_cache
 
 
 async def _run(path: Path) -> None:
     # Imported only now, so that we were small while the compiler ran.
+    import asyncio
+
+    from lowmere.compile_cache import survive_a_bad_cache
     from lowmere.farm.app import FarmApp
     from lowmere.farm.config import driver_of, read_farm_config
     from lowmere.runtime.clock import WallClock
+    from lowmere.runtime.logs import log_to_stderr
 
     survive_a_bad_cache()
     config, clock = read_farm_config(path), WallClock()
@@ -63,7 +37,9 @@ if __name__ == "__main__":
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: sys.exit(0))  # which takes the compiler with us
     try:
-        _fill_planner_cache()
+        fill_cache()
+        import uvloop
+
         uvloop.run(_run(Path(sys.argv[1])))
     except UserError as error:
         print(f"lowmere: {error}", file=sys.stderr)

@@ -1,0 +1,92 @@
+"""Fills numba's cache before the controller starts, in little memory. Importing this loads no numba.
+
+The compiler never gives memory back. So it runs in a series of short processes, each of which finds the work
+of those before it in the cache. See journal/a-farms-start.md.
+"""
+
+import contextlib
+import mmap
+import os
+import subprocess
+import sys
+import zlib
+from importlib.util import find_spec
+from pathlib import Path
+
+from lowmere.compile_cache import cache_folder, survive_a_bad_cache
+
+MOST_PRIVATE_BYTES = 95 * 10**6  # beyond which a process makes way for the next. It starts with about 60 MB.
+_MORE_TO_DO = 75  # an exit code
+
+
+def fill_cache() -> None:
+    """Compile whatever the cache lacks. If that fails, the controller compiles in its first round."""
+    if not (folder := cache_folder()):  # Nothing could hand the code over.
+        _warm_up()
+        return
+    proved = folder / "farm-warmed-up"
+    with contextlib.suppress(OSError):
+        if proved.read_bytes() == _checksum(folder):
+            return
+    # Damaged code may load, and then crash the process. All of it is then compiled again.
+    if _compile_in_stages() or not _stage("afresh").returncode:
+        with contextlib.suppress(OSError):
+            proved.write_bytes(_checksum(folder))
+
+
+def _compile_in_stages() -> bool:
+    done: set[bytes] = set()
+    while (stage := _stage("part")).returncode == _MORE_TO_DO and stage.stdout not in done:
+        done.add(stage.stdout)  # On a full disk, each stage would do the same again.
+    return not stage.returncode
+
+
+def _stage(how: str) -> subprocess.CompletedProcess[bytes]:
+    return subprocess.run([sys.executable, "-Pm", __name__, how], stdout=subprocess.PIPE, check=False)
+
+
+def _checksum(folder: Path) -> bytes:
+    """Of the cached code and of all that it was made from. While that stays, a warm-up need not be tried."""
+    package, numba = Path(__file__).parents[1], find_spec("numba")
+    assert numba and numba.origin
+    files = {*package.rglob("*.py"), *package.rglob("*.nb[ic]"), *folder.rglob("*.nb[ic]")}
+    checksum = zlib.crc32(f"{sys.version} {package} {Path(numba.origin).stat().st_mtime}".encode())
+    for path in sorted(files):
+        checksum = zlib.crc32(path.read_bytes(), checksum)
+    return checksum.to_bytes(4)
+
+
+def _warm_up() -> None:
+    from lowmere.core.protocol.farm.local import warm_up
+
+    warm_up()
+
+
+def _end_once_grown() -> None:
+    """Have this process end between two functions once it is too large, and print which it has compiled."""
+    from numba.core import event
+
+    compiled: list[str] = []
+
+    class Progress(event.Listener):  # type: ignore[misc]
+        def on_start(self, started: event.Event) -> None:
+            _, resident, shared, *_ = map(int, Path("/proc/self/statm").read_text().split())
+            if compiled and _name(started) and (resident - shared) * mmap.PAGESIZE > MOST_PRIVATE_BYTES:
+                print(compiled, flush=True)
+                os._exit(_MORE_TO_DO)
+
+        def on_end(self, ended: event.Event) -> None:
+            compiled.extend(filter(None, [_name(ended)]))
+
+    def _name(each: event.Event) -> str:
+        function = each.data["dispatcher"].py_func
+        return f"{function.__name__}{each.data['args']}" if function.__module__.startswith("lowmere.") else ""
+
+    event.register("numba:compile", Progress())
+
+
+if __name__ == "__main__":
+    survive_a_bad_cache(is_trusted=sys.argv[1:] == ["part"])
+    if sys.argv[1:] == ["part"]:
+        _end_once_grown()
+    _warm_up()
