@@ -15,7 +15,7 @@ from lowmere.client.addresses import MAX_LEARNT, Addresses
 from lowmere.client.renewal import install_renewal
 from lowmere.client.session import Session
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.messages import Ping, Pong, Signal, TryAnother, Welcome
+from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, Signal, TryAnother, Welcome
 from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key, new_key
 from lowmere.runtime.pki.tls import TlsFiles
 from tests.schedules.loop import JumpingLoop
@@ -178,6 +178,22 @@ def test_a_replica_that_pauses_just_after_our_handshake_is_soon_left():
     made = dials(lambda address: next(wires, None), 4)
     assert made[0][0] == made[1][0] != made[2][0]
     assert other.sent_s[0] < 2.1 * PATIENCE_S
+
+
+def test_farms_spread_out_again_after_two_relays_were_down():
+    def dial(address):
+        if address != "a" and now_s() < 3000:
+            raise ConnectionRefusedError
+        return contextlib.nullcontext(Signalling(0, answers=True))
+
+    assert run_farm(dial, 2999, is_owed=False) == "a"
+    assert any(run_farm(dial, 4300, is_owed=False) in ("b", "c") for _ in range(20))
+
+
+def test_a_farm_greets_the_next_owner_on_the_same_connection():
+    wires = [wire := Scripted(Welcome(1, 5.0), OwnerChanged(), Welcome(2, 5.0))]
+    assert run_farm(lambda address: contextlib.nullcontext(wires.pop()), 30, is_owed=False)
+    assert len(wire.sent_s) == 2
 
 
 def test_in_a_round_a_silent_replica_is_left_within_three_seconds():

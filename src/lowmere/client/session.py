@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import random
 import time
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 
 RENEWAL_S = 30.0
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
+RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
 
 class MessageHandler(Protocol):
@@ -60,7 +62,8 @@ class Session:
         self._dial, self._handler, self._first_patience_s = dial, handler, patience_s
         self._dials, self._limits = Dials(dial, self._note_trouble), SilenceLimits(patience_s)
         self._random = random.Random()  # Not the module's, which forked farms would share.
-        self._next: list[str] = []  # addresses to try, best first
+        self._salt = self._random.randbytes(8)
+        self._next = [self._usual_address()]  # addresses to try, best first
         self._failures = 0  # since it was last welcomed
         self._report: messages.HealthReport | None = None
         self._report_is_due = asyncio.Event()
@@ -147,6 +150,12 @@ class Session:
                 if (address := queue.pop(0)) != but and self._dials.start(address, self._limits.patience_s):
                     return
 
+    def _usual_address(self) -> str:
+        """A random choice that lasts. Without one, farms would gather on the relay that has failed least."""
+        return max(
+            self.addresses.all(), key=lambda address: hashlib.sha256(self._salt + address.encode()).digest()
+        )
+
     def _note_trouble(self, address: str, error: Exception) -> None:
         self.trouble = f"{address}: {str(error) or 'no answer'}"
 
@@ -156,12 +165,14 @@ class Session:
             self._deadline, self._connection, self._has_hung_up = deadline, connection, False
             watch = asyncio.create_task(self._watch(address, connection, deadline))
             reporting = asyncio.create_task(self._keep_reporting(connection))
+            returning = asyncio.create_task(self._return_to_usual(address, deadline))
             try:
                 await self._greet(connection, deadline)
                 await self._listen(address, connection, deadline)
             finally:
                 watch.cancel()
                 reporting.cancel()
+                returning.cancel()
 
     async def _greet(self, connection: Connection, deadline: asyncio.Timeout) -> None:
         self.owner = None
@@ -215,6 +226,20 @@ class Session:
                 self._report_is_due.clear()
                 if self._report and self.owner:
                     await connection.send(self._report)
+
+    async def _return_to_usual(self, address: str, deadline: asyncio.Timeout) -> None:
+        """End this connection, between rounds, once one to the usual relay is open."""
+        while True:
+            await asyncio.sleep(self._random.uniform(*RETURN_AFTER_S))
+            if (usual := self._usual_address()) == address or self._handler.is_owed_a_message():
+                continue
+            self._dials.start(usual, self._limits.patience_s)
+            await self._dials.wait(self._limits.patience_s)
+            if self._dials.has_answer and not deadline.expired():
+                self._has_hung_up = True
+                deadline.reschedule(0)
+                return
+            self._dials.close()
 
     async def _watch(self, address: str, connection: Connection, deadline: asyncio.Timeout) -> None:
         """Ping when the connection is silent, and end it if it stays so."""

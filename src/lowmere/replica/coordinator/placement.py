@@ -8,6 +8,7 @@ from msgspec import Struct
 
 # A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
+SPREAD_S_PER_FARM = 0.0003  # so that 100,000 farms send their shares over 30 s, and not all at once
 
 
 class WorkerId(Struct, frozen=True, order=True):
@@ -106,6 +107,12 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
     for feeder, worker in placed.items():
         load[worker] += sizes[feeder]
     return load
+
+
+def deadline_delay_s(sizes: Mapping[str, int], feeder_id: str, upload_window_s: float) -> float:
+    """How much later than the first feeder's this one's uploads are due: at most half a window."""
+    farms_ahead = sum(farms for other, farms in sizes.items() if other < feeder_id)
+    return farms_ahead * min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
 
 
 def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:

@@ -161,7 +161,7 @@ class Worker:
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
             for owner in self.owners():
-                owner.announce(_welcome(owner, view))
+                _inform(owner, view)
             verdicts = {owner.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._resignations.review(view, self.owners())
@@ -227,7 +227,7 @@ class Worker:
         )
         running = self._resignations.run_owner(owner, view.settings)
         self._ownerships[feeder_id] = owner, tasks.create_task(running)
-        owner.announce(_welcome(owner, view))
+        _inform(owner, view)
 
     def _is_clock_disputed(self) -> bool:
         return self._clock_judge.is_disputed(read_clocks(self._clock))
@@ -332,8 +332,13 @@ def _now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
-def _welcome(owner: Owner, view: ClusterView) -> Welcome:
-    return Welcome(owner.fence, view.timings.patience_s, placement.addresses(view.missed))
+def _inform(owner: Owner, view: ClusterView) -> None:
+    timings = view.timings
+    owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(view.missed)))
+    if machine := owner.machine:
+        machine.deadline_delay_s = placement.deadline_delay_s(
+            view.sizes, owner.feeder_id, timings.upload_window_s
+        )
 
 
 def _most_waiting(view: ClusterView) -> int:

@@ -97,6 +97,7 @@ class RoundMachine:
             self._report_check()
         self._progress = Progress(phase_at_takeover(self._log, self._publisher.round))
         seen = [site for log in self.logs for site in (*log.contributions, *log.summed)]
+        self.deadline_delay_s = 0.0  # lengthens the upload window, so that feeders are checked in turn
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._attempts = Attempts(config, self.participants, self._progress, self._outbox, self._timer)
         self._returning = self.participants.awaited()  # farms that have yet to find this owner
@@ -290,7 +291,7 @@ class RoundMachine:
         round, outlook, self.config = self._coming
         self._attempts.config = self.config
         settings = self.config.settings
-        deadline_s = now + settings.timings.upload_window_s
+        deadline_s = now + settings.timings.upload_window_s + self.deadline_delay_s
         base_version = self._publisher.version
         return Opened(round, base_version, settings.start_of(round), settings.round_s, outlook, deadline_s)
 
