@@ -16,7 +16,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 
 STEP = 0.3
-USABLE = 0.8  # of the room: plans that fill more are cut, since awards go unused and load varies
+USABLE = 0.9  # of the room: plans that fill more are cut, since awards go unused and load varies
 FADE = 0.99  # a round, so that a price lasts only while plans keep overloading its slot
 MOST = 1.0
 DITHER = 0.1  # the most by which one farm's price differs from the feeder's

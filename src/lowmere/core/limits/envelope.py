@@ -28,7 +28,7 @@ from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBAC
 # 0.03 a day, and in none at 0.05. See journal/a-weeks-fallback.md.
 FALLBACK_GROWTH = 0.05
 PLANNED_SHARES = 1.2  # A plan counts on being awarded this many even shares of the headroom.
-OWN_SHARES = 0.8  # and on this many even at the highest price
+OWN_SHARES = 0.8  # and on this many even at a sale's highest price. A learned price starts from one share.
 ROUNDING = 1e-6  # of a cap: caps and their scales travel as 32-bit floats
 ALL_CLOSED, ALL_ZERO = pack(np.full(DAY, CLOSED)), pack(np.zeros(DAY))
 
@@ -103,7 +103,7 @@ def envelope_for(
         return OperatingEnvelope(limit_kw, limit_kw, discharge)
     even_kw = headroom * bounded_claim_kwh(site, claim_kwh)
     planned_kw = np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
-    own_kw = np.maximum(week.baseline_kw + OWN_SHARES * even_kw, 0)
+    own_kw = np.maximum(week.baseline_kw + (1.0 if limits.learned_price else OWN_SHARES) * even_kw, 0)
     return OperatingEnvelope(limit_kw, planned_kw, discharge, own_kw)
 
 
