@@ -156,7 +156,7 @@ def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -
     steps = np.array([unpack(each.step) for each in contributions]).clip(-0.1, 0.1)
     if learn == "vote":
         moved = parameters + 0.1 * count / (count + 20) * (weights @ np.sign(steps))
-        wanted = np.sign(moved) * np.maximum(np.abs(moved) - 0.1 * 0.2, 0)
+        wanted = np.sign(moved) * np.maximum(np.abs(moved) - 0.1 * 0.15, 0)
     else:
         wanted = parameters + weights @ steps
     return weights, np.clip(parameters + np.clip(wanted - parameters, -0.1, 0.1), -1, 1)
