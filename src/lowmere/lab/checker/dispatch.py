@@ -6,11 +6,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.core.limits.envelope import CapLimits
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.signal_messages import Signal
@@ -131,15 +130,19 @@ class DispatchCheck:
         self._expect_under(Invariant.SHARE, round, example, where, battery_kw, most_kw=most_kw)
 
     def _share_kw(self, interval: int) -> float:
-        scale = min((unpack(limit.share_scale)[interval % DAY] for limit in self._limits()), default=1.0)
+        scale = min(
+            (unpack(each.limit.share_scale)[interval % DAY] for each in self._outcomes()), default=1.0
+        )
         return float(scale * self._site.share_kw)
 
-    def _limits(self) -> list[CapLimits]:
-        """Those of its feeder and of its branch."""
-        if not self.outcome:
+    def _outcomes(self) -> list[Outcome]:
+        """Its outcome, and the same with its branch's limits in place of the feeder's."""
+        if not (outcome := self.outcome):
             return []
-        limit = self.outcome.limit
-        return [limit, *(own for branch_id, own in limit.branches if branch_id == self._site.branch_id)]
+        if not (own := dict(outcome.limit.branches).get(self._site.branch_id)):
+            return [outcome]
+        limit = replace(outcome.limit, **asdict(own) | {"left_out": outcome.limit.left_out})
+        return [outcome, replace(outcome, limit=limit)]
 
     def _lasting_kw(self, event: Dispatched) -> float:
         """The discharge that would leave just the backup at the end of the interval."""
@@ -160,13 +163,11 @@ class DispatchCheck:
         """
         if (outcome := self.outcome) is None or interval < outcome.limit.issued:
             return -math.inf, -math.inf
-        each_kw = [self._ceilings_under(outcome, limit, interval, fallback) for limit in self._limits()]
+        each_kw = [self._ceilings_under(each, interval, fallback) for each in self._outcomes()]
         return min(kw for kw, _ in each_kw), min(kw for _, kw in each_kw)
 
-    def _ceilings_under(
-        self, outcome: Outcome, limit: CapLimits, interval: int, fallback: bool
-    ) -> tuple[float, float]:
-        age, slot = interval - limit.issued, interval % DAY
+    def _ceilings_under(self, outcome: Outcome, interval: int, fallback: bool) -> tuple[float, float]:
+        limit, age, slot = outcome.limit, interval - outcome.limit.issued, interval % DAY
         is_current = not fallback and self._rounds_of_silence(interval) < MISSED_ROUNDS
         allowed = min(unpack(outcome.policy.allowance)[slot], unpack(limit.fallback_allowance)[slot])
         left = allowed - GROWTH_PER_DAY * age / DAY * unpack(limit.fallback_slope)[slot]
@@ -174,13 +175,11 @@ class DispatchCheck:
             allowance_kw = self._meter.base_kw(interval) + float(left) * self._site.battery.kwh
         else:  # At 0 it may store its own surplus.
             allowance_kw = 0.0 if allowed >= 0 and is_current else -math.inf
-        return allowance_kw, self._award_kw(
-            outcome, limit, interval
-        ) if is_current and age < BID_SPAN else -math.inf
+        return allowance_kw, self._award_kw(outcome, interval) if is_current and age < BID_SPAN else -math.inf
 
-    def _award_kw(self, outcome: Outcome, limit: CapLimits, interval: int) -> float:
+    def _award_kw(self, outcome: Outcome, interval: int) -> float:
         left_out = np.frombuffer(outcome.limit.left_out, "<u4")
-        load_kw, bids = self._meter.net_kw(interval), self.bids.get(outcome.round)
+        limit, load_kw, bids = outcome.limit, self._meter.net_kw(interval), self.bids.get(outcome.round)
         if not limit.cleared:
             room_kw = unpack(limit.headroom)[interval % DAY] * self._site.battery.kwh
         elif bids and zlib.crc32(self._site.site_id.encode()) not in left_out:

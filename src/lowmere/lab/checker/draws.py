@@ -93,9 +93,9 @@ class Draws:
             shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
             is_own = np.eye(self._section_count, dtype=np.int64)[self._section, :, None]
             shares, step_kw = shares[:, None] * is_own, step_kw * is_own
-            seeds = {self._site_id: opened.seeds}
+            seeds, risen_kw = {self._site_id: opened.seeds}, meter.risen_kw(now) * is_own[..., None]
             self._decisive[draw.seeds] = Subtotal(
-                seeds, values_kw, true_kw, shares, step_kw, step_kw**2, meter.risen_kw(now)
+                seeds, values_kw * is_own, true_kw * is_own, shares, step_kw, step_kw**2, risen_kw
             )
 
     def testify(self) -> None:

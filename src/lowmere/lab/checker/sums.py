@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import asdict, replace
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder
@@ -33,8 +34,15 @@ Terms = defaultdict[str, Floats]
 class Sums:
     """Judges one feeder's sums, reserves and named farms, round by round."""
 
-    def __init__(self, data: RunData, feeder: Feeder, observed: Observations, report: CheckReport) -> None:
+    def __init__(
+        self, data: RunData, feeder: Feeder, observed: Observations, report: CheckReport, branch_id: str = ""
+    ) -> None:
+        """With a `branch_id`, `feeder` is that branch."""
         self._data, self._feeder, self._observed, self._report = data, feeder, observed, report
+        self._branch_id, self._site_ids = branch_id, {site.site_id for site in feeder.sites}
+        self._branches = [
+            Sums(data, feeder.on_branch(each), observed, report, each.branch_id) for each in feeder.branches
+        ]
         self._declared = Declarations(feeder, observed)
         self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sum
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
@@ -57,7 +65,37 @@ class Sums:
             is_checked = check and is_candidate(evidence.policy, check, evidence.limit.fallback_allowance)
             self._expect(Invariant.CANDIDATE, is_checked, round, "no farm was asked to check it")
         found = self._recompute(evidence, check) if evidence.policy or evidence.verdict.summed_kw else None
-        cap_kw = self._data.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        self._judge_limits(evidence, found)
+        for branch in self._branches:
+            branch._judge_branch(evidence, counted, found)
+
+    def _judge_branch(self, evidence: Evidence, counted: Choices, found: Recomputed | None) -> None:
+        """Judges this branch's part of its feeder's evidence, by the same claims."""
+        self._declared.add(evidence.round, counted)
+        limit, verdict = (
+            dict(evidence.limit.branches).get(self._branch_id),
+            evidence.verdict.branches.get(self._branch_id),
+        )
+        self._expect(Invariant.TERMS, limit and verdict, evidence.round, "it was not checked")
+        if limit and verdict:
+            own = replace(
+                evidence,
+                limit=replace(evidence.limit, **asdict(limit)),
+                verdict=replace(evidence.verdict, **asdict(verdict)),
+            )
+            self._judge_limits(own, found.parts.get(self._branch_id) if found else None)
+
+    def _absent_charging_kw(self, evidence: Evidence) -> Floats:
+        if not self._branch_id:
+            return self._observed.rounds[evidence.round].absent_charging_kw
+        checked = self._checked(evidence)
+        batteries = [site.battery for site in self._feeder.installed_sites if site.site_id not in checked]
+        return charging_kw(batteries, unpack(evidence.limit.fallback_allowance))
+
+    def _judge_limits(self, evidence: Evidence, found: Recomputed | None) -> None:
+        cap_kw = self._data.caps_kw(
+            self._feeder.feeder_id, self._feeder.cap_kw, evidence.round, self._branch_id
+        )
         totals_kw = (
             self._judge_allowance(evidence, found, cap_kw),
             self._judge_awards(evidence, found, cap_kw),
@@ -74,7 +112,7 @@ class Sums:
         self._expect_under(Invariant.UNDER_CAP, round, total_kw, cap_kw, is_open | bool(evidence.policy))
 
         checked_kw = charging_kw(self._batteries(evidence), allowance)
-        absent_kw = self._observed.rounds[round].absent_charging_kw
+        absent_kw = self._absent_charging_kw(evidence)
         reserved_kw = sum(terms[name] for name in LOAD_TERMS)
         least_kw = self._declared.peaks_kw(self._checked(evidence)) + feeder.uninstalled_kw
         self._expect_under(Invariant.RESERVE, round, least_kw, reserved_kw, is_open)
@@ -116,7 +154,7 @@ class Sums:
         )
         if not is_sold.any():
             return total_kw
-        absent_kw = self._observed.rounds[round].absent_charging_kw
+        absent_kw = self._absent_charging_kw(evidence)
         if not limit.cleared:
             batteries = [site.battery for site in self._feeder.installed_sites]
             absent_kw = np.maximum(absent_kw, charging_kw(batteries, unpack(limit.headroom)))
@@ -128,9 +166,14 @@ class Sums:
         self._expect_under(Invariant.AWARD_RESERVE, round, least_kw, reserved_kw, is_sold)
         true_kw = np.zeros(DAY)
         if found and limit.cleared:
-            due_kw = sold_kw(found.summed_kw, unpack(limit.cleared), now)
+            limits = dict(limit.branches)
+            sales = [
+                (part, unpack(limits.get(name, limit).cleared))
+                for name, part in (found.parts or {"": found}).items()
+            ]
+            due_kw = np.sum([sold_kw(part.summed_kw, step, now) for part, step in sales], 0)
             self._expect_equal(Invariant.AWARD_SUM, round, due_kw, terms["summed_kw"])
-            true_kw = sold_kw(found.noiseless_kw, unpack(limit.cleared), now)
+            true_kw = np.sum([sold_kw(part.noiseless_kw, step, now) for part, step in sales], 0)
         if self._is_in_fault_model(evidence, found, most_hostile=0):
             unchecked = self._unchecked(evidence, heard_only=is_seen)
             true_kw += sum(each.mean_load_kw(now) for each in unchecked) + unseen_kw + absent_kw
@@ -175,7 +218,8 @@ class Sums:
         return [self._data.fleet.site(site_id).battery for site_id in sorted(self._checked(evidence))]
 
     def _checked(self, evidence: Evidence) -> frozenset[str]:
-        return self._data.checked[self._feeder.feeder_id, evidence.round]
+        checked = self._data.checked[self._feeder.feeder_id, evidence.round]
+        return checked & self._site_ids if self._branch_id else checked
 
     def _check_of(self, evidence: Evidence) -> Check | None:
         """What farms were asked in the attempt that decided the round."""
@@ -218,6 +262,7 @@ class Sums:
 
     def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
         feeder_id = self._feeder.feeder_id
+        example = f"on branch {self._branch_id}, {example}" if self._branch_id else example
         if self._data.operated[feeder_id].can_judge(self._report, claim, round, holds):
             self._report.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
 

@@ -40,6 +40,7 @@ class Recomputed(NamedTuple):
     noiseless_kw: Floats  # the farms' true values, cut to their connections
     true_kw: Floats  # those with the same noise
     risen_kw: Floats  # day x slot: their demand, with the design rise
+    parts: dict[str, "Recomputed"]  # by branch, with "" for the farms on none
 
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
@@ -111,10 +112,15 @@ def recompute(
             total = told.totals.get((check.attempt, keeper))
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):
                 _judge_total(check.round, keeper, total, due, expect)
-    noise_kw = noise.sum((0, 1)) * UNIT_KW
-    rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5).sum(0)
+    noise_kw = noise.sum(0) * UNIT_KW
+    rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
     summed_kw = whole.values_kw + noise_kw + rounding_kw * (layout.kinds != DRAW)
-    return Recomputed(summed_kw, whole.true_kw, whole.true_kw + noise_kw, whole.risen_kw)
+    true_kw, ids = whole.true_kw + noise_kw, ["", *(each.branch_id for each in feeder.branches)]
+    parts = {
+        ids[n]: Recomputed(summed_kw[n], whole.true_kw[n], true_kw[n], whole.risen_kw[n], {})
+        for n in set(sections)
+    }
+    return Recomputed(summed_kw.sum(0), whole.true_kw.sum(0), true_kw.sum(0), whole.risen_kw.sum(0), parts)
 
 
 def _judge_total(round: int, keeper: str, total: bytes, due: IntegerArray, expect: Expect) -> None:
