@@ -111,10 +111,12 @@ def test_sudden_sun_goes_to_batteries_first_and_the_rest_is_curtailed_to_the_cap
     run = study(sunny(metered), tmp_path)
     assert least < peak(run) < 1
     curtailed = [row for row in run.rows("dispatch") if row["curtailed_kw"] > 5]
-    charging_kw = [row["battery_kw"] for row in curtailed]
-    assert (
-        np.median(charging_kw) > 27 and min(charging_kw) > 20
-    )  # A test of the meters cuts charging briefly.
+    assert curtailed and min(row["battery_kw"] for row in curtailed) > 27
+
+
+def test_sound_meters_are_not_taken_to_read_low_because_curtailment_offsets_a_cut_in_charging(tmp_path):
+    run = study(sunny(True), tmp_path)
+    assert [alarm for row in run.rows("rounds") for alarm in row["alarms"]] == []
 
 
 @pytest.mark.parametrize("how", ["silent", "stuck", "half", "high"])

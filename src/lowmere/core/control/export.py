@@ -21,6 +21,7 @@ _INCREMENTS = 8
 
 EXPORT_FIELDS = [
     ("solar_limit_kw", "f8"),  # as last commanded; inf with no export cap
+    ("shown_kw", "f8"),  # the battery's power at the last sample, as the live sum is told it
     ("export_lease_kw", "f8"),
     ("export_signal_s", "f8"),  # when the last signal with a lease was issued
     ("export_increments", "f8", (_INCREMENTS, 2)),  # newest first: when each was issued, and its kW
@@ -68,3 +69,12 @@ def excess_kw(sample, solar_limit_kw, leave_kw, battery_kw):  # type: ignore[no-
 def solar_limit_kw(sample, setpoint_kw, leave_kw):  # type: ignore[no-untyped-def]
     """The most that the solar may give until the next sample."""
     return max(sample.demand_kw + min(sample.battery_kw, setpoint_kw), 0.0) + leave_kw
+
+
+@numba.njit(cache=True)
+def shown_charging_kw(battery_kw, grid_kw):  # type: ignore[no-untyped-def]
+    """What the farm adds to the live sum of charging, by which the feeder's meters are checked.
+
+    Only charging from the grid counts. A cut in the rest may be curtailed away, and show at no meter.
+    """
+    return min(battery_kw, max(grid_kw, 0.0))

@@ -29,7 +29,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from lowmere.core.control.export import excess_kw, leave_kw, solar_limit_kw
+from lowmere.core.control.export import excess_kw, leave_kw, shown_charging_kw, solar_limit_kw
 from lowmere.core.control.grant import renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
@@ -102,9 +102,10 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
         renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
-        exported_kw, least_kw = np.inf, -np.inf
+        exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
             exported_kw = leave_kw(state, uptime_s, -grid_kw, inputs.bounds, signal)
+            state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(sample, was_limit_kw, exported_kw, inputs.battery.kw)
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
         state.solar_limit_kw = solar_limit_kw(sample, state.setpoint_kw, exported_kw)

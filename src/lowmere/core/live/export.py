@@ -48,12 +48,13 @@ class ExportController:
             over_kw = so_far.mean_kw - aim_kw(so_far.cap_kw, 0.0, 0.0)
             self._regulator.inherit(now, max(over_kw, 0.0) * so_far.covered_s)
 
-    def by_meters(self, now_s: float, reading: MeterReading, response_s: float) -> Measurement:
-        """The export by two meters that agree. Both may be as far out as a sound meter can be."""
+    def by_meters(self, now_s: float, reading: MeterReading, gain: float, response_s: float) -> Measurement:
+        """The export by two meters that agree. Their own error, and any low `gain`, are reserved for."""
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, response_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
+        reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
         return Measurement(
-            reading.oldest_s, export_kw, 0.0, error_kw, error_kw, unseen_kw, self._steered_kw.sum()
+            reading.oldest_s, export_kw, 0.0, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
         )
 
     def by_sum(self, now_s: float, reading: SumReading, response_s: float) -> Measurement:

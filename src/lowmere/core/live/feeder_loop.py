@@ -104,11 +104,8 @@ class FeederLoop(FeederController):
         if summed and not self.is_metered:
             seen, reached = export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
         elif reading and decision.releases_awards and not reading.disputed_kw:
-            gain, oldest_s = self._meters.gain_check.gain, now_s - decision.reading_age_s
-            reading = reading._replace(
-                oldest_s=oldest_s, lowest_kw=min(reading.lowest_kw, reading.lowest_kw / gain)
-            )
-            seen = export.by_meters(now_s, reading, decision.response_s)
+            reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
+            seen = export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s)
         else:
             self._export_status = ConstraintStatus("export", "", export.cap_kw)
             return self.recipients, decision

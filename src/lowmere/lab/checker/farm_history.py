@@ -176,8 +176,11 @@ class FarmHistory:
             step_kw = (high_kw - low_kw) / TOP_LEVEL + SLACK_KW
             if is_honest:
                 true_kw = (min(max(a + b, low_kw), high_kw) for a in loads_kw for b in self._recent_kw)
-                sun_kw = self._sun_kw[column - 1 : column + 1].max() if is_draw and self._curtails else 0.0
-                holds = any(-step_kw <= kw - each <= step_kw + sun_kw for each in true_kw)
+                sun_kw = self._sun_kw[column - 1 : column + 1].max() if self._curtails else 0.0
+                sign = (
+                    1 if is_draw else -1
+                )  # Curtailed sun adds to a draw, and stored sun is left out of charging.
+                holds = any(-step_kw <= sign * (kw - each) <= step_kw + sun_kw for each in true_kw)
                 if not holds and is_draw and self._seems_dead():  # It then reports more, and never less.
                     holds = kw + step_kw >= min(min(loads_kw) + min(self._recent_kw), high_kw)
                 self._expect(Invariant.REPORT, holds, self._round, "tick {} has {:.1f} kW", report.tick, kw)

@@ -129,7 +129,8 @@ class SimulatedFarm:
             return sampled_kw
         if uptime_s > self._stepped_s + STEP_S or not battery.live_kw(self._stepped_s):
             return None
-        return float(row[DEMAND] - row[SOLAR] + row[CURTAILED] + row[POWER]), float(row[POWER])
+        shown_kw = row[POWER] if battery.export_share_kw is None else battery.control_state["shown_kw"]
+        return float(row[DEMAND] - row[SOLAR] + row[CURTAILED] + row[POWER]), float(shown_kw)
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""

@@ -187,7 +187,7 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         row[HEARD] += state.releases_awards / STEPS
         total_kw += row[POWER] + row[CURTAILED]
         if is_linked[site] and verdict <= HUGE_IMPORT:
-            reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else figures[2]
+            reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else state.shown_kw
     return total_kw, reports_kw
 
 

@@ -187,7 +187,7 @@ class BatteryController:
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
         hidden_kw = 0.0 if is_sound or verdict else self.history.hidden_kw(interval)
         if verdict <= HUGE_IMPORT and not math.isnan(hidden_kw):  # Load beyond a listing must be told.
-            self._believed = moment.uptime_s, sample.grid_kw + hidden_kw, sample.battery_kw
+            self._believed = moment.uptime_s, sample.grid_kw + hidden_kw, float(state["shown_kw"])
         if is_sound:
             ends_s = self.signal.commands_end_s if self.fresh_signal(moment.uptime_s) else math.inf
             return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)

@@ -48,6 +48,7 @@ from lowmere.learning.price import dithered
 from lowmere.learning.update import LocalUpdate, flaw
 
 PLANNED_PRICE = 0.75  # A plan counts on this part of the usual congestion price.
+SUNNY = 3.0  # times the week's mean export: what a feeder is taken to export on a clear day
 
 
 class ActiveLimits(NamedTuple):
@@ -286,8 +287,18 @@ def _plan_inputs(
     """The tariff and envelope from interval `now`. After the first `sold`, congestion adds to the prices."""
     extra_price = _congestion_price(site, limit, now) * reference_price(outlook, tariff[0])
     extra_price[:sold] = 0
+    export_price = tariff[1]
+    if limit and limit.export_room:
+        # Export that may be curtailed is worth less, so the plan keeps room to store it.
+        kept = (unpack(limit.export_room)[slots_from(now)] / SUNNY).clip(max=1)
+        export_price = np.minimum(export_price, kept * export_price)
     return PlanInputs(
-        *tariff, envelope.planned_limit_kw, envelope.required_discharge, extra_price, envelope.own_limit_kw
+        tariff[0],
+        export_price,
+        envelope.planned_limit_kw,
+        envelope.required_discharge,
+        extra_price,
+        envelope.own_limit_kw,
     )
 
 
