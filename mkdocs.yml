@@ -32,7 +32,7 @@ nav:
       - Operate it: [operating.md, page.md, runbook.md, replicas.md, backup.md, proof.md]
       - Install at a farm or substation: [farm.md, drivers.md, home-assistant.md, feeder-meter.md]
       - Extend and test: [adding-a-modbus-device.md, writing-a-driver.md, writing-a-rule.md, separate-machines.md]
-  - Concepts: [architecture.md, relays.md, cap-check.md, bids.md, live-loop.md, live-sum.md, branches-and-export.md, fallback.md, merge.md, security.md, range-proofs.md]
+  - Concepts: [architecture.md, relays.md, cap-check.md, bids.md, live-loop.md, live-sum.md, branches-and-export.md, fallback.md, planner.md, merge.md, security.md, range-proofs.md]
   - Reference: [commands.md, settings.md, api.md, alarms.md, files.md, folders.md, faults.md, protocol.md, promises.md]
   - Results and limits: [performance.md, guarantees.md, limits.md, known-issues.md]
   - Project: [CHANGELOG.md, CONTRIBUTING.md, Journal: journal/README.md]

@@ -37,7 +37,7 @@ NO_CEILING = Bug(
 NO_LEARNING = Bug(  # after the first round
     "",
     "learning/strategies/strategy.py",
-    "return pack(np.clip(before + step",
+    "moved = np.clip(before + ",
     "step *= not before.any()",
     {Invariant.MERGE},
 )
