@@ -97,13 +97,16 @@ def alarms(coop: Coop, kind: str) -> list[str]:
     return [each["text"] for each in coop.status()[1]["alarms"] if each["kind"] == kind]
 
 
-def children_by_port(coop: Coop, number: int) -> dict[int | None, psutil.Process]:
-    """A replica's worker, API and signer, by the port that each listens on. The signer has none."""
-    return {
-        next((each.laddr.port for each in child.net_connections() if each.status == "LISTEN"), None): child
+def worker_and_signer(coop: Coop, number: int) -> tuple[psutil.Process, psutil.Process]:
+    """A replica's worker is told by its name, and its signer is the other child that listens on no port."""
+    silent = [
+        child
         for child in psutil.Process(coop.replicas[number].process.pid).children()
         if "--multiprocessing-fork" in child.cmdline()
-    }
+        and not any(each.status == "LISTEN" for each in child.net_connections())
+    ]
+    worker, signer = sorted(silent, key=lambda child: child.name() != "lowmere-worker")
+    return worker, signer
 
 
 @contextlib.contextmanager
@@ -131,14 +134,14 @@ def test_rounds_go_on_with_one_replica_down_when_anothers_worker_or_signer_hangs
         watch = Watch(farms)
         watch.all_pass(0)
         coop.ask("replicas", "list", "--wait=120")
-        children = children_by_port(coop, 1)
-        with hung(children[read_replica_config(coop.configs[1]).farm_port]):
+        worker, signer = worker_and_signer(coop, 1)
+        with hung(worker):
             coop.replicas[2].stop()
             watch.all_pass(coop.settings.round_at(time.time()) + 1)
             assert not alarms(coop, "replica_not_signing")
-        with hung(children[None]):
+        with hung(signer):
             watch.all_pass(coop.settings.round_at(time.time()) + 1)
-            assert not children[None].is_running()
+            assert not signer.is_running()
 
 
 def test_a_replica_that_cant_write_what_it_signs_is_named_and_an_unsigned_round_is_not_published(tmp_path):

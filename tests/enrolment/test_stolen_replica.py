@@ -267,7 +267,7 @@ async def is_as_if_untouched(coop, victims, honest, farms):
         # The true owner's signals are there by now. The thief's, from the future, would shut them out.
         assert max(machine.battery.signal._newest.values(), default=0) <= STEPS_PER_S * WallClock().uptime_s()
         assert set(victim.link.addresses.all()) == set(honest[0].link.addresses.all())
-        assert victim.link._patience_s == honest[0].link._patience_s
+        assert victim.link._limits.patience_s == honest[0].link._limits.patience_s
 
 
 async def test_rounds_go_on_after_it_has_had_the_last_round_of_all_signed(coop):

@@ -47,9 +47,9 @@ class Target(Coop):
         return (self.folder / "log").read_text()
 
     @property
-    def worker(self) -> psutil.Process:
+    def worker_and_relay(self) -> set[psutil.Process]:
         children = psutil.Process(self.replicas[0].process.pid).children()
-        return next(each for each in children if "--multiprocessing-fork" in each.cmdline())
+        return {each for each in children if each.name() in ("lowmere-worker", "lowmere-relay")}
 
     async def evidence(self, first_round: int = 1) -> list[Evidence]:
         async with store_of(self.configs[0]) as client:
@@ -82,15 +82,16 @@ def running(tmp_path_factory) -> Iterator[Target]:
 
 @pytest.fixture
 def target(running: Target, record_property) -> Iterator[Target]:
-    """After every attack, the same worker is there, no larger than it should be, and publishes again."""
-    worker, log = running.worker, running.log
-    before_bytes = worker.memory_info().rss
+    """After every attack, the same worker and relay are there, have not grown much, and publish again."""
+    processes, log = running.worker_and_relay, running.log
+    assert len(processes) == 2
+    before_bytes = sum(each.memory_info().rss for each in processes)
     yield running
-    grown_mib = (worker.memory_info().rss - before_bytes) / 2**20
+    grown_mib = (sum(each.memory_info().rss for each in processes) - before_bytes) / 2**20
     record_property("worker_grew_mib", round(grown_mib))
     assert grown_mib < 200
     assert not set(asyncio.run(running.next_version()).named) & set(HONEST)
-    assert running.worker == worker
+    assert running.worker_and_relay == processes
     named = NAMING.findall(running.log)
     assert len(named) == len(set(named) & running.farms.keys() - set(HONEST)), named[:30]
     lines = running.log[len(log) :].splitlines()

@@ -79,10 +79,7 @@ class Server:
         return self.port + 4
 
     def worker_for(self, site_id: str) -> str:
-        """The host:port at which a farm first asks for its feeder's owner.
-
-        Farms are spread over the workers, since one alone would take minutes to redirect a large fleet.
-        """
+        """The host:port of the relay that a farm uses on this replica. Farms are spread over them all."""
         return f"{self.host}:{self.farm_port + zlib.crc32(site_id.encode()) % self.workers}"
 
     def peer(self) -> Peer:
