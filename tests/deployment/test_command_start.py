@@ -25,5 +25,5 @@ def test_an_operators_command_loads_no_large_library(tmp_path, command):
         said = subprocess.run([*arguments, *command.split()], cwd=tmp_path, capture_output=True, text=True)
     assert "no replica could answer" in said.stderr
     loaded = {line.rpartition("|")[2].strip() for line in said.stderr.splitlines()}
-    assert "typer" in loaded and not loaded & {"numba", "pyarrow", "pandas", "matplotlib", "rich"}
+    assert "typer" in loaded and not loaded & {"aiohttp", "numba", "pyarrow", "pandas", "matplotlib", "rich"}
     assert "numpy" not in loaded or command == "status"  # whose answer holds tariffs

@@ -409,3 +409,17 @@ def test_a_version_whose_sum_was_invented_is_not_signed(cluster):
     outcome = replace(outcome, limit=replace(outcome.limit, fallback_allowance=WIDE_OPEN))
     evidence, no_load = cluster.evidence(outcome), {"summed_kw": pack(np.full(DAY, 600.0))}
     assert refusal(cluster, outcome, replace(evidence, verdict=replace(evidence.verdict, terms=no_load)))
+
+
+def test_a_quiet_signer_seldom_reads_the_store_but_does_at_once_for_news(cluster):
+    epochs = [0]
+    signer = Signer(cluster, cluster.clock, cluster.disks[A.public_key], lambda: A, lambda: epochs[-1])
+
+    def reads(looks: int) -> int:
+        return sum(not signer._may_rest() and asyncio.run(signer._look()) for _ in range(looks))
+
+    assert (reads(61), reads(100)) == (61, 5)
+    epochs.append(1)
+    assert (reads(61), reads(100)) == (61, 5)
+    signer._wakeup.set()
+    assert reads(61) == 61

@@ -10,7 +10,7 @@ import aiohttp
 import pytest
 
 from lowmere.runtime.pki.authority import Authority, write_certificate
-from lowmere.runtime.pki.replica_list_cache import KeyedResponse
+from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.etcd.status import SupervisorClient

@@ -15,7 +15,8 @@ import msgspec
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
-from lowmere.runtime.pki.replica_list_cache import KeyedResponse, ReplicaListCache
+from lowmere.runtime.pki.keyed_response import KeyedResponse
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store.connector import PatientConnector
 from lowmere.store.replies import Pair, Response, TxnReply
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable

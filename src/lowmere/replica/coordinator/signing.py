@@ -32,6 +32,8 @@ from lowmere.store.votes import votes_in
 log = logging.getLogger(__name__)
 
 LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
+QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at only one look in SELDOM
+SELDOM = 20
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
 AT_ONCE = 8  # the most feeders that are voted on at one time
@@ -129,23 +131,33 @@ class Signer:
         self._deadline_s = DEADLINE_S
         self._wakeup = asyncio.Event()
         self._trouble = ""
+        self._quiet_looks, self._looked_under = 0, (0, 0)  # and the recovery epoch and list of the last
 
     async def run(self) -> NoReturn:
         """Vote on each new outcome, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch())
             while True:
-                self._wakeup.clear()
-                is_done = await self._look()
+                is_done = self._may_rest() or await self._look()
+                self._quiet_looks *= is_done
                 self._deadline_s = DEADLINE_S if is_done else min(1.5 * self._deadline_s, 10.0)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LOOK_S if is_done else RETRY_S):
                         await self._wakeup.wait()
 
+    def _may_rest(self) -> bool:
+        """Whether this look can be left out. The watch reports new outcomes, and lists are on our disk."""
+        self._quiet_looks = 0 if self._wakeup.is_set() else self._quiet_looks + 1
+        self._wakeup.clear()
+        if self._quiet_looks <= QUIET_LOOKS or self._quiet_looks % SELDOM == 0:
+            return False
+        return self._looked_under == (self._recovery_epoch(), self._credentials().replicas.number)
+
     async def _watch(self) -> NoReturn:
         while True:
             with contextlib.suppress(StoreUnavailable):
                 await self._client.watch(under(layout.DIGESTS), self._wakeup.set)
+            self._quiet_looks = 0
             await asyncio.sleep(LOOK_S)
 
     async def _look(self) -> bool:
@@ -162,6 +174,8 @@ class Signer:
             written = revisions.get(keys.digest), revisions.get(keys.vote(own.public_key))
             if self._settled.get(feeder_id) != (recovery_epoch, own.replicas.number, *written):
                 due.append(feeder_id)
+        self._quiet_looks *= not due
+        self._looked_under = recovery_epoch, own.replicas.number
         return all(await asyncio.gather(*map(self._try_to_vote, due)))
 
     async def _try_to_vote(self, feeder_id: str) -> bool:

@@ -6,23 +6,16 @@ program that missed any number of changes can thus still talk to a current repli
 revoked one.
 """
 
-import asyncio
 import base64
 import contextlib
 import fcntl
 import logging
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Self
-
-import aiohttp
-from aiohttp.connector import Connection
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.replica_list import ReplicaList, SignedReplicaList, verify_list
 from lowmere.runtime.files import write_atomically
-from lowmere.runtime.pki.authority import fingerprint
-from lowmere.runtime.pki.tls import peer_key
 
 log = logging.getLogger(__name__)
 
@@ -106,23 +99,6 @@ class ReplicaListCache:
         for tell in list(self.on_change):
             tell()
         return True
-
-
-class KeyedResponse(aiohttp.ClientResponse):
-    """An answer that remembers the fingerprint of its server's key, since its connection is soon released."""
-
-    server_key = b""
-    transport: asyncio.Transport | None = None
-
-    async def start(self, connection: Connection) -> Self:
-        """Notes the server's key, and then reads the response's headers."""
-        if (transport := connection.transport) and transport.get_extra_info("ssl_object"):
-            try:
-                self.server_key, self.transport = fingerprint(peer_key(transport)), transport
-            except ValueError:  # The server has just sent an alert, as when it refuses our certificate.
-                raise aiohttp.ClientConnectionError("the server ended the TLS session") from None
-        await super().start(connection)
-        return self
 
 
 def _stamp(path: Path) -> object:

@@ -10,7 +10,8 @@ from typing import TYPE_CHECKING, NoReturn, cast
 
 import aiohttp
 
-from lowmere.runtime.pki.replica_list_cache import KeyedResponse, ReplicaListCache
+from lowmere.runtime.pki.keyed_response import KeyedResponse
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 
 if TYPE_CHECKING:
     from aiohttp.web import WebSocketResponse

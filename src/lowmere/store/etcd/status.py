@@ -12,7 +12,8 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.runtime.pki.checks import key_fingerprint
-from lowmere.runtime.pki.replica_list_cache import KeyedResponse, ReplicaListCache
+from lowmere.runtime.pki.keyed_response import KeyedResponse
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.connector import PatientConnector
