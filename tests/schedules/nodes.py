@@ -22,6 +22,7 @@ from lowmere.core.protocol.messages import (
     to_farm,
 )
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.core.protocol.relay.messages import Held
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.owner import Owner
@@ -123,6 +124,9 @@ class Connection:
         self._last_heard: FromFarm | None = None
         self._closed = False
         self._latency_s, self._due_s = 10 ** schedule.rng.uniform(-3, -1), 0.0
+        self.relay = schedule.relays.choose(ownership)
+        if self.relay:
+            self.relay.connections.append(self)
 
     async def receive(self) -> FromFarm | None:
         message = None if self._closed else await self._inbox.get()
@@ -146,7 +150,13 @@ class Connection:
             self._schedule.later(self._schedule.rng.uniform(0, 0.3), self._farm.lose, self)
 
     def send(self, message: FromFarm) -> None:
-        self._carry(self._inbox.put_nowait, from_farm(encode(message)))
+        self._carry(self._arrive, from_farm(encode(message)))
+
+    def _arrive(self, message: FromFarm) -> None:
+        if self.relay and isinstance(message, Held):
+            self.relay.from_farm(self.site_id, message)
+        else:
+            self._inbox.put_nowait(message)
 
     def _carry(self, deliver: Callable, *arguments: object) -> None:
         now_s = self._schedule.now_s
@@ -266,7 +276,8 @@ class Farm:
 
     async def _be_attended(self, ownership: Ownership, connection: Connection) -> None:
         if ownership.alive and ownership.owner.machine:
-            await attend(ownership.owner, connection, workload.card(self.site_id), self._ready())
+            holder = connection.relay and connection.relay.holder
+            await attend(ownership.owner, connection, workload.card(self.site_id), self._ready(), holder)
         connection.close()
 
     def _ready(self) -> Ready | None:

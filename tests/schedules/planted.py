@@ -30,9 +30,11 @@ from lowmere.core.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.core.secagg import masked_sum, masks
+from lowmere.core.secagg.field import P
 from lowmere.core.secagg.keeper import KeeperSession
 from lowmere.core.secagg.live import aggregator, keeper
 from lowmere.core.secagg.live.client import Pads
+from lowmere.core.secagg.ranges import UNITS_PER_KW
 from lowmere.replica.coordinator.signal_sender import Lease
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
@@ -136,6 +138,11 @@ def no_reserve(init, check, limit, feeder, farms, checked, *rest):
 @around(SecAggSession, "reveal", "SUM: it is not the checked farms' draws")
 def the_sum_is_a_little_low(reveal, *arguments):
     return 0.99 * reveal(*arguments)
+
+
+@around(masked_sum.MaskedSum, "partial_sum", "SUM: it is not the checked farms' draws")
+def a_relays_partial_sum_is_one_kw_low(partial_sum, *arguments):
+    return (partial_sum(*arguments) - UNITS_PER_KW) % P
 
 
 @around(FarmMachine, "received", "SAVED_FIRST: an acknowledgement")

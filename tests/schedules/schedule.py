@@ -16,6 +16,7 @@ from tests.schedules.faults import Faults
 from tests.schedules.history import Ended, Enrolled, FaultsStopped, History, Raised, TookOver
 from tests.schedules.loop import JumpingLoop, Spinning
 from tests.schedules.nodes import Farm, Ownership, Replica
+from tests.schedules.relays import Relays
 
 # One to mend connections, one for every farm to hear an outcome, and one that must publish.
 CALM_ROUNDS = 3
@@ -56,6 +57,7 @@ class Schedule:
         self._calm_s = self._stormy_rounds * self._round_s
         self.clock = Clock(self._loop, self.settings, self._round_s)
         self.faults = Faults(rng, self._round_s)
+        self.relays = Relays(self, seed)
         self._ownerships: list[Ownership] = []
         self._farms: list[Farm] = []
         self._tasks: list[asyncio.Task] = []

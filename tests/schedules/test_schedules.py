@@ -13,6 +13,7 @@ from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid
 from tests.schedules.live import LIVE_BLOWS, LIVE_CHANCES
 from tests.schedules.planted import PLANTED, PLANTED_HOSTILE, PLANTED_LIVE
+from tests.schedules.relays import RELAY_CHANCES
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
@@ -33,7 +34,7 @@ def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
     failures += sweep(range(SURE_SEEDS, 10_000), jobs, MORE_S)[0]
     assert not failures, "\n".join(failures[:10])
     entries = ("Opened", "Accepted", "Sealed", "Proposed", "Attempted", "Summed", "Verified", "Decided")
-    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, "old disk", "empty disk")]
+    expected = [f"fault: {kind}" for kind in (*CHANCES, *RELAY_CHANCES, *BLOWS, "old disk", "empty disk")]
     expected += [f"takeover after {entry}" for entry in entries]
     expected += ["messages from a replaced owner", "rounds refused on its sum", "rounds refused with no sum"]
     assert [name for name in expected if not tally[name]] == []
@@ -57,7 +58,8 @@ def test_more_schedules_of_the_live_loop_keep_every_promise():
     failures, tally = sweep(range(LIVE_SEEDS), min(len(os.sched_getaffinity(0)), 6), live=True)
     assert not failures, "\n".join(failures[:10])
     expected = [
-        f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_CHANCES, *LIVE_BLOWS, "reports sent unasked")
+        f"fault: {kind}"
+        for kind in (*CHANCES, *BLOWS, *LIVE_CHANCES, *RELAY_CHANCES, *LIVE_BLOWS, "reports sent unasked")
     ]
     expected += ["signals from a replaced owner", "cuts sent", "samples on a signal", "samples that charged"]
     expected += [f"judged: {each.name}" for each in judged_with(Events.COMMITS | Events.LIVE)]
