@@ -67,6 +67,7 @@ class SignalReceiver:
         """`keys` are the listed replicas' signing keys."""
         self._feeder_id, self._keys = feeder_id, list(keys)
         self.held = NO_SIGNAL  # the newest that could be dated; it may have lapsed
+        self._held_fence = 0
         self._sync: _Sync | None = None
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
         self._newest: dict[int, int] = {}  # by fence: when the last one that it heard was issued
@@ -128,6 +129,9 @@ class SignalReceiver:
             return
         issued_s = min(signal.issued / STEPS_PER_S + sync.offset_s, heard_s)
         self._undated, self._seems_slow = None, heard_s > issued_s + SLOW_S
+        if signal.fence < self._held_fence and issued_s + LIFE_S <= heard_s:
+            return  # An old owner's lapsed signal must not borrow the date of its successor's.
+        self._held_fence = signal.fence
         # A slower ping can date it before the last one. It must still count as the newer: it may be a cut.
         is_misdated = issued_s <= self.held.issued_s
         self.held = HeardSignal(
