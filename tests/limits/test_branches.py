@@ -116,6 +116,11 @@ def test_a_farm_that_may_not_know_of_a_lower_export_cap_is_remembered_at_its_old
     assert [shares[each] for each in ("00", "01", "02")] == pytest.approx([1, 0.49, 0.245])
 
 
+def test_under_an_export_cap_every_export_can_be_reported_even_after_a_week_with_no_sun():
+    coop = Coop(changed([0], replace(FEEDER, export_cap_kw=3000.0), import_kw=1500)).run()
+    assert (live_limits(coop.feeder, coop.state).bounds.floor_kw == -400).all()
+
+
 def test_plans_are_told_how_much_of_the_usual_export_fits():
     feeder = replace(FEEDER, export_cap_kw=1400.0, metered=True)
     coop = Coop(feeder, solar_kw=steady_kw(100.0)).run()

@@ -150,7 +150,8 @@ def _listed_kw(feeder: Feeder) -> Floats:
 
 def _connections_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
     both_kw, idle = _listed_kw(feeder).copy(order="K"), set(sunless)
-    both_kw[1] *= [site.site_id not in idle for site in feeder.installed_sites]
+    if feeder.export_cap_kw is None:  # A cap on export must see the first sun at once.
+        both_kw[1] *= [site.site_id not in idle for site in feeder.installed_sites]
     return both_kw
 
 
