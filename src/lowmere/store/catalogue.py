@@ -138,7 +138,7 @@ def _book_in(settings: list[Item], days: list[Item], terms: list[Item]) -> Price
 
 
 async def exchange_replica_list(
-    client: Client, ours: SignedReplicaList, cluster_key: bytes
+    client: Client, ours: SignedReplicaList, cluster_key: bytes, deadline_s: float | None = None
 ) -> SignedReplicaList:
     """The higher of our replica list and the store's. Ours is stored if it is the higher.
 
@@ -146,11 +146,11 @@ async def exchange_replica_list(
     """
     number = verify_list(ours, cluster_key).number
     while True:
-        (items,) = await client.read(Get(layout.REPLICA_LIST))
+        (items,) = (await client.txn((), [Get(layout.REPLICA_LIST)], (), deadline_s)).items
         with contextlib.suppress(Malformed):
             stored = decode(items[0].value if items else b"", SignedReplicaList)
             if verify_list(stored, cluster_key).number >= number:
                 return stored
         write = Put(layout.REPLICA_LIST, encode(ours))
-        if (await client.txn([unchanged(layout.REPLICA_LIST, items)], [write])).succeeded:
+        if (await client.txn([unchanged(layout.REPLICA_LIST, items)], [write], (), deadline_s)).succeeded:
             return ours

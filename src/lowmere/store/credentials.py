@@ -190,9 +190,9 @@ class Meters:
         return Put(FeederKeys(self.feeder_id).meters, encode(self.enrolments | changed))
 
 
-async def read_meters(client: Client, feeder_id: str) -> Meters:
+async def read_meters(client: Client, feeder_id: str, deadline_s: float | None = None) -> Meters:
     """A feeder's meters; there are none if there is no such feeder."""
-    (items,) = await client.read(Get(FeederKeys(feeder_id).meters))
+    (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).meters)], (), deadline_s)).items
     return Meters(feeder_id, value_of(items, dict[str, MeterEnrolment], {}), revision_of(items))
 
 

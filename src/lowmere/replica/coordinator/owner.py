@@ -333,7 +333,7 @@ class Owner:
         self._flush(machine)
 
     async def _read_meters(self) -> None:
-        self.follow_meters(await persist(lambda _: read_meters(self._client, self.feeder_id)))
+        self.follow_meters(await persist(partial(read_meters, self._client, self.feeder_id)))
 
     async def _revise(self, machine: RoundMachine) -> None:
         """Give the machine the operator's feeder, prices and caps as they are now, without a round."""

@@ -181,8 +181,8 @@ class Worker:
     async def _follow_list(self, view: ClusterView) -> None:
         """Takes up a newer replica list, from our folder or the store. Farms hear it as they reconnect."""
         if view.list_revision != self._list_revision:
-            own = self._own
-            self._kept.offer(await exchange_replica_list(self._client, own.replica_list, own.cluster_key))
+            ours = self._own.replica_list, self._own.cluster_key
+            self._kept.offer(await exchange_replica_list(self._client, *ours, self._pace.write_s))
             self._list_revision = view.list_revision
         if (newest := with_newest_list(self._own, self._kept)) is not self._own:
             self._own, self._list_revision = newest, -1
