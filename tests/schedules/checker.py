@@ -29,7 +29,7 @@ from lowmere.core.protocol.messages import (
     Update,
 )
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
-from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.records import (
     Accepted,
     Attempted,
@@ -115,7 +115,7 @@ def check(history: events.History, checker: "Checker") -> None:
 
 class Checker:
     def __init__(self, hostile: Iterable[str] = ()) -> None:
-        self.now_s = 0.0
+        self.now_s, self._round_s = 0.0, 3600.0
         self._fence = self._calm_from = 0
         self._rounds: dict[int, Round] = {}
         self._farms: defaultdict[str, Farm] = defaultdict(Farm)
@@ -212,7 +212,8 @@ class Checker:
         self._rules.updates_counted(entry.round, len(evidence.counted), evidence.counted)
         self._expect(Invariant.COUNTED_ONCE, evidence.counted == tuple(sorted(round.accepted)), "not stored")
         updates, made = [round.accepted[each] for each in evidence.counted], evidence.version is not None
-        merged = is_merge("default", self._policy, updates, unpack(evidence.weights), [outcome.policy] * made)
+        policies = [outcome.policy] if made and not self._goes_back(outcome.policy) else []
+        merged = is_merge("default", self._policy, updates, unpack(evidence.weights), policies)
         self._expect(Invariant.MERGE, merged, "other weights or parameters")
         self._expect(Invariant.NAMED, evidence.named.keys() <= self._hostile, "an honest farm")
         self._rules.version_seen(outcome.version, policy_sha256(outcome.policy))
@@ -228,6 +229,10 @@ class Checker:
             self._rules.active_version_seen(Invariant.REFUSAL, entry.round, outcome.version)
         self._under_the_cap(round, evidence)
         round.decided, self._outcomes[entry.head.outcome.body] = entry, outcome
+
+    def _goes_back(self, policy: Policy) -> bool:
+        """Whether a new version carries out an operator's order to go back. These schedules have none."""
+        return False
 
     def _under_the_cap(self, round: Round, evidence: Evidence) -> None:
         """Every farm's true week is held against the fallback allowance, whether or not it was checked."""
@@ -379,7 +384,7 @@ class Checker:
             self._expect(Invariant.RUNS_ACKNOWLEDGED, farm.saved and farm.saved.outcome, "none since booting")
             outcome = self._outcomes[farm.saved.outcome.body]
             self._expect(Invariant.RUNS_ACKNOWLEDGED, version == outcome.version, "it has saved another")
-            due = is_cut_off((event.feeder_s - outcome.start_s) / 3600)
+            due = is_cut_off((event.feeder_s - outcome.start_s) / self._round_s)
         self._rules.version_run(event.site_id, round, version)
         self._rules.fallback_seen(event.site_id, round, fallback, due, exact=False)
 

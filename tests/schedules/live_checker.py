@@ -26,6 +26,7 @@ class LiveChecker(Checker):
     def __init__(self, feeder: Feeder, hostile: tuple[str, ...]) -> None:
         super().__init__(hostile)
         self._feeder = feeder
+        self._sites = workload.SITES | {site.site_id: site for site in feeder.sites}
         self._ahead_s: dict[int | str, float] = {}  # each node's uptime, less the true time
         self._replaced_s: dict[int, float] = {}
         self._sent: set[Signal] = set()
@@ -35,7 +36,7 @@ class LiveChecker(Checker):
         self._read_s: dict[str, float] = {}  # by meter
         self._rose_s = -math.inf
         self._epochs: Epochs = defaultdict(EpochObservations)
-        self._reports = {i: LiveReports(i, unmasker(i), self._epochs, self.report) for i in workload.SITES}
+        self._reports = {i: LiveReports(i, unmasker(i), self._epochs, self.report) for i in self._sites}
 
     def see(self, event: object) -> None:
         match event:
@@ -59,7 +60,7 @@ class LiveChecker(Checker):
             case events.Booted(site_id):
                 self._newest[site_id], self._grants[site_id] = (
                     {},
-                    GrantBound(workload.SITES[site_id].battery.kw),
+                    GrantBound(self._sites[site_id].battery.kw),
                 )
                 super().see(event)
             case events.MeterRead(meter_id):
@@ -77,7 +78,7 @@ class LiveChecker(Checker):
         self._expect(Invariant.SIGNAL, self._issued_s(signal) <= self.now_s + 1e-6, "dated in the future")
         late_s = self._issued_s(signal) - self._replaced_s.get(signal.fence, math.inf)
         self._expect(Invariant.LEASE, late_s <= LEASE_S, "after its lease had ended")
-        if self._feeder.metered and signal.releases_awards:
+        if self._feeder.has_two_meters and signal.releases_awards:
             reporting = sum(each >= self._issued_s(signal) - SILENT_S for each in self._read_s.values())
             self._expect(Invariant.TWO_METERS, reporting >= 2, "{} reported", reporting)
 
@@ -120,12 +121,15 @@ class LiveChecker(Checker):
         age_s = self.now_s - max(map(self._issued_s, signals))
         self._expect(Invariant.SIGNAL_USED, age_s <= LAPSED_S, "lapsed")
 
-    def _ended(self, versions: dict[int, str]) -> None:
+    def _judge_live_sums(self) -> None:
         def expect(claim: Invariant, holds: object, tick: int, example: str) -> None:
             self._expect(claim, holds, "tick {}: {}", tick, example)
 
         for terms, told in self._epochs.items():
             EpochSums(terms, told, self._feeder, (), expect).judge()
+
+    def _ended(self, versions: dict[int, str]) -> None:
+        self._judge_live_sums()
         members = frozenset.intersection(*self._rosters) - self._hostile
         silent = sorted(site_id for site_id in members if not self._samples[site_id].signal)
         self._expect(

@@ -1,0 +1,48 @@
+"""python -m tests.schedules.whole [--first SEED] [--count N] [--jobs N] [--trace]"""
+
+import argparse
+import multiprocessing
+import os
+import sys
+import time
+
+from tests.schedules.sweep import describe
+from tests.schedules.whole.scenario import drawn
+from tests.schedules.whole.world import World
+
+
+def attempt(seed: int) -> tuple[bool, str]:
+    """Whether the seed failed, and a line about it."""
+    started_s = time.process_time()
+    world = World(drawn(seed)).run()
+    means = ", ".join(f"{name} at {part:.0%} of its cap" for name, part in world.checker.highest.items())
+    took = f"{world.loop.time():.0f} s in {time.process_time() - started_s:.1f}"
+    return bool(world.breach), f"seed {seed} ({world.scenario.kind}, {took}): {world.breach or means}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description="Run whole nodes through seeded faults, and check each step."
+    )
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--count", type=int, default=100)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
+    options = parser.parse_args()
+    if options.trace:
+        world = World(drawn(options.first)).run()
+        for index, (now_s, event) in enumerate(world.history):
+            print(f"{index:5} {now_s:8.3f} {describe(event)}")
+        print(world.breach or "Every promise was kept.")
+        return bool(world.breach)
+    failures = 0
+    with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
+        for has_failed, line in pool.imap(attempt, range(options.first, options.first + options.count)):
+            print("FAILED " * has_failed + line, flush=True)
+            failures += has_failed
+    print(f"{failures} of {options.count} failed")
+    return bool(failures)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,233 @@
+"""Holds whole nodes to the other schedules' rules, to the caps, and to the operator's orders."""
+
+import math
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.site import DAY, Feeder, Site
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol import messages
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.records import Decided, Evidence, Opened
+from lowmere.lab.checker.invariants import Invariant
+from tests.schedules import history
+from tests.schedules.checker import Round
+from tests.schedules.live_checker import LiveChecker
+from tests.schedules.whole import events, plant
+from tests.schedules.whole.scenario import Scenario
+
+GRANT_S = 30.0  # from a signal's issue until every command that rests on it has run out
+ORDER_S = 15.0  # for an owner that signals to have told its farms of an order, even through a slow store
+CUT_S = 60.0  # from a cap's confirmation until the draw is held to it
+SLACK_KW = 0.5  # for the load's noise between two samples
+SLACK_KWH = 0.02  # what a battery gives in one step of the physics
+OF_NO_ROUND = (
+    messages.Welcome | messages.TryAnother | messages.SiteConfig | messages.FallBack | messages.Rotate
+)
+
+
+class WholeChecker(LiveChecker):
+    def __init__(self, feeder: Feeder, scenario: Scenario) -> None:
+        super().__init__(feeder, ())
+        self.members = [site.site_id for site in feeder.sites]  # that have not been revoked
+        self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
+        self._scenario, self._round_s = scenario, scenario.round_s
+        self._parts = {"feeder": feeder} | {
+            each.branch_id: feeder.on_branch(each) for each in feeder.branches
+        }
+        self._seconds: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)  # draws and caps
+        self._opened_s: dict[int, float] = {}
+        self._released_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # each farm's award
+        self._caps: list[tuple[float, float]] = []  # when each was confirmed, and its kW
+        self._heard_cap_kw: dict[str, float] = {}  # by farm
+        self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
+        self._going_back = ""  # how far an order to go back to version 0 has got
+        self._revoked_s: dict[str, float] = {}
+        self._changes = Counter[bool]()  # that may have been stored, by whether they were confirmed
+
+    def see(self, event: object) -> None:
+        match event:
+            case events.Flowed(farms):
+                self._flowed(farms)
+            case history.OwnerSaid(message=message) if isinstance(message, OF_NO_ROUND):
+                return
+            case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
+                self._heard_cap_kw[site_id] = unpack(message.outlook.cap_kw)[:2].min()
+            case history.FarmHeard(site_id, message):
+                if isinstance(message, messages.Signal) and message.releases_awards:
+                    self._released_s[site_id] = max(self._released_s[site_id], self._issued_s(message))
+                if (
+                    isinstance(message, messages.Signal | messages.Pong | LiveToFarm)
+                    and message != messages.Pong()
+                ):
+                    super().see(event)
+            case events.Unwell(troubles):
+                self._expect(Invariant.RECOVERY, not troubles, "{}", "; ".join(troubles))
+            case _:
+                self._see_operator(event)
+                super().see(event)
+
+    def _see_operator(self, event: object) -> None:
+        match event:
+            case events.Asked(change):
+                self._asked(change)
+            case events.Confirmed(change, value):
+                self._confirmed(change, value)
+            case events.Answered(_, method, path, status):
+                self._expect(Invariant.ANSWERED, status != 500, "{} {}", method, path)
+                self._changes[status == 200] += method != "GET" and status in (0, 200, 503)
+            case events.CapsListed(caps_kw):
+                missing = {kw for _, kw in self._caps} - set(caps_kw)
+                self._expect(Invariant.CURRENT_READS, not missing, "no cap of {} kW is listed", missing)
+            case events.AuditListed(entries):
+                self._expect(Invariant.AUDIT_COMPLETE, entries >= self._changes[True], "{} entries", entries)
+                self._expect(Invariant.AUDIT_TRUE, entries <= self._changes.total(), "{} entries", entries)
+
+    def troubles_since(self, calm_s: float) -> tuple[str, ...]:
+        """Why the feeder is not yet as if there had been no fault."""
+        last = max((number for number, each in self._rounds.items() if each.decided), default=0)
+        if not last or self._opened_s[last] < calm_s:
+            return ("no round has been decided",)
+        evidence, members = self._rounds[last].decided.evidence, self.members
+        if not evidence.version:
+            return (f"round {last} was refused: {evidence.verdict.reason}",)
+        lacking = {
+            "not counted": [each for each in members if each not in evidence.counted],
+            "not checked": [each for each in members if each not in evidence.checked],
+            "behind": [each for each in members if self._farms[each].acknowledged.version != last],
+            "with no signal": [i for i in members if i not in self._samples or not self._samples[i].signal],
+        }
+        return tuple(f"{what}: {', '.join(farms)}" for what, farms in lacking.items() if farms)
+
+    # The operator.
+
+    def _asked(self, change: str) -> None:
+        if change == "no caps":
+            self._caps.clear()
+        elif change == "resume":
+            self._orders.clear()
+        elif change == "go-back":  # It is carried out even in a pause.
+            self._orders.pop("pause", None)
+            self._going_back = "asked"
+
+    def _confirmed(self, change: str, value: float | str) -> None:
+        if change == "cap":
+            self._caps.append((self.now_s, value))
+        elif change == "revoke":
+            self.members.remove(value)
+            self._revoked_s[value] = self.now_s
+        elif change == "go-back":  # A version since the asking may or may not have been the one.
+            self._going_back = "due" if self._going_back == "asked" else "possible"
+        else:
+            self._orders.setdefault(change, self.now_s)
+
+    def _cap_kw(self, confirmed_by_s: float) -> float:
+        return min([self._feeder.cap_kw, *(kw for at_s, kw in self._caps if at_s <= confirmed_by_s)])
+
+    # Rounds.
+
+    def _committed(self, entry: object) -> None:
+        super()._committed(entry)
+        if isinstance(entry, Opened):
+            self._opened_s[entry.round] = self.now_s
+            began_s, cap_kw = (entry.round - 1) * self._round_s, unpack(entry.outlook.cap_kw)[0]
+            self._expect(Invariant.ROUND_INPUTS, cap_kw <= self._cap_kw(began_s), "a cap of {} kW", cap_kw)
+        if isinstance(entry, Decided) and "pause" in self._orders:
+            self._expect(Invariant.PAUSE, not entry.evidence.version, "version {}", entry.round)
+
+    def _goes_back(self, policy: Policy) -> bool:
+        order, is_back = self._going_back, policy.parameters == STARTING_POLICY.parameters
+        if order == "due":
+            self._expect(Invariant.GO_BACK, is_back, "the next version has other parameters")
+        self._going_back = "overtaken" if order in ("asked", "overtaken") else ""
+        return bool(order) and is_back
+
+    def _under_the_cap(self, round: Round, evidence: Evidence) -> None:
+        """Every farm's true week is held against the fallback allowance, whether or not it was checked."""
+        if evidence.verdict.summed_kw:
+            is_stored = set(evidence.checked) <= set(round.passed[evidence.attempts])
+            self._expect(Invariant.SUM, is_stored, "not stored")
+        feeder, allowance, outlook = (
+            self._feeder,
+            unpack(evidence.limit.fallback_allowance),
+            round.opened.outlook,
+        )
+        demand_kw, solar_kw = sum(map(plant.week_kw, feeder.sites))
+        whole_kw = ((1 + feeder.design_rise) * demand_kw - solar_kw).max(0)
+        whole_kw += sum(np.clip(allowance * site.usable_kwh, 0, site.battery.kw) for site in feeder.sites)
+        is_over = whole_kw > np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
+        self._expect(Invariant.EACH_DAY, not (is_over & (allowance > 0)).any(), "over the cap")
+
+    def _ended(self, versions: dict[int, str]) -> None:
+        self._rules.versions_listed(versions)
+        self._judge_live_sums()
+
+    # Farms.
+
+    def _dispatched(self, farm: object, event: history.Dispatched) -> None:
+        super()._dispatched(farm, event)
+        site_id, is_in_fallback = event.site_id, event.dispatch.fallback
+        signalled_s = max(map(self._issued_s, self._newest[site_id].values()), default=0)
+        if signalled_s > self._orders.get("to-share", math.inf) + ORDER_S:
+            self._expect(Invariant.TO_SHARE, is_in_fallback, "{} hears its owner, but not the order", site_id)
+        if heard_kw := self._heard_cap_kw.get(site_id):
+            has_heard = heard_kw <= self._cap_kw(signalled_s - ORDER_S)
+            self._expect(Invariant.CAP_IN_FORCE, has_heard, "{} hears its owner, but not the cap", site_id)
+        if self.now_s > self._revoked_s.get(site_id, math.inf) + ORDER_S:
+            self._expect(Invariant.SHUT_OUT, is_in_fallback, "{} is revoked, but not in fallback", site_id)
+
+    def _sampled(self, sample: history.Sampled) -> None:
+        site_id, battery_kw = sample.site_id, sample.battery_kw
+        self._samples[site_id] = sample
+        if sample.signal:
+            self._used(site_id, sample.signal)
+        most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw)
+        if battery_kw > 0:
+            draw_kw, connection_kw = sample.load_kw + battery_kw, self._sites[site_id].import_kw
+            self._expect(
+                Invariant.CONNECTION, draw_kw <= connection_kw + 0.01, "{}: {:.1f} kW", site_id, draw_kw
+            )
+        if battery_kw > 0 and not self._scenario.late_s:  # The bound takes a command for the battery's power.
+            figures = site_id, battery_kw, most_kw
+            self._expect(Invariant.GRANT, battery_kw <= most_kw + 0.01, "{}: {:.1f} kW of {:.1f}", *figures)
+
+    def _flowed(self, farms: dict[str, events.Flow]) -> None:
+        interval, second = divmod(int(plant.START_S + self.now_s), INTERVAL_S)
+        for site_id, flow in farms.items():
+            site = self._sites[site_id]
+            self._expect(Invariant.BACKUP, flow.stored_kwh >= site.backup_kwh - SLACK_KWH, "{}", site_id)
+            if flow.commanded_kw > 0 and self.now_s > self._released_s[site_id] + GRANT_S:
+                most_kw = self._allowed_kw(site, interval) - self._samples[site_id].load_kw + SLACK_KW
+                example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
+                figures = site_id, flow.commanded_kw, most_kw
+                self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
+        draws_kw = {site_id: flow.load_kw + flow.battery_kw for site_id, flow in farms.items()}
+        for name, part in self._parts.items():
+            draw_kw = (1 + part.losses) * sum(draws_kw[site.site_id] for site in part.sites)
+            cap_kw = self._cap_kw(self.now_s - CUT_S) if part is self._feeder else part.cap_kw
+            self._seconds[name].append((draw_kw, cap_kw))
+        if self._feeder.export_cap_kw is not None:
+            self._seconds["export"].append((-sum(draws_kw.values()), self._feeder.export_cap_kw))
+        if second == INTERVAL_S - 1:
+            self._interval_ended()
+
+    def _allowed_kw(self, site: Site, interval: int) -> float:
+        """The most that its draw may be with no grant: its highest usual load, and the fallback allowance."""
+        if not (signed := self._farms[site.site_id].disk.outcome):
+            return math.inf  # The command is from before its disk was lost.
+        allowances = unpack(self._outcomes[signed.body].limit.fallback_allowance)
+        allowance = max(allowances[interval % DAY], allowances[(interval - 1) % DAY], 0.0)
+        return plant.week_kw(site)[0].max() + allowance * site.battery.kwh
+
+    def _interval_ended(self) -> None:
+        """No scenario's load is over a cap by itself, so any breach is the batteries' or the panels'."""
+        for name, seconds in self._seconds.items():
+            if len(seconds) == INTERVAL_S:
+                mean_kw, cap_kw = np.mean(seconds, axis=0)
+                self.highest[name] = max(self.highest.get(name, 0.0), mean_kw / cap_kw)
+                example = "{}: {:.0f} kW of {:.0f}"
+                self._expect(Invariant.NO_BREACH, mean_kw <= cap_kw, example, name, mean_kw, cap_kw)
+        self._seconds.clear()

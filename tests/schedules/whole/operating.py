@@ -1,0 +1,114 @@
+"""The co-op's operator, who calls the replicas' APIs over HTTPS, and tries another until one answers."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import ssl
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import aiohttp
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import time_at
+from lowmere.provision.folders import Server
+from lowmere.replica.api.caller import SINCE
+from tests.schedules import workload
+from tests.schedules.whole import plant
+from tests.schedules.whole.events import Answered, Asked, AuditListed, CapsListed, Confirmed
+
+API = "/api/v1"
+FEEDER = f"{API}/feeders/{workload.FEEDER_ID}"
+PATIENCE_S = 15.0
+LOOK_S = 20.0
+VIEWS = f"{API}/status", FEEDER, "/metrics", f"{FEEDER}/rounds", "/", f"{API}/farms", "/readyz"
+
+
+class Operator:
+    def __init__(
+        self, servers: Sequence[Server], token: str, tls: ssl.SSLContext, record: Callable[[NamedTuple], None]
+    ) -> None:
+        self._servers, self._token, self._tls, self._record = itertools.cycle(servers), token, tls, record
+        self._one_at_a_time = asyncio.Lock()
+
+    async def load_tariff(self) -> None:
+        """Power is cheap for the run's first half-hour only, so every battery wants all that it can get."""
+        prices = [
+            {
+                "time": time_at(interval).isoformat(),
+                "import_price": 0.05 if abs(interval - plant.FIRST) <= 1 else 0.4,
+                "export_price": 0.02,
+            }
+            for interval in range(plant.FIRST - DAY, plant.FIRST + 2 * DAY)
+        ]
+        await self.change("tariff", "", f"{API}/tariff", prices)
+
+    async def add_cap(self, cap_kw: float) -> None:
+        await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw})
+
+    async def cancel_caps(self) -> None:
+        async with self._one_at_a_time:
+            while caps := await self._list_caps():
+                self._record(Asked("no caps"))
+                await self.call("DELETE", f"{FEEDER}/caps/{caps[0]['id']}", final=(200, 404))
+
+    async def order(self, name: str) -> None:
+        await self.change(name, "", f"{API}/{name}", {})
+
+    async def go_back(self, version: int) -> None:
+        await self.change("go-back", version, f"{FEEDER}/go-back", {"version": version})
+
+    async def revoke(self, site_id: str) -> None:
+        await self.change("revoke", site_id, f"{API}/farms/{site_id}/revoke", {})
+
+    async def read_audit_log(self) -> None:
+        self._record(AuditListed(len(await self.call("GET", f"{API}/changes?limit=1000"))))
+
+    async def keep_looking(self) -> None:
+        for path in itertools.cycle(VIEWS):
+            await asyncio.sleep(LOOK_S)
+            await self._ask(next(self._servers), "GET", path)
+            async with self._one_at_a_time:
+                await self._list_caps()
+
+    async def change(self, change: str, value: float | str, path: str, body: object) -> Any:
+        async with self._one_at_a_time:
+            self._record(Asked(change, value))
+            answer = await self.call("POST", path, body)
+            self._record(Confirmed(change, value))
+            return answer
+
+    async def call(self, method: str, path: str, body: object = None, final: Sequence[int] = (200,)) -> Any:
+        """As a command does, it sends a change with the store's revision, so that no late copy can act."""
+        while True:
+            server, headers, status = next(self._servers), {}, 200
+            if method != "GET":
+                status, answer = await self._ask(server, "GET", f"{API}/revision")
+                headers = {SINCE: str(answer)}
+            if status == 200:
+                status, answer = await self._ask(server, method, path, body, headers)
+            if status in final:
+                return answer
+            assert status in (0, 408, 412, 421) or status >= 500, f"{method} {path}: {status} {answer}"
+            await asyncio.sleep(1)
+
+    async def _list_caps(self) -> list[dict]:
+        caps = await self.call("GET", f"{FEEDER}/caps")
+        self._record(CapsListed(tuple(cap["cap_kw"] for cap in caps)))
+        return caps
+
+    async def _ask(
+        self, server: Server, method: str, path: str, body: object = None, headers: dict | None = None
+    ) -> tuple[int, Any]:
+        status, answer, headers = 0, None, {"Authorization": f"Bearer {self._token}", **(headers or {})}
+        with contextlib.suppress(OSError, aiohttp.ClientError):
+            async with (
+                asyncio.timeout(PATIENCE_S),
+                aiohttp.ClientSession(headers=headers) as session,
+                session.request(method, server.api_url + path, json=body, ssl=self._tls) as response,
+            ):
+                data, is_json = await response.read(), response.content_type == "application/json"
+                status, answer = response.status, json.loads(data) if is_json else data
+        self._record(Answered(server.name, method, path, status))
+        return status, answer

@@ -1,0 +1,124 @@
+"""The feeders, and their physics: farms' loads and panels, and batteries that answer late."""
+
+import math
+import random
+from collections import deque
+from collections.abc import Callable
+from functools import cache
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import DAY, Branch, Feeder, Site, stored_after
+from lowmere.core.grid.time import INTERVAL_S
+from tests.schedules import workload
+
+FIRST = workload.FIRST + DAY // 2  # the first whole interval of a run, at noon
+LEAD_S = 120  # from the start of a run until that interval
+START_S = FIRST * INTERVAL_S - LEAD_S
+SUN_KW = 70.0  # at each farm under an export cap
+KINDS = "no meter", "two meters", "one meter", "branches", "export cap"
+
+
+def feeder_of(kind: str) -> Feeder:
+    """A feeder whose batteries, or panels, could pass each of its caps by far."""
+    count, model = 20 if kind == "branches" else 10, replace(workload.FEEDER.sites[0], backup_kwh=10.0)
+    sites = [replace(model, site_id=f"farm-{number:02}") for number in range(count)]
+    sites[1] = replace(sites[1], import_kw=55.0)  # so that one connection binds
+    feeder = Feeder(workload.FEEDER_ID, 50.0 * count, tuple(sites), firm_cap_kw=40.0 * count)
+    match kind:
+        case "two meters" | "one meter":
+            return replace(feeder, metered=True, meters=len(meters_of(kind)))
+        case "branches":
+            sites[:10] = [replace(site, branch_id="spur", share_kw=45.0) for site in sites[:10]]
+            return replace(feeder, sites=tuple(sites), branches=(Branch("spur", 450.0, 400.0),))
+        case "export cap":
+            return replace(
+                feeder, sites=tuple(replace(s, export_kw=80.0) for s in sites), export_cap_kw=300.0
+            )
+    return feeder
+
+
+def meters_of(kind: str) -> tuple[str, ...]:
+    return {"two meters": ("main", "second"), "one meter": ("main",)}.get(kind, ())
+
+
+def usual_kw(site: Site, interval: int) -> tuple[float, float]:
+    """A farm's demand and solar in any interval, unless its load has risen."""
+    number, is_day = int(site.site_id[-2:]), abs(interval % DAY - DAY // 2) < 16
+    ripple = 1 + 0.02 * math.sin(interval + number)
+    return (16 + number % 10) * ripple, SUN_KW * ripple * (is_day and site.export_kw > SUN_KW)
+
+
+@cache
+def week_kw(site: Site) -> Floats:
+    """Its demand and its solar in the seven days before the run: each is day x slot."""
+    week = np.array([usual_kw(site, interval) for interval in range(FIRST - 7 * DAY, FIRST)])
+    return np.roll(week.T.reshape(2, 7, DAY), FIRST % DAY, axis=2)
+
+
+class Yard:
+    """One farm's load, panels and battery, which outlast its computer. It is also that computer's driver."""
+
+    can_curtail = True
+
+    def __init__(self, site: Site, rng: random.Random, now_s: Callable[[], float], late_s: float) -> None:
+        self.site, self._rng, self._now_s, self._late_s = site, rng, now_s, late_s
+        self.rise, self.is_stalled = 1.0, False
+        is_sunny = usual_kw(site, FIRST)[1] > 0  # Then it is nearly full, so only curtailing keeps the cap.
+        self.stored_kwh = rng.uniform(97, 100) if is_sunny else rng.uniform(site.backup_kwh, 30)
+        self.on_command: Callable[[float], None] = lambda kw: None
+        self._commands: deque[tuple[float, float]] = deque()  # when each takes effect, and its kW
+        self._obeyed_kw = self._commanded_kw = self._until_s = self._stepped_s = self._reserve_kwh = 0.0
+        self._solar_limits = math.inf, math.inf, 0.0  # in kW, now and later; and when that is
+        self.step()
+
+    @property
+    def commanded_kw(self) -> float:
+        return self._commanded_kw if self._now_s() < self._until_s else 0.0
+
+    @property
+    def battery_kw(self) -> float:
+        while self._commands and self._commands[0][0] <= self._now_s():
+            self._obeyed_kw = self._commands.popleft()[1]
+        kw, is_running = self._obeyed_kw, self._now_s() < self._until_s and not self.is_stalled
+        has_room = self.stored_kwh < self.site.battery.kwh if kw > 0 else self.stored_kwh > self._reserve_kwh
+        return kw if is_running and has_room else 0.0
+
+    @property
+    def solar_kw(self) -> float:
+        limit_kw, later_kw, until_s = self._solar_limits
+        return min(self._sun_kw, limit_kw if self._now_s() < until_s else later_kw)
+
+    @property
+    def load_kw(self) -> float:
+        return self._demand_kw - self.solar_kw
+
+    def step(self) -> None:
+        """Move on to the present."""
+        now_s = self._now_s()
+        mean_kw = self.battery_kw * (now_s - self._stepped_s) / INTERVAL_S
+        self.stored_kwh, self._stepped_s = stored_after(self.site.battery, self.stored_kwh, mean_kw), now_s
+        demand_kw, self._sun_kw = usual_kw(self.site, int((START_S + now_s) // INTERVAL_S))
+        self._demand_kw = self.rise * demand_kw + self._rng.uniform(-0.1, 0.1)
+
+    async def read(self) -> DeviceSample:
+        battery_kw = self.battery_kw
+        return DeviceSample(self.load_kw + battery_kw, self.solar_kw, battery_kw, self.stored_kwh)
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        self._commands.append((self._now_s() + self._late_s, battery_kw))
+        self._commanded_kw, self._until_s = battery_kw, self._now_s() + hold_s
+        self.on_command(battery_kw)
+
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        self._solar_limits = limit_kw, fallback_kw, self._now_s() + hold_s
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        self._reserve_kwh = backup_kwh
+        return backup_kwh
+
+    async def close(self) -> None:
+        self._until_s = 0.0

@@ -1,0 +1,65 @@
+"""Where the programs are overheard: what owners and farms say, hear, save and log. Nothing is changed."""
+
+import contextlib
+import logging
+import traceback
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import NamedTuple
+from unittest.mock import patch
+
+from lowmere.client.connection import Connection, Connector, dialler
+from lowmere.core.protocol.messages import to_farm
+from lowmere.farm.round_client import RoundClient
+from lowmere.farm.state_file import StateFile
+from lowmere.replica.coordinator.relayed_session import RelayedSession
+from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
+from tests.schedules.whole.events import Logged
+from tests.schedules.whole.machines import PROCESS
+
+
+@contextlib.contextmanager
+def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
+    def write(session: RelayedSession, framed: bytes, write=RelayedSession.write) -> None:
+        if session.fence and not session.has_ended:
+            message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
+            record(OwnerSaid(session.fence, session.site_id, message, None))
+        write(session, framed)
+
+    def hear(client: RoundClient, message: object, hear=RoundClient.hear) -> object:
+        record(FarmHeard(PROCESS.get().machine.name, message))
+        return hear(client, message)
+
+    def save(file: StateFile, saved: object, save=StateFile.save) -> None:
+        save(file, saved)
+        record(FarmSaved(PROCESS.get().machine.name, file.load()))
+
+    def recording_dialler(*arguments: object) -> Connector:
+        @contextlib.asynccontextmanager
+        async def dial(address: str) -> AsyncIterator[Connection]:
+            async def send(message: object) -> None:
+                record(FarmSaid(PROCESS.get().machine.name, message))
+                await connection.send(message)
+
+            async with dialler(*arguments)(address) as connection:
+                yield connection._replace(send=send)
+
+        return dial
+
+    class Log(logging.Handler):
+        def emit(self, line: logging.LogRecord) -> None:
+            record(Logged(PROCESS.get().name, line.getMessage()))
+            if line.exc_info:
+                record(Raised("".join(traceback.format_exception(line.exc_info[1]))))
+
+    log = logging.getLogger("lowmere")
+    with (
+        patch.object(RelayedSession, "write", write),
+        patch.object(RoundClient, "hear", hear),
+        patch.object(StateFile, "save", save),
+        patch("lowmere.farm.app.dialler", recording_dialler),
+        patch.multiple(log, handlers=[Log()], propagate=False),
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(log.setLevel, log.level)
+        log.setLevel(logging.INFO)
+        yield

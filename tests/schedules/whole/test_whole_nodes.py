@@ -1,0 +1,57 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.schedules.whole import plant, transcript
+from tests.schedules.whole.planted import PLANTED
+from tests.schedules.whole.scenario import Fault, Scenario, drawn
+from tests.schedules.whole.world import World
+from tests.schedules.whole.written import SCENARIOS
+
+
+def test_whole_nodes_are_held_to_every_promise_through_a_change_of_owner():
+    world = World(Scenario((Fault(3, "kill", "owner", "worker", 20, "Summed"),), beat_s=2)).run()
+    assert not world.breach
+    assert {each.promise for each in +world.checker.report.checked} >= {f"P{n}" for n in range(1, 9)}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(len(plant.KINDS)), ids=plant.KINDS)
+def test_a_quarter_hour_of_seeded_faults_keeps_every_promise_and_cap(seed):
+    world = World(drawn(seed)).run()
+    assert not world.breach, f"python -m tests.schedules.whole --first {seed} --trace"
+    assert max(world.checker.highest.values()) > 0.6, "no cap was approached, so none was tested"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_a_written_scenario_keeps_every_promise(name):
+    assert World(SCENARIOS[name]).run().breach == ""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", PLANTED)
+def test_an_old_bug_is_found_when_it_is_planted_again(name, monkeypatch):
+    bug = PLANTED[name]
+    monkeypatch.setattr(*bug.patch)
+    assert World(SCENARIOS[bug.scenario]).run().breach.startswith(f"{bug.breach}:")
+
+
+@pytest.mark.slow
+def test_a_seed_gives_the_same_events_in_any_process():
+    def trace(hash_seed: str) -> list[str]:
+        command = [sys.executable, "-m", "tests.schedules.whole", "--first", "2", "--trace"]
+        environment, root = os.environ | {"PYTHONHASHSEED": hash_seed}, Path(__file__).parents[3]
+        return subprocess.check_output(command, env=environment, cwd=root, text=True).splitlines()
+
+    first, second = trace("1"), trace("2")
+    assert len(first) > 10_000
+    assert next((pair for pair in zip(first, second, strict=True) if pair[0] != pair[1]), None) is None
+
+
+@pytest.mark.slow
+def test_the_transcripts_are_current():
+    assert transcript.page() == transcript.PATH.read_text(), "run python -m tests.schedules.whole.transcript"
