@@ -6,3 +6,5 @@
 | the same file: a farm ten times the others, with ranges made by the test | the product deals other ranges | the same loads and bound, with the ranges of each guard. `declared` is still expected to fail |
 | `secagg/test_cheating_replicas.py`: one round's six sums leave over a third of the noise | false for 62% of seeds: the least of six keeps 0.328 ± 0.019, by 4,000 draws. Any change to a check's bytes reseeds it | both estimates must be within three deviations of what the noise gives. That lower bound is 0.27, so it is **less strict** on that side; the docs now say "about a third" |
 | `hostile/test_waiting.py`: one farm alone holds a check for the grace period | the wait is shorter | the same acts, and exactly the shorter wait |
+| `protocol/test_future_rounds.py`: a rebooted keeper totals the next round | it rebooted without a new connection, on which it is now sent whole cards | it connects again; the same assertions |
+| `secagg/test_live_hostile.py`: partial sums add up; and the planted bugs of `RoundMachine` and `MaskedSum` | the code has moved | the same, at the new places, with the two relays' farms interleaved |

@@ -163,6 +163,7 @@ def test_a_keeper_that_gives_up_a_future_round_does_not_unmask_a_past_one_again(
     with pytest.raises(Malformed, match="is past"):
         world.tell(keeper, of_type(world.heard[keeper], Query)[0])
     assert world.tell(keeper, replace(ask, left_out=(ONE,), farms=ask.farms - 1)) is None
+    world.owner.joined(world.now, world.identities[keeper].card)
     world.play(2)
     assert of_type(world.said[keeper], MaskTotal)[-1].round == 2
 
