@@ -17,6 +17,8 @@ older ones describe designs and files that have since been replaced. [The manual
 | A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
 | A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
 | Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
+| Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
+| A farm hides just the time that the live sum lacked it | [three subtractions](three-subtractions.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
 | The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
 | With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
