@@ -41,7 +41,7 @@ def test_leftover_value_is_a_fading_mean_of_each_days_first_plan_and_lapses():
     leftover = LeftoverValue()
     for interval, value in (5, 1.0), (5, 7.0), (5 + DAY, np.nan), (5 + DAY, 2.0):
         leftover.note(interval, np.full(CELLS, value))
-    assert leftover.at(5 + 2 * DAY) == pytest.approx(0.98 * 1.3)
+    assert leftover.at(5 + 2 * DAY) == pytest.approx(0.9 * 1.3)
     assert leftover.at(6) is None and leftover.at(5 + 9 * DAY) is None
 
 

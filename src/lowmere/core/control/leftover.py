@@ -13,7 +13,7 @@ from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.core.grid.site import DAY
 
 RATE = 0.3  # the weight of the newest day
-DISCOUNT = 0.98  # a day, so that energy that is never used loses its value
+DISCOUNT = 0.9  # a day. Nearer 1, farms bid scarce room away from those that need it today.
 
 
 class LeftoverValue:
