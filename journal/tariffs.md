@@ -14,7 +14,8 @@ connections. A fifth of the farms are on a flat price, and a fifth on day and ni
 | the same, 200 farms | 0.931 | 0.90 | 0 | 0 |
 | measured homes in autumn | 0.910 | 0.86 | 0 | 0 |
 
-`lowmere report` gave the first run 95%, by its own optimum. These are from the day's first commit with tariffs; the planner has changed since.
+`lowmere report` gave the first run 95%, by its own optimum. These are from the first commit with tariffs.
+After later changes to the planner and the live loop, the first fleet gave 0.938, again with no breach and no farm worse off. The others were not run again.
 
 ## Decisions
 
