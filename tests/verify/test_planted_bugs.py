@@ -84,7 +84,7 @@ class Bug(NamedTuple):
     also: "Bug | None" = None  # a second line, for a guard that has two parts
 
 
-ADDING_SHARES = "for seed, steps in zip("
+ADDING_SHARES = "total += np.sum([farm.values"
 CONSTRAINT = "core/limits/constraint.py"
 BUGS = {
     "no fence": Bug(
@@ -181,7 +181,7 @@ BUGS = {
     "a sale is published without passing": Bug(
         "none",
         CONSTRAINT,
-        "step = unpack(pack(lowest_step(",
+        "if given_step is None:",
         "totals_kw = 0.75 * totals_kw",
         {Invariant.AWARD_UNDER_CAP, Invariant.AWARDS_FIT},
     ),

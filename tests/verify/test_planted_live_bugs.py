@@ -217,7 +217,11 @@ BUGS = {
         {Invariant.PAD_ONCE},
     ),
     "no noise in the live sum": Bug(
-        "no meter", KEEPER, "return int(total + noise_units(", "return int(total)", {Invariant.LIVE_NOISE}
+        "no meter",
+        KEEPER,
+        "totals[section] = int(total + noise_units(",
+        "words = 0 * words + 2**30",
+        {Invariant.LIVE_NOISE},
     ),
     "a keeper answers a tick twice": Bug(
         "prying owner",
