@@ -100,7 +100,7 @@ def test_a_farm_that_joins_a_running_feeder_hides_its_load_since_the_first_live_
     site = world.sites.pop(ONE)
     record = live_sums(world, range(8 * TICKS), ())
     world.sites[ONE] = site
-    record.listed([ONE])
+    record.listed(900.0 * (FIRST + 8), [ONE])
     live_sums(world, [8 * TICKS], (), record=record)
     assert ONE in world.play(4).checked
     assert world.disks[ONE].absences == ((FIRST, FIRST + 8),)
@@ -117,6 +117,22 @@ def test_a_farm_that_misses_a_round_hides_nothing_that_was_seen_live(quantity):
     world.owner.joined(world.now, world.identities[ONE].card)
     live_sums(world, range(8 * TICKS), range(TICKS, 7 * TICKS * (quantity == Quantity.BATTERY)), quantity)
     assert ONE in world.play(3).checked and not world.disks[ONE].absences
+
+
+def test_a_farm_that_is_checked_before_it_is_counted_again_hides_its_absence_so_far():
+    world = World()
+    record = live_sums(world, range(8 * TICKS), range(TICKS - CARRY_TICKS, 8 * TICKS))
+    for interval in 4, 8, 500:
+        for site_id, absence in record.so_far(900.0 * (FIRST + interval), world.sites):
+            world.tell(site_id, absence)
+        assert world.disks[ONE].absences == ((FIRST + 1, FIRST + min(interval, 8)),)
+
+
+def test_an_absence_ends_when_the_sums_do():
+    """Replicas may die one by one. Their farms must not then count at their peaks for the whole outage."""
+    world = World()
+    live_sums(world, [*range(2 * TICKS), DAY * TICKS], range(TICKS - CARRY_TICKS, 2 * TICKS))
+    assert world.disks[ONE].absences == ((FIRST + 1, FIRST + 2),)
 
 
 def test_the_part_of_an_interval_in_which_a_farm_was_counted_is_not_hidden():

@@ -74,6 +74,7 @@ class LiveFeeder:
             self._step(float(interval * INTERVAL_S + step * STEP_S), first_step + step, rows)
             for step in range(STEPS)
         ]
+        self.to_tell += self._absences.so_far((interval + 1) * INTERVAL_S, self._absences.lacked_since_s)
         return signal_row(statuses)
 
     def _step(self, now_s: float, step: int, rows: Floats) -> LiveStatus:

@@ -7,7 +7,7 @@ both: meters are asked for readings only while batteries are summed, and a lone 
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.controller import FeederController
@@ -16,6 +16,7 @@ from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
+from lowmere.core.protocol.messages import Absence
 from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.protocol.relay.machine import LOCAL
 from lowmere.core.protocol.relay.messages import LiveFromRelay
@@ -101,7 +102,7 @@ class LiveSum:
             ranges = None
         plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
         if plan and (was := self.machine.plan) and was.site_ids != plan.site_ids:
-            self.absences.listed(set(plan.site_ids) - set(was.site_ids))
+            self.absences.listed(self._clock.now_s(), set(plan.site_ids) - set(was.site_ids))
         self.machine.follow(self._clock.now_s(), plan)
         self._flush()
         self._tell_meters(None)
@@ -147,10 +148,17 @@ class LiveSum:
     def _take(self, reading: SumReading) -> None:
         assert self.machine.plan
         self.on_reading(reading)
-        for site_id, absence in self.absences.note(self.machine.plan.site_ids, reading):
+        self._tell(self.absences.note(self.machine.plan.site_ids, reading))
+        self._has_summed.set()
+
+    def tell_absences(self, site_ids: Iterable[str]) -> None:
+        """Tell these farms what they must hide in the coming check."""
+        self._tell(self.absences.so_far(self._clock.now_s(), site_ids))
+
+    def _tell(self, absences: Iterable[tuple[str, Absence]]) -> None:
+        for site_id, absence in absences:
             if connection := self._connections.get(site_id):
                 connection.write(frame(absence))
-        self._has_summed.set()
 
     def _steer(self, reading: SumReading) -> None:
         if not self.signals:

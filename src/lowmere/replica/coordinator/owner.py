@@ -553,6 +553,7 @@ class Owner:
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.
                 message = replace(message, sent_s=time.time())
                 self._count_clocks(machine)
+                self.live_sum.tell_absences(site_ids)
             framed = frame(message)
             for site_id in site_ids:
                 if (connection := self.connections.get(site_id)) and isinstance(message, Rejected):

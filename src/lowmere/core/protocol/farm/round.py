@@ -156,6 +156,7 @@ class FarmRound:
         kept = [each for each in saved.absences if each[1] > oldest]
         if (first := max([first, *(each[1] for each in kept if each[0] < end)])) >= end:
             return Reaction()
+        first = kept.pop()[0] if kept and kept[-1][1] == first else first
         return Reaction(replace(saved, absences=(*kept, (first, end))[-MOST_ABSENCES:]))
 
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:

@@ -5,11 +5,12 @@ of the two holds it. So hiding too little leaks, and so does hiding a time when 
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec import Struct
 
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.messages import Absence
 from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
 
@@ -20,18 +21,33 @@ class Absences(Struct):
     began_s: float = math.inf  # the first of the sums of draws that are still going on
     lacked_since_s: dict[str, float] = {}  # for each farm that the last sum lacked
     ended: dict[str, Absence] = {}  # until its farm has gone on reporting after being told
+    summed_until_s: float = 0.0  # the end of the last interval in which a sum lacked any farm
 
     def note(self, site_ids: Sequence[str], reading: SumReading) -> list[tuple[str, Absence]]:
         """Take a sum over these farms. Returns what to tell those that are back."""
-        now_s, was_lacked = reading.taken_s, self.lacked_since_s
+        if (now_s := reading.taken_s) > self.summed_until_s + INTERVAL_S:  # With no sums, none was lacked.
+            self._end(list(self.lacked_since_s), self.summed_until_s)
         is_of_draws = reading.quantity == Quantity.DRAW
         lacked = np.flatnonzero(reading.age == NOT_COUNTED).tolist() if is_of_draws else []
         self.began_s = min(self.began_s, now_s) if is_of_draws else math.inf
-        self.lacked_since_s = {site_ids[row]: was_lacked.get(site_ids[row], now_s) for row in lacked}
-        for site_id in was_lacked.keys() - self.lacked_since_s.keys():
-            untold = self.ended.get(site_id)
-            self.ended[site_id] = Absence(untold.first_s if untold else was_lacked[site_id], now_s)
+        since_s = {site_ids[row]: self.lacked_since_s.get(site_ids[row], now_s) for row in lacked}
+        self._end(self.lacked_since_s.keys() - since_s.keys(), now_s)
+        if since_s:
+            self.lacked_since_s, self.summed_until_s = since_s, (now_s // INTERVAL_S + 1) * INTERVAL_S
         return self._tell(site_ids, reading) if self.ended else []
+
+    def so_far(self, now_s: float, site_ids: Iterable[str]) -> Iterator[tuple[str, Absence]]:
+        """What to tell these farms before a check, which may come before a sum has counted them again."""
+        for site_id in site_ids:
+            if site_id in self.ended:
+                yield site_id, self.ended[site_id]
+            if site_id in self.lacked_since_s:
+                yield site_id, Absence(self.lacked_since_s[site_id], min(now_s, self.summed_until_s))
+
+    def _end(self, site_ids: Iterable[str], end_s: float) -> None:
+        for site_id in site_ids:
+            first_s, untold = self.lacked_since_s.pop(site_id), self.ended.get(site_id)
+            self.ended[site_id] = Absence(untold.first_s if untold else first_s, end_s)
 
     def _tell(self, site_ids: Sequence[str], reading: SumReading) -> list[tuple[str, Absence]]:
         silent = {site_ids[row] for row in np.flatnonzero(reading.age).tolist()}
@@ -41,7 +57,8 @@ class Absences(Struct):
                 del self.ended[site_id]
         return told
 
-    def listed(self, site_ids: Iterable[str]) -> None:
+    def listed(self, now_s: float, site_ids: Iterable[str]) -> None:
         """Note farms that are new on the roster: every sum so far has lacked them."""
         if self.began_s < math.inf:
             self.lacked_since_s |= dict.fromkeys(site_ids, self.began_s)
+            self.summed_until_s = max(self.summed_until_s, now_s)
