@@ -30,3 +30,5 @@ G in kW on seed 0, by the cost given to each kW of export that is cut off:
 | 50 dairy farms | 2,500 | 336 | 339 | 354 | 5 |
 | 200 | 10,000 | 816 | 795 | 809 | 2 |
 | 900 | 45,000 | 1,105 | 1,160 | 1,171 | 4 |
+
+The share of the optimum on seed 0, in one study each, went from 0.687 to 0.684 on the homes, stayed at 0.731 on the factories, and went from 0.833 to 0.828 on the 50 farms. None breached.

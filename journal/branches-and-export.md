@@ -1,0 +1,46 @@
+# Branches and export caps
+
+## The problem
+
+Only the import at a feeder's head was held. A transformer behind it could be overloaded while the feeder was safe, and export only raised an alarm.
+
+## Branches
+
+| choice | other options, and why not |
+|---|---|
+| A branch is a `Feeder` of its own, checked and steered by the same code on its own total | A mask of members through every formula: each reserve and guard would have needed a second form |
+| The owner sends each group the tighter decision | A grant for each constraint at the farm. A grant only falls as a cut rises or an increment falls, so one is enough, and a farm that has not heard of its branch is still steered by it |
+| Every total has the noise of the smallest branch | The feeder's noise in each: by arithmetic, 150 kW in five totals adds 13% of a 10 MW cap to the hourly sum, and 16% of a 1.6 MW branch's |
+| With branches, the live sum steers, and meters only check it | Meters for the feeder and sums for branches: their difference shows a missing farm, and eight farms are no cover for that |
+| Branches clear first, and the feeder sells what they leave | Clearing each alone and taking the higher price is safe, but leaves unsold the room that a branch can't use |
+
+Between two steps of the ladder, a branch's draw at the higher of two prices is concave, so the feeder's mix of two checked rows would understate it. The branch therefore gets the same mix of its two steps.
+
+## Export
+
+Leave to export is the higher of a fixed share and a lease. The shares fit the cap by themselves, so the lease needs no pause and no climb after a lapse, as a grant does.
+Solar is limited by the battery's measured power, not its setpoint, so a stalled battery exports nothing.
+
+Four things were wrong at first. Each now has a test.
+
+| what happened | why | the fix |
+|---|---|---|
+| Batteries idled while their sun was curtailed | An award is a limit on the farm's draw, and was below zero. Curtailment raised the draw to it | Under an export cap that limit is at least zero. Bids already count the surplus |
+| Sound meters were found to read 30%, and three false breaches were told | A probe of the meters cut charging, and farms curtailed as much, so the meters showed little | Such farms report only their charging from the grid. A low gain is a reserve, and no reading |
+| On the wall clock, export stayed at 140 to 165% of the cap | The farms had declared no sun, so their reports stopped at zero | Under an export cap, every farm has its whole range |
+| With no meter, 2,200 of a 3,500 kW cap was reserved | Floors hide exports, so all of them came off the cap | No floors under an export cap, which leaves 1,432 kW |
+
+What is left of that reserve is one farm that reports its whole import while it exports. Reserving only the largest export connection, 532 kW there, covers a dead meter but not that lie, so it is what `guard = declared` does.
+
+## Measured
+
+One study each, on seed 0, over two weeks. *Curtailed* is over what a perfect limiter would throw away with idle batteries. The planner changed between some rows, so compare only within a pair.
+
+| fleet | change | of the optimum | curtailed |
+|---|---|---|---|
+| 50 dairy farms, two meters, export cap | plans ignore the cap | 0.934 | 0.588 |
+| | a later planner, and export valued less where the cap binds | 0.926 | 0.556 |
+| 200, no meter, export cap | floors | 0.885 | 1.769 |
+| | no floors, that planner and that value | 0.840 | **1.405** (the target is 1.1) |
+
+The run that would have shown the lower value's gain by itself was the one that convicted the meters (0.924 and 0.649), so that gain is not isolated.
