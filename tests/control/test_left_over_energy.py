@@ -40,9 +40,16 @@ def test_leftover_value_raises_a_plans_last_values_but_never_above_what_the_load
 def test_leftover_value_is_a_fading_mean_of_each_days_first_plan_and_lapses():
     leftover = LeftoverValue()
     for interval, value in (5, 1.0), (5, 7.0), (5 + DAY, np.nan), (5 + DAY, 2.0):
-        leftover.note(interval, np.full(CELLS, value))
+        leftover.note(interval, np.full(CELLS, value), 9.0)
     assert leftover.at(5 + 2 * DAY) == pytest.approx(0.9 * 1.3)
     assert leftover.at(6) is None and leftover.at(5 + 9 * DAY) is None
+
+
+def test_a_tariff_in_the_wrong_unit_leaves_no_leftover_value_once_it_is_corrected():
+    leftover = LeftoverValue()
+    leftover.note(5, np.full(CELLS, 20.0), 30.0)
+    leftover.note(5 + DAY, np.full(CELLS, 0.2), 0.3)
+    assert leftover.at(5 + DAY).max() <= 0.2
 
 
 def test_a_farm_carries_its_plans_values_to_the_next_plan():

@@ -9,7 +9,9 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from lowmere.farm import weather
-from lowmere.farm.weather import NoForecast, WeatherConfig, fetch_forecast, keep_forecasting
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.weather import NoForecast, WeatherConfig, fetch_forecast
+from tests.farm.rig import Rig
 
 MIDNIGHT_S = 20_000 * 86_400
 
@@ -60,14 +62,22 @@ def test_a_bad_answer_is_refused_without_showing_the_key(response, words):
     assert "KEY" not in str(refusal.value)
 
 
-def test_a_failed_fetch_is_tried_again(monkeypatch):
+def test_a_farm_with_a_weather_table_gets_its_forecast_though_the_first_fetch_fails(tmp_path, monkeypatch):
     async def first_forecast(config):
-        taken = asyncio.Queue()
-        task = asyncio.create_task(keep_forecasting(config, taken.put_nowait))
+        rig = Rig(tmp_path)
+        table = f'\n[weather]\nurl = "{config.url}"\nlatitude = 52\nlongitude = -8.3\n'
+        rig.path.write_text(rig.path.read_text() + table)
+        rig.config = read_farm_config(rig.path)
+        await rig.boot()
+        running, planning = asyncio.create_task(rig.program.run()), rig.program.loop.battery.planning
         try:
-            return await asyncio.wait_for(taken.get(), 30)
+            async with asyncio.timeout(60):
+                while not planning.sun:
+                    await asyncio.sleep(0.01)
+            return planning.sun
         finally:
-            task.cancel()
+            running.cancel()
+            await asyncio.wait([running])
 
     monkeypatch.setattr(weather, "RETRY_S", 0.0)
     sun, queries = served([web.Response(status=503), answer([5, 5])], first_forecast)

@@ -212,6 +212,15 @@ def test_a_thiefs_version_does_not_steer_when_the_rounds_after_the_confirmation_
     assert farm.limits.active_limits(world.moment).policy.parameters == INITIAL_PARAMETERS
 
 
+def test_a_thiefs_prices_leave_no_value_of_leftover_energy():
+    world = signed_world()
+    battery = world.farms[ONE].battery
+    battery.planning.leftover.note(FIRST + 9, np.ones(64), 1.0)
+    confirm_from(world, 2)
+    battery.plan(world.moment, FIRST)
+    assert battery.planning.leftover.at(FIRST + 9) is None
+
+
 def test_a_thiefs_prices_do_not_steer_a_farm_that_is_cut_off_after_the_confirmation():
     def prices_in_fallback(thiefs_price: float) -> bytes:
         world = signed_world()

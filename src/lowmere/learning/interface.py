@@ -36,7 +36,7 @@ class Yesterday(NamedTuple):
     import_limit_kw: Callable[[float], Floats]  # the draw that a plan counts on at some pace, likewise
     required_discharge: Floats
     own_limit_kw: Floats  # Charging beyond this draw is violation.
-    heeded: bool = True  # False for a farm that trains on its reward alone. It still reports its violation.
+    heeds_penalty: bool = True  # If not, it trains on its reward alone, and still reports its violation.
 
 
 class Model(Protocol):

@@ -35,7 +35,7 @@ def spsa_update(
         rerun.score((parameters + side * PERTURBATION * direction).clip(-1, 1)) for side in (1, -1)
     )
     changes = ahead.reward - back.reward, ahead.violation - back.violation
-    gain = changes[0] - yesterday.heeded * ALPHA * changes[1]
+    gain = changes[0] - yesterday.heeds_penalty * ALPHA * changes[1]
     reward_change, violation_change = (_coarse(np.sign(gain) * change) for change in changes)
     return LocalUpdate(
         step=pack(MAX_STEP * np.clip(_coarse(gain) / FULL_STEP_GAIN, -1, 1) * direction),
@@ -97,7 +97,8 @@ class Rerun:
 
     def _inputs(self, start: int, limit_kw: Floats) -> PlanInputs:
         day, ahead = self._yesterday, slice(start, start + DAY)
-        (bought, sold), penalty = (price[ahead] for price in day.tariff), day.heeded * day.penalty[ahead]
+        bought, sold = (price[ahead] for price in day.tariff)
+        penalty = day.heeds_penalty * day.penalty[ahead]
         return PlanInputs(
             bought, sold, limit_kw[ahead], day.required_discharge[ahead], penalty, day.own_limit_kw[ahead]
         )

@@ -103,6 +103,8 @@ class BatteryController:
                 demand_kw - solar_kw,
             )
             self._inputs = self._step_inputs(interval, active)
+            if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
+                self.planning.leftover.forget()
             if refusal:  # The check that its limits rest on was made without this farm.
                 closed = self._inputs.bounds._replace(allowance_kw=-math.inf, award_kw=-math.inf)
                 self._inputs = self._inputs._replace(bounds=closed)

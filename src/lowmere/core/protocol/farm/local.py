@@ -148,21 +148,18 @@ def local_update(
     def envelope(pace: float) -> OperatingEnvelope:
         return envelope_for(site, week, now, claim_kwh, policy.allowance, limit, pace=pace)
 
+    usual = envelope(1.0)
+    price = _congestion_price(site, limit, now) * reference_price(outlook, tariff[0])
     yesterday = Yesterday(
         situation,
         net_kw=week.demand_kw[-1] - week.solar_kw[-1],
         stored_kwh=above_backup_kwh(site, stored_kwh),
         tariff=tariff,
-        penalty=np.tile(
-            (limit.penalty if limit else 0)
-            * _congestion_price(site, limit, now)
-            * reference_price(outlook, tariff[0]),
-            2,
-        ),
+        penalty=np.tile(limit.penalty * price if limit else price, 2),
         import_limit_kw=lambda pace: np.tile(envelope(pace).planned_limit_kw, 2),
-        required_discharge=np.tile(envelope(1.0).required_discharge, 2),
-        own_limit_kw=np.tile(envelope(1.0).own_limit_kw, 2),
-        heeded=not farm.planning.is_greedy,
+        required_discharge=np.tile(usual.required_discharge, 2),
+        own_limit_kw=np.tile(usual.own_limit_kw, 2),
+        heeds_penalty=not farm.planning.is_greedy,
     )
     update = farm.model.train(parameters, yesterday, rng)
     return no_step if flaw(update) else replace(update, **declared._asdict())  # A flaw is held as a fault.
@@ -181,11 +178,10 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
         envelope = _envelope(farm, week, now, active.policy, active.limit)
         inputs = _plan_inputs(site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
-        plan = farm.model.plan(
-            parameters, _situation(farm, now, week[:2], reading, active.outlook), inputs, DAY
-        )
+        situation = _situation(farm, now, week[:2], reading, active.outlook)
+        plan = farm.model.plan(parameters, situation, inputs, DAY)
         planned_kw = planned_charging_kw(site, plan, stored_kwh)[slots_from(-now)]
-        plan = Plan(plan.net_kw, inputs._replace(import_price=tariff[0]), plan.values[:BID_SPAN])
+        plan = plan._replace(values=plan.values[:BID_SPAN])
         extra_price = reference_price(active.outlook, tariff[0]) * PRICES
         wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
@@ -225,7 +221,7 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     if (tariff := prices(active.outlook, interval, DAY)) is None:
         return StepInputs(Targets(), bounds, battery)
     plan, envelope = _plan(farm, interval, active, tariff, 1)
-    farm.planning.leftover.note(interval + 1, plan.values[0])
+    farm.planning.leftover.note(interval + 1, plan.values[0], float(tariff[0].max()))
     targets = targets_at(plan.values[0], plan.inputs, 0, battery)
     demand_kw, solar_kw = farm.history.at(interval)
     allowance_kw, limit = float(envelope.allowance_kw[0]), active.current_limit
@@ -327,7 +323,7 @@ def warm_up() -> None:
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
-    farm.planning.leftover.note(now, np.ones(CELLS))
+    farm.planning.leftover.note(now, np.ones(CELLS), 1.0)
     bids_for(farm, STARTING_POLICY, now, 1.0, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     farm.history.demand_rise(now, now)
     warm_up_live_sum()
