@@ -24,10 +24,10 @@ def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_he
     world.play(2)
     world.disks[ONE] = old
     farm = world.farms[ONE] = world.boot(ONE)
-    assert one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0)
+    assert one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0, 0.0)
     assert farm.limits.active_limits(world.moment)[:2] == (STARTING_POLICY, None)
     world.tell(ONE, world.head.outcome)
-    battery_kw, version, fallback, _ = one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY)
+    battery_kw, version, fallback, *_ = one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY)
     assert battery_kw > 0 and (version, fallback) == (2, False)
 
 
