@@ -113,10 +113,10 @@ def test_a_later_start_keeps_every_reading_and_price_at_its_time():
 
 def test_the_command_writes_a_readable_folder_and_overwrites_only_when_told(tmp_path):
     app = typer.Typer()
-    app.command()(fleet_command)
+    app.add_typer(fleet_command)
 
     def run(*options):
-        return CliRunner().invoke(app, [str(tmp_path), "--days", "8", *options]).exit_code
+        return CliRunner().invoke(app, ["fleet", str(tmp_path), "--days", "8", *options]).exit_code
 
     assert run("--sites", "2", "--feeders", "3") == 2
     assert run("--sites", "20", "--feeders", "2") == 0

@@ -46,7 +46,9 @@ class Rig:
     def set(self, standings: tuple[str, ...], metered: bool) -> None:
         news = [CapsInForce(replace(FEEDER, metered=metered), outlook_at(int(NOW_S // 900), 1000.0, (), ()))]
         self.owner._flush(
-            SimpleNamespace(news=lambda: news, outbox=list, config=SimpleNamespace(noise_kw=0.0))
+            SimpleNamespace(
+                news=lambda: news, outbox=list, relay_outbox=list, config=SimpleNamespace(noise_kw=0.0)
+            )
         )
         enrolments = {str(n): STANDINGS[each] for n, each in enumerate(standings) if each != "none"}
         self.owner.follow_meters(Meters("f", enrolments, next(self.revisions)))
