@@ -34,6 +34,13 @@ def test_a_signal_lapses_within_30_s_of_being_issued_however_late_it_arrives(far
     assert LIFE_S < farm.commands_end_s - 100 == COMMAND_LIFE_S < GRANT_LIFE_S == 30
 
 
+def test_a_signal_that_is_dated_before_the_last_keeps_its_cuts_but_gives_no_increment(farm):
+    farm.heard(100, signal(100))
+    farm.synchronised(Pong(80.0, FENCE, 100 + AHEAD_S))
+    farm.heard(110, signal(110, increment=1.0, export_cut=1.0, export_increment=1.0))
+    assert (farm.held.increment, farm.held.export_cut, farm.held.export_increment) == (0, 1, 0)
+
+
 def test_a_slow_pong_only_shortens_its_life(farm):
     farm.synchronised(Pong(90.0, FENCE, 100 + AHEAD_S))
     farm.heard(100, signal(100))

@@ -143,5 +143,6 @@ class SignalReceiver:
             float(signal.response_s),
             float(signal.pause_s),
             signal.releases_awards,
-            *(part / WHOLE for part in signal.export or ()),
+            signal.export[0] / WHOLE if signal.export else NO_LEASE,
+            signal.export[1] / WHOLE if signal.export and not is_misdated else 0.0,
         )
