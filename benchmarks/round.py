@@ -63,7 +63,8 @@ class Meter:
         if round == 1:
             parts["replicas"] = family("lowmere.lab.cluster.replica_host")
             parts["farms"] = family("lowmere.lab.cluster.farm_host")
-            parts["etcd"] = [process for process in parts["replicas"] if process.name() == "etcd"]
+            for name in "etcd", "worker", "relay":
+                parts[name] = [process for process in parts["replicas"] if process.name().endswith(name)]
         self._lap_s()
         if round == self._rounds:
             workers, apis = workers_and_apis(self._run)
@@ -161,7 +162,8 @@ def measure(given: argparse.Namespace) -> Measured:
         f"{window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
         f"coordinator CPU  {each_ms['replicas']:.0f} ms an hour ({each_ms['etcd']:.0f} ms in etcd), "
         f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
-        f"  in the round   {round_ms['replicas']:.3f} ms a farm and round ({round_ms['etcd']:.3f} in etcd)\n"
+        f"  in the round   {round_ms['replicas']:.3f} ms a farm and round ({round_ms['etcd']:.3f} in etcd, "
+        f"{round_ms['worker']:.3f} in workers, {round_ms['relay']:.3f} in relays)\n"
         f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms an hour each, "
         f"{round_ms['farms']:.1f} in the round\n"
         f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd, "

@@ -143,17 +143,9 @@ def eavesdrop_quietly(fleet: Fleet, processes: int | None = None, noise_kw: floa
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
         seen = Seen({}, owner.config.noise_kw, np.full((len(fleet.site_ids), fleet.rounds, 16), np.nan))
-        seen.battery_kw, add_hour = np.zeros((len(fleet.site_ids), 4 * fleet.rounds)), study.folder.add_hour
-
-        def note_hour(site_id, round, hour):
-            seen.battery_kw[fleet.row(site_id), 4 * round - 4 : 4 * round] = [
-                each.battery_kw for each in hour
-            ]
-            add_hour(site_id, round, hour)
-
-        study.folder.add_hour = note_hour
         study._owners[feeder_id] = Tap(owner, fleet, seen)
         study.run()
+        seen.battery_kw = np.array(study.folder.battery_kw, float)
     return seen
 
 
