@@ -108,8 +108,8 @@ class KeeperSession:
         context = self._context
         if not farms:
             return np.zeros(context.shape.values, np.int64)
-        total = group_noise(self._secret(farms), context.shape.values, context.noise_kw)
-        total += np.sum([farm.values for farm in farms], 0, np.int64)
+        noise = group_noise(self._secret(farms), context.shape.values, context.noise_kw)
+        total: Integers = noise + np.sum([farm.values for farm in farms], 0, np.int64)
         return total % P
 
     def _secret(self, farms: Sequence[_Kept], sections: bytes = b"") -> bytes:
