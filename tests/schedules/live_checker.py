@@ -121,12 +121,15 @@ class LiveChecker(Checker):
         age_s = self.now_s - max(map(self._issued_s, signals))
         self._expect(Invariant.SIGNAL_USED, age_s <= LAPSED_S, "lapsed")
 
+    def _feeder_in(self, epoch: EpochObservations) -> Feeder:
+        return self._feeder
+
     def _judge_live_sums(self) -> None:
         def expect(claim: Invariant, holds: object, tick: int, example: str) -> None:
             self._expect(claim, holds, "tick {}: {}", tick, example)
 
         for terms, told in self._epochs.items():
-            EpochSums(terms, told, self._feeder, (), expect).judge()
+            EpochSums(terms, told, self._feeder_in(told), (), expect).judge()
 
     def _ended(self, versions: dict[int, str]) -> None:
         self._judge_live_sums()

@@ -1,4 +1,4 @@
-"""python -m tests.schedules.whole [--first SEED] [--count N] [--jobs N] [--trace]"""
+"""python -m tests.schedules.whole [--first SEED] [--count N] [--jobs N] [--short] [--trace]"""
 
 import argparse
 import multiprocessing
@@ -7,17 +7,19 @@ import sys
 import time
 
 from tests.schedules.sweep import describe
-from tests.schedules.whole.scenario import drawn
+from tests.schedules.whole.scenario import Scenario, drawn
 from tests.schedules.whole.world import World
 
 
-def attempt(seed: int) -> tuple[bool, str]:
+def attempt(scenario: Scenario) -> tuple[bool, str]:
     """Whether the seed failed, and a line about it."""
     started_s = time.process_time()
-    world = World(drawn(seed)).run()
+    world = World(scenario).run()
     means = ", ".join(f"{name} at {part:.0%} of its cap" for name, part in world.checker.highest.items())
     took = f"{world.loop.time():.0f} s in {time.process_time() - started_s:.1f}"
-    return bool(world.breach), f"seed {seed} ({world.scenario.kind}, {took}): {world.breach or means}"
+    return bool(
+        world.breach
+    ), f"seed {scenario.seed} ({scenario.kind}, {took}): {world.breach or means or 'kept'}"
 
 
 def main() -> int:
@@ -28,16 +30,20 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
+    # Off by default, since no quarter-hour's mean is then judged. Use it to hunt for races: a seed takes a
+    # third of the time (journal/whole-nodes.md).
+    parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
     options = parser.parse_args()
+    scenarios = [drawn(options.first + n, options.short) for n in range(options.count)]
     if options.trace:
-        world = World(drawn(options.first)).run()
+        world = World(scenarios[0]).run()
         for index, (now_s, event) in enumerate(world.history):
             print(f"{index:5} {now_s:8.3f} {describe(event)}")
         print(world.breach or "Every promise was kept.")
         return bool(world.breach)
     failures = 0
     with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
-        for has_failed, line in pool.imap(attempt, range(options.first, options.first + options.count)):
+        for has_failed, line in pool.imap(attempt, scenarios):
             print("FAILED " * has_failed + line, flush=True)
             failures += has_failed
     print(f"{failures} of {options.count} failed")

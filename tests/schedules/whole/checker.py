@@ -13,8 +13,11 @@ from lowmere.core.protocol.live_sum.messages import LiveToFarm
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.records import Decided, Evidence, Opened
 from lowmere.lab.checker.invariants import Invariant
+from lowmere.lab.checker.live_reports import EpochObservations
+from lowmere.lab.checker.rules import is_cut_off
+from lowmere.lab.checker.unmasking import Unmasker
 from tests.schedules import history
-from tests.schedules.checker import Round
+from tests.schedules.checker import Farm, Round
 from tests.schedules.live_checker import LiveChecker
 from tests.schedules.whole import events, plant
 from tests.schedules.whole.scenario import Scenario
@@ -22,6 +25,7 @@ from tests.schedules.whole.scenario import Scenario
 GRANT_S = 30.0  # from a signal's issue until every command that rests on it has run out
 ORDER_S = 15.0  # for an owner that signals to have told its farms of an order, even through a slow store
 CUT_S = 60.0  # from a cap's confirmation until the draw is held to it
+SKEW_S = 2.0  # between two sound clocks
 SLACK_KW = 0.5  # for the load's noise between two samples
 SLACK_KWH = 0.02  # what a battery gives in one step of the physics
 OF_NO_ROUND = (
@@ -43,6 +47,8 @@ class WholeChecker(LiveChecker):
         self._released_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # each farm's award
         self._caps: list[tuple[float, float]] = []  # when each was confirmed, and its kW
         self._heard_cap_kw: dict[str, float] = {}  # by farm
+        self._listed: dict[int, Feeder] = {}  # the last roster with each number of sections
+        self._may_be_held = any(each.kind in ("wrong_clock", "revoke", "cap") for each in scenario.faults)
         self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
         self._going_back = ""  # how far an order to go back to version 0 has got
         self._revoked_s: dict[str, float] = {}
@@ -53,7 +59,7 @@ class WholeChecker(LiveChecker):
             case events.Flowed(farms):
                 self._flowed(farms)
             case history.OwnerSaid(message=message) if isinstance(message, OF_NO_ROUND):
-                return
+                self._may_be_held |= isinstance(message, messages.FallBack)
             case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
                 self._heard_cap_kw[site_id] = unpack(message.outlook.cap_kw)[:2].min()
             case history.FarmHeard(site_id, message):
@@ -64,6 +70,8 @@ class WholeChecker(LiveChecker):
                     and message != messages.Pong()
                 ):
                     super().see(event)
+            case events.Keyed(site_id, secret):
+                self._reports[site_id]._unmasker = Unmasker(site_id, secret)
             case events.Unwell(troubles):
                 self._expect(Invariant.RECOVERY, not troubles, "{}", "; ".join(troubles))
             case _:
@@ -72,6 +80,8 @@ class WholeChecker(LiveChecker):
 
     def _see_operator(self, event: object) -> None:
         match event:
+            case events.Listed(feeder):
+                self._listed[feeder.section_count] = feeder
             case events.Asked(change):
                 self._asked(change)
             case events.Confirmed(change, value):
@@ -124,17 +134,21 @@ class WholeChecker(LiveChecker):
         else:
             self._orders.setdefault(change, self.now_s)
 
-    def _cap_kw(self, confirmed_by_s: float) -> float:
-        return min([self._feeder.cap_kw, *(kw for at_s, kw in self._caps if at_s <= confirmed_by_s)])
+    def _temporary_cap_kw(self, confirmed_by_s: float) -> float:
+        return min((kw for at_s, kw in self._caps if at_s <= confirmed_by_s), default=math.inf)
 
     # Rounds.
 
     def _committed(self, entry: object) -> None:
+        if isinstance(entry, Opened) and self._orders.pop("restore", None):  # It gives up the open round.
+            self._rounds = {number: each for number, each in self._rounds.items() if each.decided}
         super()._committed(entry)
         if isinstance(entry, Opened):
             self._opened_s[entry.round] = self.now_s
             began_s, cap_kw = (entry.round - 1) * self._round_s, unpack(entry.outlook.cap_kw)[0]
-            self._expect(Invariant.ROUND_INPUTS, cap_kw <= self._cap_kw(began_s), "a cap of {} kW", cap_kw)
+            self._expect(
+                Invariant.ROUND_INPUTS, cap_kw <= self._temporary_cap_kw(began_s), "a cap of {} kW", cap_kw
+            )
         if isinstance(entry, Decided) and "pause" in self._orders:
             self._expect(Invariant.PAUSE, not entry.evidence.version, "version {}", entry.round)
 
@@ -161,20 +175,30 @@ class WholeChecker(LiveChecker):
         is_over = whole_kw > np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
         self._expect(Invariant.EACH_DAY, not (is_over & (allowance > 0)).any(), "over the cap")
 
+    def _feeder_in(self, epoch: EpochObservations) -> Feeder:
+        counts = (len(totals) for answers in epoch.answers.values() for totals in answers.values())
+        return self._listed.get(next(counts, 0), self._feeder)
+
     def _ended(self, versions: dict[int, str]) -> None:
         self._rules.versions_listed(versions)
+        if (due := self._scenario.lost_rounds) is not None:
+            lost = tuple(number for number in range(1, max(versions)) if number not in versions)
+            self._expect(Invariant.RECOVERY, lost == due, "rounds {} published nothing", lost)
         self._judge_live_sums()
 
     # Farms.
 
-    def _dispatched(self, farm: object, event: history.Dispatched) -> None:
+    def _dispatched(self, farm: Farm, event: history.Dispatched) -> None:
         super()._dispatched(farm, event)
         site_id, is_in_fallback = event.site_id, event.dispatch.fallback
+        if is_in_fallback and event.dispatch.version is not None and not self._may_be_held:
+            silent_s = event.feeder_s + SKEW_S - self._outcomes[farm.saved.outcome.body].start_s
+            self._expect(Invariant.FALLBACK, is_cut_off(silent_s / self._round_s), "{}: too soon", site_id)
         signalled_s = max(map(self._issued_s, self._newest[site_id].values()), default=0)
         if signalled_s > self._orders.get("to-share", math.inf) + ORDER_S:
             self._expect(Invariant.TO_SHARE, is_in_fallback, "{} hears its owner, but not the order", site_id)
         if heard_kw := self._heard_cap_kw.get(site_id):
-            has_heard = heard_kw <= self._cap_kw(signalled_s - ORDER_S)
+            has_heard = heard_kw <= self._temporary_cap_kw(signalled_s - ORDER_S)
             self._expect(Invariant.CAP_IN_FORCE, has_heard, "{} hears its owner, but not the cap", site_id)
         if self.now_s > self._revoked_s.get(site_id, math.inf) + ORDER_S:
             self._expect(Invariant.SHUT_OUT, is_in_fallback, "{} is revoked, but not in fallback", site_id)
@@ -207,7 +231,7 @@ class WholeChecker(LiveChecker):
         draws_kw = {site_id: flow.load_kw + flow.battery_kw for site_id, flow in farms.items()}
         for name, part in self._parts.items():
             draw_kw = (1 + part.losses) * sum(draws_kw[site.site_id] for site in part.sites)
-            cap_kw = self._cap_kw(self.now_s - CUT_S) if part is self._feeder else part.cap_kw
+            cap_kw = min(part.cap_kw, self._temporary_cap_kw(self.now_s - CUT_S))
             self._seconds[name].append((draw_kw, cap_kw))
         if self._feeder.export_cap_kw is not None:
             self._seconds["export"].append((-sum(draws_kw.values()), self._feeder.export_cap_kw))

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from lowmere.core.grid.site import Feeder
 from tests.schedules.whole.scenario import Fault
 
 
@@ -17,6 +18,19 @@ class Mended(NamedTuple):
 class Logged(NamedTuple):
     process: str
     text: str
+
+
+class Keyed(NamedTuple):
+    """A farm goes by this secret from now on."""
+
+    site_id: str
+    secret: bytes
+
+
+class Listed(NamedTuple):
+    """A roster has been stored."""
+
+    feeder: Feeder
 
 
 class Flow(NamedTuple):

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import itertools
-import json
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from datetime import datetime
 from typing import Any, NamedTuple
 
 import aiohttp
+import msgspec
 
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
@@ -27,7 +28,7 @@ VIEWS = f"{API}/status", FEEDER, "/metrics", f"{FEEDER}/rounds", "/", f"{API}/fa
 
 class Operator:
     def __init__(
-        self, servers: Sequence[Server], token: str, tls: ssl.SSLContext, record: Callable[[NamedTuple], None]
+        self, servers: Iterable[Server], token: str, tls: ssl.SSLContext, record: Callable[[NamedTuple], None]
     ) -> None:
         self._servers, self._token, self._tls, self._record = itertools.cycle(servers), token, tls, record
         self._one_at_a_time = asyncio.Lock()
@@ -61,6 +62,11 @@ class Operator:
 
     async def revoke(self, site_id: str) -> None:
         await self.change("revoke", site_id, f"{API}/farms/{site_id}/revoke", {})
+
+    async def post_reading(self, meter_id: str, token: str, kw: float, time: datetime) -> int:
+        """Post as a control system does, to one replica. Returns the status."""
+        path, login = f"{FEEDER}/meters/{meter_id}/readings", {"Authorization": f"Bearer {token}"}
+        return (await self._ask(next(self._servers), "POST", path, {"kw": kw, "time": time}, login))[0]
 
     async def read_audit_log(self) -> None:
         self._record(AuditListed(len(await self.call("GET", f"{API}/changes?limit=1000"))))
@@ -102,13 +108,14 @@ class Operator:
         self, server: Server, method: str, path: str, body: object = None, headers: dict | None = None
     ) -> tuple[int, Any]:
         status, answer, headers = 0, None, {"Authorization": f"Bearer {self._token}", **(headers or {})}
+        data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
         with contextlib.suppress(OSError, aiohttp.ClientError):
             async with (
                 asyncio.timeout(PATIENCE_S),
                 aiohttp.ClientSession(headers=headers) as session,
-                session.request(method, server.api_url + path, json=body, ssl=self._tls) as response,
+                session.request(method, server.api_url + path, data=data, ssl=self._tls) as response,
             ):
                 data, is_json = await response.read(), response.content_type == "application/json"
-                status, answer = response.status, json.loads(data) if is_json else data
+                status, answer = response.status, msgspec.json.decode(data) if is_json else data
         self._record(Answered(server.name, method, path, status))
         return status, answer

@@ -54,12 +54,13 @@ class Scenario(NamedTuple):
     late_s: float = 0.0  # with which the slowest battery answers
     least_s: float = 0.0  # It runs this long at least, and until all is well again.
     seed: int = 0
+    lost_rounds: tuple[int, ...] | None = None  # If given, exactly these publish no version.
 
 
-def drawn(seed: int) -> Scenario:
+def drawn(seed: int, is_short: bool = False) -> Scenario:
     """A whole quarter-hour, and faults for most of it. Each seed has a few kinds, so none hides the rest."""
     rng, kind = random.Random(seed), plant.KINDS[seed % len(plant.KINDS)]
-    round_s, stormy_s = rng.choice((60.0, 90.0, 120.0)), 750
+    round_s, stormy_s = rng.choice((60.0, 90.0, 120.0)), 200 if is_short else 750
     farms = [site.site_id for site in plant.feeder_of(kind).sites]
     menu = [(each, ("owner",) * 4 + REPLICAS + ("replicas",)) for each in REPLICA_FAULTS.items()] * 2
     menu += [(each, (*farms[:6], "farm")) for each in FARM_FAULTS.items()]
@@ -71,7 +72,10 @@ def drawn(seed: int) -> Scenario:
         target = REPLICAS[seed % 3] if name == "wrong_clock" else rng.choice(targets)
         at_s, after = round(rng.uniform(20, stormy_s), 2), rng.choice(ENTRIES) * (rng.random() < 0.5)
         spell_s = round(min(10 ** rng.uniform(-0.3, 2.4), stormy_s + 1 - at_s), 2)
-        faults.append(Fault(at_s, name, target, rng.choice(details), spell_s, after))
+        if (target, detail := rng.choice(details)) == ("farm", "empty"):
+            detail = "old"  # With all readings lost, rounds are rightly refused until there are new ones.
+        faults.append(Fault(at_s, name, target, detail, spell_s, after))
     faults.sort(key=lambda each: each.at_s)
     beat_s, late_s = rng.choice((0.5, 1.0, 2.0)), rng.choice((0.0, 0.0, 5.0, 30.0))
-    return Scenario(tuple(faults), kind, round_s, beat_s, late_s, plant.LEAD_S + INTERVAL_S + 1, seed)
+    least_s = 0 if is_short else plant.LEAD_S + INTERVAL_S + 1
+    return Scenario(tuple(faults), kind, round_s, beat_s, late_s, least_s, seed)

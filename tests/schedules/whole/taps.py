@@ -8,12 +8,14 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from lowmere.client.connection import Connection, Connector, dialler
+from lowmere.core.protocol.farm.state import Identity
+from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import to_farm
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.state_file import StateFile
 from lowmere.replica.coordinator.relayed_session import RelayedSession
 from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
-from tests.schedules.whole.events import Logged
+from tests.schedules.whole.events import Keyed, Logged
 from tests.schedules.whole.machines import PROCESS
 
 
@@ -32,6 +34,10 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
     def save(file: StateFile, saved: object, save=StateFile.save) -> None:
         save(file, saved)
         record(FarmSaved(PROCESS.get().machine.name, file.load()))
+
+    def use_keys(trust: Trust, identity: Identity, use_keys=Trust.use_keys) -> None:
+        record(Keyed(identity.card.site_id, identity.secret))
+        use_keys(trust, identity)
 
     def recording_dialler(*arguments: object) -> Connector:
         @contextlib.asynccontextmanager
@@ -56,6 +62,7 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
         patch.object(RelayedSession, "write", write),
         patch.object(RoundClient, "hear", hear),
         patch.object(StateFile, "save", save),
+        patch.object(Trust, "use_keys", use_keys),
         patch("lowmere.farm.app.dialler", recording_dialler),
         patch.multiple(log, handlers=[Log()], propagate=False),
         contextlib.ExitStack() as stack,

@@ -43,12 +43,12 @@ def test_an_old_bug_is_found_when_it_is_planted_again(name, monkeypatch):
 @pytest.mark.slow
 def test_a_seed_gives_the_same_events_in_any_process():
     def trace(hash_seed: str) -> list[str]:
-        command = [sys.executable, "-m", "tests.schedules.whole", "--first", "2", "--trace"]
+        command = [sys.executable, "-m", "tests.schedules.whole", "--first", "2", "--short", "--trace"]
         environment, root = os.environ | {"PYTHONHASHSEED": hash_seed}, Path(__file__).parents[3]
         return subprocess.check_output(command, env=environment, cwd=root, text=True).splitlines()
 
     first, second = trace("1"), trace("2")
-    assert len(first) > 10_000
+    assert len(first) > 1000
     assert next((pair for pair in zip(first, second, strict=True) if pair[0] != pair[1]), None) is None
 
 

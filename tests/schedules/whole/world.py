@@ -16,6 +16,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from lowmere.core.grid.samples import FeederSample
+from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.machine import Dispatch
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
@@ -61,6 +62,7 @@ class World:
         self.checker, self.breach = WholeChecker(self.feeder, scenario), ""
         self.loop, self._rng = NetworkLoop(scenario.seed), random.Random(scenario.seed)
         self.store = Store(self.loop, self._committed)
+        self.faults = Faults(self)
         self.owner = REPLICAS[0]  # the replica that last took the feeder
         self.farms: dict[str, FarmApp] = {}  # each one's latest program
         self.yards = {
@@ -77,6 +79,11 @@ class World:
         self.store.members = [self.machines[name] for name in REPLICAS]
         self._stored: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)  # by kind of entry
         self._has_ended = False
+
+    @property
+    def draw_kw(self) -> float:
+        """What truly flows at the feeder's head."""
+        return (1 + self.feeder.losses) * sum(yard.load_kw + yard.battery_kw for yard in self.yards.values())
 
     def run(self, visit: Callable[["World"], Coroutine] | None = None) -> "World":
         """Run to the end, or to the first `breach`. A test's `visit` is made once all is well again."""
@@ -120,6 +127,15 @@ class World:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self.scenario.round_s):
                 await self._stored[kind].wait()
+
+    async def until_well(self) -> None:
+        """Wait for a new round that publishes with every farm, and for a signal. None is a breach."""
+        calm_s = self.loop.time()
+        await asyncio.sleep(self.scenario.least_s - calm_s)
+        latest_s = calm_s + CALM_ROUNDS * self.scenario.round_s + DEAL_S
+        while (troubles := await self._troubles(calm_s)) and self.loop.time() < latest_s:
+            await asyncio.sleep(5)
+        self.record(events.Unwell(troubles))
 
     def at_farm(self, site_id: str, work: Coroutine) -> asyncio.Task:
         """Run something within a farm's program."""
@@ -178,14 +194,8 @@ class World:
         for work in self._flow(), self.operator.load_tariff(), self.operator.keep_looking():
             self.loop.create_task(work).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
-        faults = Faults(self)
-        await asyncio.gather(*map(faults.play, self.scenario.faults))
-        calm_s = self.loop.time()
-        await asyncio.sleep(self.scenario.least_s - calm_s)
-        latest_s = calm_s + CALM_ROUNDS * self.scenario.round_s + DEAL_S
-        while (troubles := await self._troubles(calm_s)) and self.loop.time() < latest_s:
-            await asyncio.sleep(5)
-        self.record(events.Unwell(troubles))
+        await asyncio.gather(*map(self.faults.play, self.scenario.faults))
+        await self.until_well()
         await self.operator.read_audit_log()
         if visit:
             await visit(self)
@@ -199,7 +209,12 @@ class World:
         statuses = {
             each: await self.at_farm(each, self.farms[each].describe()) for each in self.checker.members
         }
-        return tuple(f"{each}: {status.troubles}" for each, status in statuses.items() if status.troubles)
+        return tuple(
+            f"{site_id}: {text}"
+            for site_id, status in statuses.items()
+            for part, text in status.troubles.items()
+            if part != "history"  # Readings that went with a disk take days to replace.
+        )
 
     async def _flow(self) -> None:
         while True:
@@ -233,6 +248,8 @@ class World:
             self.owner, fence = decode(puts["owners"], WorkerId).replica, self.store.revision_of(KEYS.owner)
             self.record(history.TookOver(fence))
             self.record(history.Started(fence, self.loop.time() + self.machines[self.owner].uptime_ahead_s))
+        if "roster" in puts:
+            self.record(events.Listed(decode(puts["roster"], Feeder)))
         entries = [decode(puts["log"], Entry)] if "log" in puts else []
         if "head" in puts and "evidence" in puts:
             evidence = decode(zlib.decompress(puts["evidence"]), Evidence)
@@ -261,10 +278,8 @@ class _FeederMeter:
         self._world = world
 
     async def read(self) -> FeederSample:
-        world = self._world
-        world.record(history.MeterRead(PROCESS.get().machine.name))
-        draw_kw = sum(yard.load_kw + yard.battery_kw for yard in world.yards.values())
-        return FeederSample(WallClock().uptime_s(), (1 + world.feeder.losses) * draw_kw)
+        self._world.record(history.MeterRead(PROCESS.get().machine.name))
+        return FeederSample(WallClock().uptime_s(), self._world.draw_kw)
 
     async def close(self) -> None:
         pass

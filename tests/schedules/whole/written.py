@@ -2,13 +2,14 @@
 
 from math import inf
 
+from lowmere.core.protocol.settings import Timings
 from tests.schedules.whole.scenario import ENTRIES, Fault, Scenario
 
 MONTH_S = 30 * 86400
 
 
-def _of(*faults: Fault, beat_s: float = 2.0, **rest: object) -> Scenario:
-    return Scenario(faults, beat_s=beat_s, **rest)
+def _of(*faults: Fault, **rest: object) -> Scenario:
+    return Scenario(faults, **{"beat_s": 2.0, "lost_rounds": ()} | rest)
 
 
 SCENARIOS = {
@@ -19,21 +20,28 @@ SCENARIOS = {
         Fault(60, "pause", "owner", "", 40, "Verified"),
         Fault(120, "partition", "owner", "replicas", 40, "Verified"),
         kind="two meters",
+        beat_s=Timings().beat_s,  # At 2 s, a cut-off owner keeps its farms longer than the next one waits.
     ),
-    "every_replica_is_down_for_three_rounds": _of(Fault(40, "power_cut", "replicas", "same", 180)),
+    "every_replica_is_down_for_three_rounds": _of(
+        Fault(40, "power_cut", "replicas", "same", 180), lost_rounds=(2, 3)
+    ),
     "farms_lose_their_disks_and_get_old_ones": _of(
         Fault(80, "power_cut", "farm-00", "empty"),
         Fault(80, "power_cut", "farm-02", "old"),
         Fault(120, "power_cut", "farm", "old", after="Summed"),
+        lost_rounds=None,
     ),
     "a_farm_is_cut_off_for_three_rounds": _of(Fault(20, "partition", "farm-00", "everything", 180)),
     "farms_are_cut_off_and_then_die_one_by_one": _of(
         Fault(100, "partition", "farm", "everything", 50),
         *(Fault(113 + 1.3 * n, "power_cut", f"farm-0{n}", "same", 30) for n in range(10)),
         kind="two meters",
+        lost_rounds=None,
     ),
     "no_farm_or_relay_can_reach_the_owner": _of(
-        Fault(0, "partition", "owner", "farms", inf), Fault(0, "partition", "owner", "relays", inf)
+        Fault(0, "partition", "owner", "farms", inf),
+        Fault(0, "partition", "owner", "relays", inf),
+        lost_rounds=None,
     ),
     "every_disk_stays_slow": _of(Fault(20, "slow_store", "", 1.2, inf), beat_s=0.5),
     "workers_start_while_every_disk_is_slow": _of(
@@ -48,8 +56,11 @@ SCENARIOS = {
     "one_of_two_survivors_has_its_clock_ahead": _of(
         Fault(20, "power_cut", "c", "same", inf), Fault(40, "wrong_clock", "a", MONTH_S, inf)
     ),
+    "one_of_two_survivors_has_its_clock_slow": _of(
+        Fault(20, "power_cut", "c", "same", inf), Fault(40, "wrong_clock", "b", -600, 140), lost_rounds=None
+    ),
     "an_order_comes_while_a_round_is_unsigned": _of(
-        Fault(60, "kill", "replicas", "signer", 55), Fault(70, "order", "", "to-share", 45)
+        Fault(60, "kill", "replicas", "signer", 55), Fault(70, "order", "", "to-share", 45), lost_rounds=None
     ),
 }
 
@@ -63,5 +74,5 @@ TOLD = {
         Fault(60, "power_cut", "owner", "same", 40, "Decided")
     ),
     "A farm is cut off": _of(Fault(30, "partition", "farm-03", "everything", 80)),
-    "The operator has paused publishing": _of(Fault(60, "order", "", "pause", 40)),
+    "The operator has paused publishing": _of(Fault(60, "order", "", "pause", 40), lost_rounds=(2,)),
 }
