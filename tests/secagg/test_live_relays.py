@@ -82,3 +82,20 @@ def test_each_section_has_its_own_total_unless_it_is_too_small():
     everyone = Entry.of(reading.tick + 1, np.arange(27), np.zeros(27, np.uint8), np.zeros(27, int))
     assert feeder.keepers()[0][0].hear(TickEntry(feeder.owner.epochs[0].terms.epoch, everyone)) is None
     assert "7 of 7 reports are fresh" in feeder.refusals[-1][1]
+
+
+@pytest.mark.parametrize(("returning", "is_early"), [(10, True), (7, False)])
+def test_farms_that_come_back_together_after_a_failure_get_an_early_tick_unless_they_are_few(
+    returning, is_early
+):
+    feeder = Feeder(30)
+    feeder.run(2)
+    feeder.new_owner()
+    for farm in feeder.farms[returning:]:
+        feeder.connect(farm)
+    assert feeder.run(0.5)
+    for farm in feeder.farms[:returning]:
+        feeder.connect(farm)
+    readings = feeder.run(0.5)
+    assert len(readings) == is_early
+    assert all((reading.age != NOT_COUNTED).all() and feeder.error_kw(reading) == 0 for reading in readings)

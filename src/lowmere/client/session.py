@@ -64,6 +64,7 @@ class Session:
         self._random = random.Random()  # Not the module's, which forked farms would share.
         self._salt = self._random.randbytes(8)
         self._next = [self._usual_address()]  # addresses to try, best first
+        self._last_failed = ""  # address
         self._failures = 0  # since it was last welcomed
         self._report: messages.HealthReport | None = None
         self._report_is_due = asyncio.Event()
@@ -144,7 +145,10 @@ class Session:
     def _dial_next(self, but: str = "") -> None:
         """Dial the best address at which there is room for one more attempt."""
         known = self.addresses.all()
-        for queue in self._next, self._random.sample(known, len(known)):
+        afresh = sorted(
+            self._random.sample(known, len(known)), key=lambda address: address == self._last_failed
+        )
+        for queue in self._next, afresh:
             self._next = queue
             while queue:
                 if (address := queue.pop(0)) != but and self._dials.start(address, self._limits.patience_s):
@@ -157,6 +161,7 @@ class Session:
         )
 
     def _note_trouble(self, address: str, error: Exception) -> None:
+        self._last_failed = address
         self.trouble = f"{address}: {str(error) or 'no answer'}"
 
     async def _converse(self, address: str, connection: Connection) -> None:

@@ -37,6 +37,8 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
 EARLY_S = 0.25  # by which a promised report may beat our own timer
 GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
+# For this long after a failure, farms that come back together get an early tick, with this gap at least.
+CATCH_UP_S, CATCH_UP_GAP_S = 30.0, 2.0
 RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
 OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
 # Each deal costs every farm 15 KB. So one is earned every five minutes, and this many can be saved up.
@@ -57,6 +59,7 @@ class OwnerLiveSum:
         self.plan: SumPlan | None = None
         self.epochs: list[Epoch] = []  # the one in use, and perhaps one that is to follow it
         self.deals = 0
+        self._catch_up_until_s, self._polled_farms = -math.inf, 0  # that had stocks at the last poll
         self.tick, self._polled_s, self._poll_due_s = int(now_s // TICK_S), -math.inf, now_s
         self._close_due_s = self._deal_due_s = math.inf
         self._present: dict[str, Seat] = {}
@@ -164,6 +167,8 @@ class OwnerLiveSum:
             for site_id in epoch.forget(relay):
                 if seat := self._present.get(site_id):
                     epoch.greet(site_id, Ready(seat.nonce, ()))
+            self._polled_farms = min(self._polled_farms, epoch.farms)
+        self._catch_up_until_s = now_s + CATCH_UP_S
 
     def _take_report(self, now_s: float, site_id: str, report: Report) -> None:
         if report.tick == self.tick + 1 and self.epochs and now_s >= self._poll_due_s - EARLY_S:
@@ -210,9 +215,12 @@ class OwnerLiveSum:
 
     def _begin_polling(self, now_s: float, epoch: Epoch) -> None:
         """Poll early when stocks have passed after a failure, since every grant is about to lapse."""
-        if self._is_urgent and epoch is self.epochs[-1] and (farms := epoch.farms) >= MIN_SUM:
-            wait_s = 0.0 if farms >= len(self._answering()) else 2 * BATCH_WAIT_S
-            self._poll_due_s, self._named = min(self._poll_due_s, now_s + wait_s), ()
+        is_catching_up = now_s < self._catch_up_until_s and epoch.farms >= self._polled_farms + MIN_SUM
+        if epoch is self.epochs[-1] and epoch.farms >= MIN_SUM and (self._is_urgent or is_catching_up):
+            due_s = now_s if epoch.farms >= len(self._answering()) else now_s + 2 * BATCH_WAIT_S
+            if not self._is_urgent:
+                due_s = max(due_s, self._polled_s + CATCH_UP_GAP_S)
+            self._poll_due_s, self._named = min(self._poll_due_s, due_s), ()
             self.advance(now_s)
 
     def _poll(self, now_s: float) -> None:
@@ -222,6 +230,7 @@ class OwnerLiveSum:
         promised = self._promised if (self.tick, named) == (last + 1, self._named) else set()
         is_late = now_s > self._poll_due_s - TICK_S + EARLY_S  # So would the reports be that it sets off.
         self._named, self._promised = () if is_late else named, set()
+        self._polled_farms = self.epochs[-1].farms
         self._is_urgent = self._is_urgent and self.epochs[-1].farms < MIN_SUM
         for epoch in self.epochs:
             epoch.end_tick()
@@ -295,6 +304,8 @@ class OwnerLiveSum:
             self.deals + 1,
             not self.epochs or self.epochs[0].has_failed(self._is_there),
         )
+        if self._is_urgent:
+            self._catch_up_until_s = now_s + CATCH_UP_S
         # A keeper may still hold another owner's epoch, and must not take it for this one.
         name = zlib.crc32(f"{self._fence} {self.deals} {self.tick}".encode())
         terms = Terms(self._fence, name, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
