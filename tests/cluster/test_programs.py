@@ -57,7 +57,7 @@ def test_a_farms_first_start_compiles_in_a_process_of_its_own(tmp_path):
     assert done.returncode == 2
     assert done.stderr.startswith("lowmere: ") and "missing.toml" in done.stderr
     cached_modules = {path.name.split(".")[0] for path in (tmp_path / "cache").rglob("*.nbi")}
-    assert cached_modules >= {"forecast", "history", "planner", "proof", "step", "training", "values"}
+    assert cached_modules >= {"forecast", "history", "planner", "proof", "step", "tracking", "values"}
 
 
 def test_a_worker_compiles_before_it_can_own_a_feeder(tmp_path, monkeypatch):
