@@ -227,7 +227,7 @@ def joined_feeder(coop, feeder_id):
     for site_id in site_ids:
         assert coop.post("farms", site_id=site_id, **figures) is None
     listed = list(coop.farms(feeder_id).values())
-    (tokens,) = _invite(ApiClient(coop.operator), coop.operator.with_name("keys"), 1, listed)
+    (tokens,) = _invite(ApiClient(coop.operator), coop.operator.with_name("keys"), 1, listed, {})
     for site_id, token in tokens.items():
         join(token, coop.folder / site_id)
     return {site_id: read_farm_config(coop.folder / site_id / "farm.toml") for site_id in site_ids}

@@ -3,7 +3,8 @@
 import csv
 import math
 import os
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -16,6 +17,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.writing import as_text_cell
 
+BATCH_FARMS = 10_000  # on the feeders that are invited in one change: as many as on the largest one
 MOST_PROCESSES = 8  # that make tokens
 
 farms = typer.Typer(
@@ -141,10 +143,11 @@ def invite(
         raise UserError("name one farm, or give --all and a file for the tokens")
     keys = keys or api.config.parent / "keys"
     if not everyone:
-        (tokens,) = _invite(api, keys, days, api.ask("GET", f"farms?site_id={segment(site_id)}"))
+        (tokens,) = _invite(api, keys, days, api.ask("GET", f"farms?site_id={segment(site_id)}"), {})
         api.show({"site_id": site_id, "token": tokens[site_id]}, tokens[site_id])
         return
-    unjoined = [each for each in api.ask("GET", "farms") if each["standing"] in ("new", "invited")]
+    listed = api.ask("GET", "farms")
+    unjoined = [each for each in listed if each["standing"] in ("new", "invited")]
     try:
         everyone.touch(0o600, exist_ok=False)
     except OSError as error:
@@ -154,7 +157,7 @@ def invite(
         with writing(everyone), everyone.open("w", newline="") as file:
             rows = csv.writer(file, lineterminator="\n")
             rows.writerow(("site_id", "token"))
-            for tokens in _invite(api, keys, days, unjoined):
+            for tokens in _invite(api, keys, days, unjoined, Counter(each["feeder_id"] for each in listed)):
                 for name in tokens:
                     del left[name]
                 rows.writerows((as_text_cell(name), token) for name, token in tokens.items())
@@ -200,9 +203,9 @@ def remove(api: ApiClient, site_id: SiteId) -> None:
 
 
 def _invite(
-    api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]]
+    api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]], sizes: Mapping[str, int]
 ) -> Iterator[dict[str, str]]:
-    """The tokens of one feeder after another, each once the cluster knows them."""
+    """The tokens of a few feeders at a time, once the cluster knows them. `sizes` count all their farms."""
     from lowmere.cli.revoked_keys import known_replicas
     from lowmere.lab.run.pool import process_pool
     from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
@@ -213,16 +216,20 @@ def _invite(
         by_feeder.setdefault(each["feeder_id"], []).append(each["site_id"])
     # Making keys is the slow part, so other processes do it while this one talks to the API.
     with process_pool(min(len(by_feeder), os.cpu_count() or 1, MOST_PROCESSES) or 1, "fork") as pool:
-        jobs = []
+        told = api.ask("GET", "invitation-terms") if len(by_feeder) > 1 else {}
+        jobs, noises_kw = {}, {}
         for feeder_id, site_ids in sorted(by_feeder.items()):
-            noise_kw, round_s = _invitation_terms(api, feeder_id)
-            job = pool.submit(inviter.invite, feeder_id, site_ids, noise_kw, round_s)
-            jobs.append((feeder_id, noise_kw, job))
-        for feeder_id, noise_kw, job in jobs:
-            tokens, public_keys = job.result()
-            body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
-            body["least_noise_kw"] = noise_kw
-            api.ask("POST", f"{feeder_path(feeder_id)}/invitations", body, into=bytes)
+            terms = told.get(feeder_id) or api.ask("GET", f"{feeder_path(feeder_id)}/invitation-terms")
+            noises_kw[feeder_id] = noise_kw = _least_noise_kw(feeder_id, terms)
+            jobs[feeder_id] = pool.submit(inviter.invite, feeder_id, site_ids, noise_kw, terms["round_s"])
+        for batch in _batches({feeder_id: sizes.get(feeder_id, 0) for feeder_id in jobs}):
+            tokens, public_keys, bodies = dict[str, str](), dict[str, bytes](), {}
+            for feeder_id in batch:
+                made, its_keys = jobs[feeder_id].result()
+                tokens, public_keys = tokens | made, public_keys | its_keys
+                body = {"enrolment_key": inviter.public_key, "keys": its_keys, "life_s": days * 86400}
+                bodies[feeder_id] = body | {"least_noise_kw": noises_kw[feeder_id]}
+            api.ask("POST", "invitations", {"feeders": bodies}, into=bytes)
             try:
                 note_invitations(keys, public_keys)
             except OSError as error:  # The earlier tokens are void by now, so these must still be given out.
@@ -230,11 +237,24 @@ def _invite(
             yield tokens
 
 
-def _invitation_terms(api: ApiClient, feeder_id: str) -> tuple[float, float]:
-    """The least noise and the length of a round, to which a feeder's tokens hold the replicas."""
+def _batches(sizes: Mapping[str, int]) -> list[list[str]]:
+    """Feeders to invite together, given their sizes. Every owner reads the store after a change."""
+    from lowmere.core.protocol.joining import MOST_FEEDERS_INVITED
+
+    batches: list[list[str]] = []
+    for feeder_id, size in sizes.items():
+        last = batches[-1] if batches else []
+        if 0 < len(last) < MOST_FEEDERS_INVITED and size + sum(sizes[each] for each in last) <= BATCH_FARMS:
+            last.append(feeder_id)
+        else:
+            batches.append([feeder_id])
+    return batches
+
+
+def _least_noise_kw(feeder_id: str, terms: dict[str, float]) -> float:
+    """The noise on which a feeder's tokens insist."""
     from lowmere.core.secagg.noise import noise_for
 
-    terms = api.ask("GET", f"{feeder_path(feeder_id)}/invitation-terms")
     noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
     # A replica gave those figures, so the operator, who knows the true ones, must see them.
     typer.echo(
@@ -242,7 +262,7 @@ def _invitation_terms(api: ApiClient, feeder_id: str) -> tuple[float, float]:
         f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
         err=True,
     )
-    return noise_kw, round_s
+    return noise_kw
 
 
 def _figures(*values: float | None) -> dict[str, float]:

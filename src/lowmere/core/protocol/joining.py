@@ -14,6 +14,7 @@ from lowmere.core.secagg.mask_keys import Invitation, SignedMaskKey
 JOIN_PATH = "/api/v1/join"
 METER_JOIN_PATH = "/api/v1/join-meter"
 Seconds = Annotated[float, Meta(gt=0)]
+MOST_FEEDERS_INVITED = 16  # in one change, which rewrites their registers and rosters
 _PREFIX = "lowmere-"
 
 

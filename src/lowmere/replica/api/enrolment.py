@@ -9,8 +9,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.joining import JOIN_PATH, Admission, Application
+from lowmere.core.protocol.joining import JOIN_PATH, MOST_FEEDERS_INVITED, Admission, Application
 from lowmere.core.secagg.mask_keys import Key
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.errors import UserError
@@ -29,7 +30,7 @@ from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import exchange_replica_list
-from lowmere.store.client import Put, StoreUnavailable, under
+from lowmere.store.client import Put, StoreUnavailable, under, value_of
 from lowmere.store.credentials import Enrolment, KeyClaim, MeterEnrolment, Register
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.recovery_marker import marker_in
@@ -44,6 +45,12 @@ class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
     keys: Annotated[dict[str, Key], Meta(min_length=1)]  # the public half of each farm's invitation
     life_s: Annotated[float, Meta(gt=0, le=366 * 86400)]
     least_noise_kw: NoiseFloor = 0.0  # that their tokens insist on. The feeder's sums will never have less.
+
+
+class InvitationsByFeeder(Struct, frozen=True, forbid_unknown_fields=True):
+    """Several feeders' invitations."""
+
+    feeders: Annotated[dict[str, Invitations], Meta(min_length=1, max_length=MOST_FEEDERS_INVITED)]
 
 
 class InvitationTerms(Struct, frozen=True):
@@ -66,23 +73,48 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
 
     `lowmere farms invite` makes the tokens, since that takes the enrolment key, which no replica holds.
     """
-    if body.enrolment_key.hex() != call.config.enrolment_key:
+    return await _invite(call, {feeder_id: body})
+
+
+@routes.get("/api/v1/invitation-terms", role="viewer")
+async def all_invitation_terms(call: RequestContext) -> dict[str, InvitationTerms]:
+    """Every feeder's invitation terms."""
+    (sizes,), settings = await call.read(layout.FEEDERS), await read_settings(call)
+    terms = {}
+    for feeder_id in value_of(sizes, dict[str, int], {}):
+        (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
+        if feeder := value_of(rosters, Feeder, None):
+            terms[feeder_id] = InvitationTerms(feeder.smallest_cap_kw, settings.round_s)
+    return terms
+
+
+@routes.post("/api/v1/invitations", role="operator")
+async def invite_on_several_feeders(call: RequestContext, body: InvitationsByFeeder) -> Done:
+    """Invite farms of several feeders, in one change."""
+    return await _invite(call, body.feeders)
+
+
+async def _invite(call: RequestContext, by_feeder: dict[str, Invitations]) -> Done:
+    if any(each.enrolment_key.hex() != call.config.enrolment_key for each in by_feeder.values()):
         raise Conflict("this enrolment key is not the one that the cluster was founded with")
     await check_clock_against_rounds(call.client, call.clock.now_s())  # or they could last far too long
-    whom = f"farm {next(iter(body.keys))}" if len(body.keys) == 1 else f"{len(body.keys)} farms"
-    register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
-    if strangers := body.keys.keys() - register.sites.keys():
-        raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
-    invited = {
-        site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
-        for site_id, key in body.keys.items()
-    }
-    puts = [register.put(invited)]
-    if body.least_noise_kw > register.feeder.least_noise_kw:
-        puts.append(put_roster(replace(register.feeder, least_noise_kw=body.least_noise_kw)))
-    target = next(iter(invited)) if len(invited) == 1 else ""
-    what = AuditEvent(f"invited {whom} of feeder {feeder_id}", AuditKind.INVITATION, target)
-    await call.commit(what, *puts)
+    puts = []
+    for feeder_id, body in by_feeder.items():
+        register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
+        if strangers := body.keys.keys() - register.sites.keys():
+            raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
+        invited = {
+            site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
+            for site_id, key in body.keys.items()
+        }
+        puts.append(register.put(invited))
+        if body.least_noise_kw > register.feeder.least_noise_kw:
+            puts.append(put_roster(replace(register.feeder, least_noise_kw=body.least_noise_kw)))
+    site_ids = [site_id for body in by_feeder.values() for site_id in body.keys]
+    target = site_ids[0] if len(site_ids) == 1 else ""
+    whom = f"farm {target}" if target else f"{len(site_ids)} farms"
+    where = f"feeder{'s' * (len(by_feeder) > 1)} {', '.join(by_feeder)}"
+    await call.commit(AuditEvent(f"invited {whom} of {where}", AuditKind.INVITATION, target), *puts)
     return Done(f"Invited {whom}.")
 
 
