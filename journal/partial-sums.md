@@ -43,6 +43,21 @@ The path in `benchmarks/round 900 --no-ticks`, with everything on four cores, in
 900 × 1.5 ms is 340 ms on four cores and 42 on 32, before their sockets, disks and recorded histories, which double it. The replicas' and keepers' steps above take 165 ms in a row.
 One full garbage collection in the owner added 120 to 190 ms to about one round in four, until workers froze what they had loaded.
 
+## Against the targets
+
+On 32 quiet cores, `benchmarks/round 900 --no-ticks` gave a p50 of 0.37 to 0.42 s and a p99 of 0.57 to 0.68 s, which is ten times the roofline. Replicas spent 1.6 to 2.0 ms a farm during the round, against a target of 0.35.
+That counts all that they do from its opening to its end, at a simulation's fast heartbeats. On four busy cores it was 2.5 ms: 0.6 in etcd, 0.7 in workers and 1.0 in relays. The pure machines above are 0.06 of it,
+so the rest is sockets, the event loop, the store and standing still.
+
+Tried: a link between relay and worker that pauses 8 ms after each batch, to make fewer and larger ones. Two alternate runs each, on four busy cores:
+
+| | workers, ms a farm | relays | turnaround p50 |
+|---|---|---|---|
+| no pause | 0.71, 0.73 | 0.93, 0.99 | 1.38, 1.34 s |
+| 8 ms | 0.61, 0.53 | 1.03, 0.86 | 1.74, 1.65 s |
+
+I had guessed that it would halve both. It saves 5% of the CPU and slows the round, so it was not kept.
+
 ## Not done
 
 | | it would gain | why not |

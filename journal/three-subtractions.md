@@ -25,6 +25,9 @@ The owner sends `Absence` to the tick, and the farm replaces only that fraction 
 | **the week's highest in those four hours, to 25%** | none | 0.4%; 0.7% | 17%; 33% | 0.70, 1.01; 1.53, 1.83 |
 | the week's highest, to 25% | none | 0.2%; 0.4% | 10%; 21% | 1.10, 1.10; 2.15, 2.15 |
 
+At first a farm was told only once it was counted again, but a check can come sooner, so it is also told before each round. And an absence ends when the sums do:
+replicas that die one by one would otherwise leave a third of the farms hiding the whole outage.
+
 The record is not in backups, so an absence that spans a restore is hidden only from then on. Nor does an owner know that a farm is new if it was listed while the feeder had no owner.
 
 ## A farm that is most of its feeder's changes
