@@ -1,6 +1,7 @@
 """Three workers and three relays on a model of the store, with farms that stay connected through faults."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -18,6 +19,7 @@ from lowmere.core.protocol.messages import (
 from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
 from lowmere.replica.coordinator.link_messages import LinkMessage, Write
 from lowmere.replica.coordinator.owner import Owner
+from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_resignations import FARMS, three_workers
 from tests.coordinator.test_worker import OWNER_KEY
@@ -95,6 +97,26 @@ async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):
     farm = scene.connect(alone, Farm(FARMS[0]))
     await settle()
     assert farm.heard == [TryAnother()] and not farm.is_open
+
+
+async def test_a_relay_that_is_cut_off_with_its_owner_sends_its_farms_on_at_the_first_missed_beat(
+    scene, monkeypatch
+):
+    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    name = scene.owner().replica
+    relay, worker, farm = scene.network.relays[name], scene.workers[name], scene.farms["abc".index(name)]
+    scene.network.block(*((other, name) for other in "abc" if other != name))
+    for is_store_lost in False, True:
+        if is_store_lost:
+            monkeypatch.setattr(
+                worker._heartbeats, "beat", AsyncMock(side_effect=StoreUnavailable("cut off"))
+            )
+            await worker._turn(scene)
+        await settle()
+        relay._beat_s, watch = 0, scene.create_task(relay.keep_watch())
+        await settle()
+        watch.cancel()
+        assert bool(farm.of_kind(TryAnother)) == is_store_lost and worker.owners()
 
 
 async def test_a_second_controller_on_another_relay_replaces_the_first_which_is_told(scene):

@@ -176,7 +176,9 @@ async def test_a_false_start_gives_no_version_a_second_policy(coop):
 async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeypatch):
     monkeypatch.setattr(app, "ASK_FOR_LISTS_S", 2.0)
     welcomes, take = [], Session._take_welcome
-    monkeypatch.setattr(Session, "_take_welcome", lambda link, one: welcomes.append(one) or take(link, one))
+    monkeypatch.setattr(
+        Session, "_take_welcome", lambda link, at, one: welcomes.append(one) or take(link, at, one)
+    )
     farms, thief = joined_feeder(coop, "told"), steal(coop, "r1")
     captive, misled, asleep, *others = farms.values()
     timetable, authority = captive.identity().timetable, CoopKeys.load(coop.folder / "coop/keys").farms

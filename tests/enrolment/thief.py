@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import time
+import zlib
 from collections.abc import AsyncIterator, Callable
 from datetime import timedelta
 from pathlib import Path
@@ -24,6 +25,7 @@ from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.runtime.pki.authority import certificate_pem
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, Get, Put, under
+from lowmere.store.feeder_log import read_evidence
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in
 from tests.farm.rig import flat
@@ -89,7 +91,8 @@ class Thief:
         ((stored,),) = await client.read(Get(keys.head))
         head = replace(decode(stored.value, Head), outcome=sign(outcome))
         head = replace(head, basis=basis or head.basis)
-        await client.txn((), [Put(keys.head, encode(head)), Put(keys.digest, encode(Digest.of(head)))])
+        puts = [Put(keys.head, encode(head)), Put(keys.digest, encode(Digest.of(head)))]
+        await client.txn((), [*puts, *await _evidence_for(client, outcome)])
         until_s = time.monotonic() + within_s
         while time.monotonic() < until_s:
             (items,) = await client.read(under(keys.votes))
@@ -101,6 +104,18 @@ class Thief:
                 return gathered
             await asyncio.sleep(0.01)
         return None
+
+
+async def _evidence_for(client: Client, outcome: Outcome) -> list[Put]:
+    """Signers repeat the check, so this copies the evidence of the round whose limits `outcome` has."""
+    for evidence in await read_evidence(client, outcome.feeder_id):
+        if evidence.limit and replace(evidence.limit, issued=outcome.limit.issued) == outcome.limit:
+            policy = outcome.policy if outcome.published else None
+            copy = replace(
+                evidence, round=outcome.round, start_s=outcome.start_s, policy=policy, limit=outcome.limit
+            )
+            return [Put(FeederKeys(outcome.feeder_id).evidence(outcome.round), zlib.compress(encode(copy)))]
+    return []
 
 
 class _Closing(Client):

@@ -23,6 +23,7 @@ class Claims(Message, frozen=True):
     has_quorum: bool = False
     most_waiting: int = 0  # farms that a takeover may bring to its own relay
     replica_list: SignedReplicaList | None = None
+    has_missed_a_beat: bool = False  # The store did not take its last heartbeat.
 
 
 class Registered(Message, frozen=True):

@@ -276,13 +276,13 @@ class Relay:
         self._hang_up(farm)
 
     def _is_abandoned(self, feeder: _Feeder) -> bool:
-        """Whether it has no owner here, and none is to be expected: we may be the ones that are cut off."""
+        """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too."""
+        claims = [worker.claims for worker in self._workers.values() if worker.claims]
+        is_in_minority = len({claim.worker.replica for claim in claims}) < self._kept.replicas.majority
         if feeder.owner:
-            return False
-        replicas = {replica for replica, _ in self._workers}
-        has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
-        is_cut_off = len(replicas) < self._kept.replicas.majority or not has_quorum
-        return is_cut_off or feeder.ownerless_beats > OWNERLESS_BEATS
+            return is_in_minority and all(claim.has_missed_a_beat for claim in claims)
+        has_quorum = any(claim.has_quorum for claim in claims)
+        return is_in_minority or not has_quorum or feeder.ownerless_beats > OWNERLESS_BEATS
 
     # Workers.
 

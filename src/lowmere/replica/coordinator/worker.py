@@ -82,7 +82,7 @@ class Worker:
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
         self._view: ClusterView | None = None
         self._turns = self._view_turn = 0  # heartbeats that were begun, and the one that brought the view
-        self._view_got_s = 0.0
+        self._view_got_s, self._has_missed_a_beat = 0.0, False
         self._pace = StorePace()
         self._certificates = CertificateDesk(config, self._client)
         self._timings = Timings(beat_s=0.25)  # until the store has been read
@@ -173,6 +173,7 @@ class Worker:
                 for feeder_id in list(self._ownerships):
                     self._leave(feeder_id)
         finally:
+            self._has_missed_a_beat = self._view_turn < self._turns
             self._claim()
             self._meters.follow(self._view)
             self._news.set()
@@ -260,7 +261,13 @@ class Worker:
         view, fences = self._view, {owner.feeder_id: owner.fence for owner in self.owners() if owner.machine}
         waiting = _most_waiting(view) if view else 0
         return wire.Claims(
-            self._id, self._timings.beat_s, fences, bool(view), waiting, self._own.replica_list
+            self._id,
+            self._timings.beat_s,
+            fences,
+            bool(view),
+            waiting,
+            self._own.replica_list,
+            self._has_missed_a_beat,
         )
 
     def _take_notice(self, notice: wire.Notice | wire.Lost) -> None:
