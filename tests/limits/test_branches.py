@@ -36,8 +36,8 @@ def test_awards_fill_a_branchs_room_and_the_feeder_sells_the_rest_to_others(cap_
 
 
 def test_a_rounds_reason_names_a_branch_only_if_it_binds():
-    reasons = [Coop(branched(cap_kw)).run(hours=2).result.reason for cap_kw in (1500.0, 3000.0)]
-    assert ["branch b binds" in reason for reason in reasons] == [True, False]
+    reasons = [Coop(branched(cap_kw)).run(hours=2).result.reason for cap_kw in (1200.0, 1500.0, 3000.0)]
+    assert ["branch b binds" in reason for reason in reasons] == [True, True, False]
 
 
 @pytest.mark.parametrize("away", [(), range(5), BRANCH])

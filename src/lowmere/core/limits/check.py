@@ -255,9 +255,16 @@ def _binding_branches(limit: SafetyLimits, results: Mapping[str, CapResult]) -> 
         result = results[branch_id]
         if limit.cleared and (result.checked_peak_kw > result.cap_kw or not result.summed_kw):
             words += f"; branch {branch_id}: {result.reason}"
-        elif (unpack(own.cleared) > unpack(limit.cleared)).any():
+        elif limit.cleared and _sells_less(own, limit):
             words += f"; branch {branch_id} binds, at {result.cap_kw:.0f} kW"
     return words
+
+
+def _sells_less(branch: CapLimits, feeder: SafetyLimits) -> bool:
+    """Whether a branch cleared at a higher step, or has less headroom at a step whose ceilings go by that."""
+    step, slots = unpack(branch.cleared), slots_from(feeder.issued)[:BID_SPAN]
+    has_less = (unpack(branch.headroom) < unpack(feeder.headroom))[slots]
+    return bool(((step > unpack(feeder.cleared)) | (has_less & (step > 0))).any())
 
 
 def after_gap(feeder: Feeder, state: CheckState, now: int) -> CheckState:
