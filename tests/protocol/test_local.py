@@ -112,11 +112,9 @@ def most_bid_kw(farm, headroom=0.05):
     return unpack(bids_for(farm, STARTING_POLICY, NOW, 0.0, active).kw).reshape(STEPS, -1)[8, 0]
 
 
-@pytest.mark.parametrize(
-    ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.0, 72), (20.0, 15.0, 60), (5.0, 0.0, 66)]
-)
-def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
-    assert most_bid_kw(metered(demand_kw, solar_kw)) == pytest.approx(0.05 * need)
+@pytest.mark.parametrize(("demand_kw", "solar_kw"), [(20.0, 0.0), (20.0, 8.0), (20.0, 15.0), (5.0, 0.0)])
+def test_a_farms_even_share_goes_by_its_battery_alone(demand_kw, solar_kw):
+    assert most_bid_kw(metered(demand_kw, solar_kw)) == pytest.approx(0.05 * SITE.battery.kwh)
 
 
 def test_any_open_slot_lets_a_farm_store_its_own_surplus():

@@ -7,14 +7,12 @@ import numpy as np
 from lowmere.core.control import forecast
 from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, marginal_values
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.history import WEEK_DAYS, Week
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.core.grid.history import Week
+from lowmere.core.grid.site import DAY, Site
 from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.training import spsa_update
 from lowmere.learning.update import LocalUpdate
 
-SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
-LEAST_CLAIM = 0.6  # of the battery: with two price peaks a day, even the sunniest farm needs the grid
 MOST_PACE = 4.0  # times the usual room that a plan counts on, when the parameter `pace` is 1
 
 
@@ -62,11 +60,5 @@ class ScenarioPlanner(Model):
         return spsa_update(self, parameters, yesterday, rng)
 
     def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
-        """The shiftable energy: SHIFTABLE * demand - solar in kWh a day, and at least LEAST_CLAIM.
-
-        For interval t it is the mean of the six days from t - 7 days up to t - 1 day, so it is the same at
-        the check and at dispatch, and no other farm can move it.
-        """
-        so_far_kwh = np.append(0, (SHIFTABLE * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
-        daily_kwh: Floats = (so_far_kwh[-DAY - 1 : -1] - so_far_kwh[:DAY]) / (WEEK_DAYS - 1)
-        return np.maximum(daily_kwh, LEAST_CLAIM * site.battery.kwh)
+        """Its whole battery, which is the most that counts. So no other model gains by claiming more."""
+        return np.full(DAY, float(site.battery.kwh))

@@ -27,9 +27,9 @@ from lowmere.core.limits.scales import BID_SPAN, OPEN
 # kW. At the next three it bids for the same energy, to be bought in 15, 30 and 60 minutes.
 PRICES = np.array([0.0, 0.0, 0.0, 0.0, 0.03, 0.1, 0.2, 0.35, 0.5, 0.7])
 STEPS = NO_SALE = len(PRICES)
-# The most that a farm may bid at each price but the first, in even shares of the headroom. Overbidders gained
-# up to 6% together with these, 10% with ceilings a quarter higher, and 50% with none.
-CEILINGS = 6.0, 3.0, 2.2, 1.9, 1.6, 1.4, 1.2, 1.0, 0.8
+# The most that a farm may bid at each price but the first, in even shares of the headroom. They bound what
+# a farm gains by overbidding: see journal/a-fair-share-of-the-room.md.
+CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8
 ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award
 REACH = 4.0  # times its bid: the most that a fall in its load can raise the award to
 PRICE_GAIN = 0.3  # the weight of the newest day in an hour's usual price

@@ -11,7 +11,7 @@ from lowmere.core.grid.site import DAY, Battery
 from lowmere.core.limits.scales import BID_SPAN, OPEN
 from lowmere.lab.checker.meter import SiteTraces
 
-CEILINGS = 6.0, 3.0, 2.2, 1.9, 1.6, 1.4, 1.2, 1.0, 0.8  # times the headroom, at each price but the first
+CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8  # times the headroom, at each price but the first
 NO_SALE = 1 + len(CEILINGS)
 ABSORBS, REACH = 0.75, 4.0
 MOST_UNHEARD = 0.15
