@@ -6,6 +6,7 @@ earlier than the ping was sent, so the farm can only take a signal for older tha
 """
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -25,6 +26,7 @@ RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks d
 SYNC_LIFE_S = 3 * RESYNC_S
 SLOW_S = 5.0  # A signal that seems older than this on arrival may have been dated by a slow ping.
 _KNOWN_OWNERS = 32  # whose newest signals are remembered; far more than come and go in LIFE_S
+_COUNTED_SIGNALS = 16  # the most whose increments a grant still counts
 _PURPOSE = b"lowmere signal"
 
 
@@ -72,6 +74,7 @@ class SignalReceiver:
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
         self._newest: dict[int, int] = {}  # by fence: when the last one that it heard was issued
         self._seems_slow = False
+        self._offsets_s: deque[float] = deque(maxlen=_COUNTED_SIGNALS)  # that dated this owner's last signals
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
         """Take a signal. Raises Malformed, changing nothing, if it is forged."""
@@ -131,7 +134,13 @@ class SignalReceiver:
         self._undated, self._seems_slow = None, heard_s > issued_s + SLOW_S
         if signal.fence < self._held_fence and issued_s + LIFE_S <= heard_s:
             return  # An old owner's lapsed signal must not borrow the date of its successor's.
+        if signal.fence != self._held_fence:
+            self._offsets_s.clear()
         self._held_fence = signal.fence
+        self._offsets_s.append(sync.offset_s)
+        # After a slower ping, earlier increments seem this much more recent than they are to the owner. The
+        # time for which they count is cut to match.
+        shift_s = max(self._offsets_s) - sync.offset_s
         # A slower ping can date it before the last one. It must still count as the newer: it may be a cut.
         is_misdated = issued_s <= self.held.issued_s
         self.held = HeardSignal(
@@ -140,7 +149,7 @@ class SignalReceiver:
             0.0 if is_misdated else signal.increment / WHOLE,
             signal.discharge / WHOLE,
             float(signal.reading_age_s),
-            float(signal.response_s),
+            signal.response_s - shift_s,
             float(signal.pause_s),
             signal.releases_awards,
             signal.export[0] / WHOLE if signal.export else NO_LEASE,
