@@ -24,7 +24,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
 | Devices are data, and the farmer has a page | [batteries that farms own](batteries-that-farms-own.md), [the farmer's page](the-farmers-page.md) |
 | Real and simulated farms run one controller | [one battery controller](one-battery-controller.md), [lockstep by counting messages](lockstep-by-counting-messages.md) |
-| Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [checking the closed loop](checking-the-closed-loop.md) |
+| Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [whole nodes](whole-nodes.md), [checking the closed loop](checking-the-closed-loop.md) |
 | Stored data is converted as it is read, and input files have one reader | [stored format 2](stored-format-2.md), [one reader for tables](one-reader-for-tables.md) |
 
 ## Measurements and checks

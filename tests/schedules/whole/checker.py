@@ -49,6 +49,7 @@ class WholeChecker(LiveChecker):
         self._heard_cap_kw: dict[str, float] = {}  # by farm
         self._listed: dict[int, Feeder] = {}  # the last roster with each number of sections
         self._may_be_held = any(each.kind in ("wrong_clock", "revoke", "cap") for each in scenario.faults)
+        self._commissioning: set[str] = set()
         self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
         self._going_back = ""  # how far an order to go back to version 0 has got
         self._revoked_s: dict[str, float] = {}
@@ -82,6 +83,10 @@ class WholeChecker(LiveChecker):
         match event:
             case events.Listed(feeder):
                 self._listed[feeder.section_count] = feeder
+            case events.Commissioning(site_id):
+                self._commissioning.add(site_id)
+            case history.Booted(site_id):
+                self._commissioning.discard(site_id)
             case events.Asked(change):
                 self._asked(change)
             case events.Confirmed(change, value):
@@ -240,6 +245,8 @@ class WholeChecker(LiveChecker):
 
     def _allowed_kw(self, site: Site, interval: int) -> float:
         """The most that its draw may be with no grant: its highest usual load, and the fallback allowance."""
+        if site.site_id in self._commissioning:
+            return site.share_kw
         if not (signed := self._farms[site.site_id].disk.outcome):
             return math.inf  # The command is from before its disk was lost.
         allowances = unpack(self._outcomes[signed.body].limit.fallback_allowance)

@@ -33,6 +33,12 @@ class Listed(NamedTuple):
     feeder: Feeder
 
 
+class Commissioning(NamedTuple):
+    """Until the farm's program next starts, its installer may try the battery, within the farm's share."""
+
+    site_id: str
+
+
 class Flow(NamedTuple):
     """What truly happens at one farm."""
 

@@ -11,15 +11,24 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.joining import JOIN_PATH, Admission, Invitation, Token
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.farm import joining
+from lowmere.farm.commissioning import check_installation
 from lowmere.farm.config import FarmConfig, PageConfig
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.farm.database import FarmDatabase
+from lowmere.farm.meter_files.means import read_meter_file
+from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.farm.page import render
 from lowmere.farm.page.login import CERTIFICATE, new_password
+from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import config_bytes, read_config
 from tests.schedules import workload
 from tests.schedules.whole import plant
+from tests.schedules.whole.events import Commissioning
 from tests.schedules.whole.operating import API, FEEDER
 from tests.schedules.whole.scenario import Fault, Scenario
 from tests.schedules.whole.world import World
@@ -65,6 +74,29 @@ def test_a_farm_joins_again_and_rotates_its_keys_while_its_owner_dies():
         assert world.farms[FARM].round_client.card.key != application.card.key
 
     run(errand)
+
+
+def test_an_installer_checks_the_battery_and_imports_the_history_of_a_farm_that_lost_its_disk():
+    async def errand(world: World) -> None:
+        home, machine, yard = world.folder / FARM, world.machines[FARM], world.yards[FARM]
+        world.loop.kill(machine.processes["farm"])
+        yard.on_command, yard.stored_kwh = lambda kw: None, 50.0
+        await asyncio.sleep(COMMAND_TIMEOUT_S)
+        world.record(Commissioning(FARM))
+        await check_installation(yard, yard.site, WallClock(), say=lambda line: None)
+        world.start_programs(machine)
+        await world.until_well()
+        assert "history" in (await status_of(world, FARM)).troubles
+
+        week = range(plant.FIRST - 8 * DAY, plant.FIRST - 1)
+        rows = (f"{time_at(each).isoformat()},{plant.usual_kw(yard.site, each)[0]:.2f}\n" for each in week)
+        (home / "meter.csv").write_text("time,demand_kw\n" + "".join(rows))
+        readings = read_meter_file(home / "meter.csv", ImportOptions(), yard.site.import_kw).readings
+        FarmDatabase(home / "data").add_history(readings, False)
+        await world.until_well()
+        assert (await status_of(world, FARM)).troubles == {}
+
+    run(errand, Fault(20, "power_cut", FARM, "empty"), late_s=5)
 
 
 def test_changes_to_the_roster_and_the_tariff_reach_the_farms():
