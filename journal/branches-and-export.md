@@ -21,7 +21,7 @@ Between two steps of the ladder, a branch's draw at the higher of two prices is 
 Leave to export is the higher of a fixed share and a lease. The shares fit the cap by themselves, so the lease needs no pause and no climb after a lapse, as a grant does.
 Solar is limited by the battery's measured power, not its setpoint, so a stalled battery exports nothing.
 
-Four things were wrong at first. Each now has a test.
+Six things were wrong at first. Each now has a test.
 
 | what happened | why | the fix |
 |---|---|---|
@@ -29,6 +29,8 @@ Four things were wrong at first. Each now has a test.
 | Sound meters were found to read 30%, and three false breaches were told | A probe of the meters cut charging, and farms curtailed as much, so the meters showed little | Such farms report only their charging from the grid. A low gain is a reserve, and no reading |
 | On the wall clock, export stayed at 140 to 165% of the cap | The farms had declared no sun, so their reports stopped at zero | Under an export cap, every farm has its whole range |
 | With no meter, 2,200 of a 3,500 kW cap was reserved | Floors hide exports, so all of them came off the cap | No floors under an export cap, which leaves 1,432 kW |
+| With most farms cut off from the start, export reached 130% | A farm with no outcome took that for no cap | One that is set up to curtail exports nothing until it has an outcome |
+| Curtailment took a branch to 158% of its import cap | Its pumps ran on neighbours' sun, and one export cut went to all | A branch's cut is limited by its import headroom, and it gets more leave when it has none. With no signal this is still open |
 
 What is left of that reserve is one farm that reports its whole import while it exports. Reserving only the largest export connection, 532 kW there, covers a dead meter but not that lie, so it is what `guard = declared` does.
 
@@ -42,5 +44,10 @@ One study each, on seed 0, over two weeks. *Curtailed* is over what a perfect li
 | | a later planner, and export valued less where the cap binds | 0.926 | 0.556 |
 | 200, no meter, export cap | floors | 0.885 | 1.769 |
 | | no floors, that planner and that value | 0.840 | **1.405** (the target is 1.1) |
+| 200, two meters, export cap | | 0.909 | 0.615 |
+| 200, four branches | | 0.777 | |
+| 200, four branches, `guard = declared` | | 0.816 | |
+
+None of those breached. Nor did measured homes with branches, an export cap and a shock, or the branches with hostile farms. All were run before the last two fixes above.
 
 The run that would have shown the lower value's gain by itself was the one that convicted the meters (0.924 and 0.649), so that gain is not isolated.

@@ -10,7 +10,7 @@ from tests.farm.rig import Rig
 async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported_if_refused(tmp_path):
     async def limit_solar(*figures):
         sent.append(figures)
-        if len(sent) > 2:
+        if len(sent) > 3:
             raise OSError("does not answer")
 
     rig, sent = Rig(tmp_path), []
@@ -18,9 +18,12 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     await rig.boot()
     await rig.run(3)
     client, turn = rig.program.round_client, rig.program.round_client.turn
+    client.turn = lambda sample: turn(sample)._replace(solar_limit_kw=None)
+    await rig.run(3)
     client.turn = lambda sample: turn(sample)._replace(solar_limit_kw=30.0, solar_fallback_kw=5.0)
     await rig.run(3)
-    assert sent == [(math.inf, math.inf, 15), (30, 5, 15)] and not rig.program.loop.troubles
+    assert sent[0] == (20, 0, 15), "with no outcome yet, solar may only cover the demand"
+    assert sent[1:] == [(math.inf, math.inf, 15), (30, 5, 15)] and not rig.program.loop.troubles
     await rig.run(3)
     assert rig.program.loop.troubles == {"solar": "it took no limit: does not answer"}
 

@@ -18,6 +18,7 @@ from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.runtime.tables.cells import BadInput
 from tests.cluster.runs import Run, simulate
+from tests.open_bugs import still_open
 
 FARMS, ON_BRANCH, BRANCH_KW, EXPORT_KW = 24, 12, 500.0, 700.0
 
@@ -131,6 +132,30 @@ def test_the_export_cap_is_held_when_one_meter_fails(tmp_path, how):
 def test_the_export_cap_is_held_when_farms_are_cut_off_or_one_lies(tmp_path, do, farms, more):
     fleet = sunny()
     assert peak(study(fleet, tmp_path, events(fleet, do, farms, **more))) < 1
+
+
+def test_farms_that_have_never_heard_an_outcome_export_nothing(tmp_path):
+    faults = {"events": [{"round": 1, "do": "cut_off", "sites": 1.0, "rounds": 4}]}
+    assert peak(study(sunny(), tmp_path, faults)) <= 0
+
+
+def pumping_on_their_neighbours_sun():
+    """With four farms' solar at their export shares, the other eight would overload the branch."""
+    fleet = branched()
+    fleet.demand_kw[:8, HISTORY + 6 :] *= 2.15
+    fleet.solar_kw[8:] = 5.8 * fleet.demand_kw[-1]
+    feeder = replace(fleet.feeders[0], export_cap_kw=200.0, branches=(Branch("mill", 440.0),))
+    return dataclasses.replace(fleet, feeders=(feeder,))
+
+
+def test_curtailment_takes_no_branch_over_its_import_cap(tmp_path):
+    assert peak(study(pumping_on_their_neighbours_sun(), tmp_path)) < 1
+
+
+@still_open("with no signal, export shares hold whatever a branch needs")
+def test_curtailment_takes_no_branch_over_its_import_cap_while_its_farms_are_cut_off(tmp_path):
+    fleet = pumping_on_their_neighbours_sun()
+    assert peak(study(fleet, tmp_path, events(fleet, "cut_off", ON_BRANCH))) < 1
 
 
 def test_verify_finds_the_breach_of_a_branch_and_of_an_export_cap():

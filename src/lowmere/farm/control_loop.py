@@ -102,6 +102,7 @@ class ControlLoop:
         if self._is_commanding:
             cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
         interval = self._clock.now_s() // INTERVAL_S
+        self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._round_client.turn(cautious)
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():

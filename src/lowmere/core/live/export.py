@@ -12,13 +12,16 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import hidden_export_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
+from lowmere.core.live.interface import Decision
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import IntervalMeans, MeasuredInterval
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.regulator import Measurement, Regulator, aim_kw
+from lowmere.core.live.status import LiveStatus
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
+SPARED = 0.05  # of a branch's cap: what curtailment leaves free, for the noise in its sum
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
 
 
@@ -81,6 +84,20 @@ class ExportController:
         cut, increment, _ = self._regulator.decide(now_s, seen, self.cap_kw, GROSS * self.cap_kw, response_s)
         self._ledger_at(now_s).note(now_s, increment, recipients)
         return float(cut), float(increment)
+
+    def sparing(self, branch: LiveStatus, farms: Bools, decision: Decision) -> Decision:
+        """The decision for a branch's `farms`, with no more curtailment than that branch can import.
+
+        It gives extra leave only while the branch imports half its cap, so the feeder exports none of that.
+        """
+        reserve_kw = min(sum(branch.reserves_kw.values()) + SPARED * branch.cap_kw, branch.cap_kw / 2)
+        spare = (branch.cap_kw - reserve_kw - (branch.draw_kw or 0.0)) / max(
+            float(self._steered_kw @ farms), 1.0
+        )
+        return decision._replace(
+            export_cut=min(decision.export_cut, max(spare, 0.0)),
+            export_increment=max(decision.export_increment, min(-spare, 1.0)),
+        )
 
     def _ledger_at(self, now_s: float) -> Ledger:
         self._ledger = self._ledger or Ledger(now_s, self._steered_kw)

@@ -16,7 +16,7 @@ from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.export import ExportController
-from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
+from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.means import EXPORT, MeasuredInterval, other_breaches
 from lowmere.core.live.status import ConstraintStatus, LiveStatus
 from lowmere.core.secagg.live.values import Quantity, SumReading
@@ -94,7 +94,10 @@ class FeederLoop(FeederController):
         for section, own in enumerate(self._branches.values(), 1):
             is_on_it = self._sections == section
             if its_own := own.tick(now_s, recipients[is_on_it]):
-                yield recipients & is_on_it, _tighter_of(decision, its_own)
+                tighter = _tighter_of(decision, its_own)
+                if self._export and decision.export_cut != NO_LEASE:
+                    tighter = self._export.sparing(own.status(now_s), recipients & is_on_it, tighter)
+                yield recipients & is_on_it, tighter
 
     def _with_export(
         self, export: ExportController, now_s: float, connected: Bools, decision: Decision

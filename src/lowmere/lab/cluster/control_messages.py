@@ -57,6 +57,7 @@ class HostedFarm(Struct, frozen=True):
     lag_s: int  # after which its battery obeys
     cap_kw: float  # its feeder's, by which a false report is sized
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
+    can_curtail: bool = False  # Its inverter is set up for that, since its feeder has an export cap.
 
 
 class Assign(ControlMessage, frozen=True):

@@ -50,6 +50,7 @@ class SimulatedFarm:
         self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw, hosted.lag_s)
         if hosted.resume:
             self._plant.resume(*hosted.resume)
+        self._can_curtail = hosted.can_curtail
         self._adoptions: list[control.Adoption] = []
         self._version, self._cap_kw, self._stepped_s = 0, hosted.cap_kw, -math.inf
         self._recorder = HistoryRecorder(history, config, clock)
@@ -115,6 +116,7 @@ class SimulatedFarm:
         self.round_client.link.report(self._health)
         machine, spoiler = self.round_client.machine, self.link.spoiler
         spoiler.attach(machine)
+        machine.battery.can_curtail = self._can_curtail
         machine.live.read_kw = self._live_kw
         machine.live.kw_hook = lambda _, kw: spoiler.live_kw(kw, self._config.site, self._cap_kw)
         self._plant.give_history(machine.battery.history)

@@ -51,6 +51,7 @@ class StudyFarm:
         traces = fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
         self.site = SimulatedSite(site.battery, *traces, battery_lag_s(fleet.feeder_of(site_id), faults))
         self.machine = FarmMachine(site, identity, Saved(site=site))
+        self.machine.battery.can_curtail = fleet.feeder_of(site_id).export_cap_kw is not None
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
 

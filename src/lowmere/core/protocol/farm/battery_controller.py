@@ -60,6 +60,7 @@ class BatteryController:
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
+        self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -120,8 +121,13 @@ class BatteryController:
 
     @property
     def export_share_kw(self) -> float | None:
-        """What it may export with no lease, by its saved outcome, however old; None with no export cap."""
+        """What it may export with no lease, by its saved outcome, however old; None with no export cap.
+
+        With no outcome, a farm that is set up to curtail can't know its share, so it exports nothing.
+        """
         outcome, site = self._trust.outcome, self.site
+        if not outcome and self.can_curtail and site.curtails:
+            return 0.0
         share = outcome.limit.export_share if outcome and site.curtails else None
         return None if share is None else share * site.connection_kw[1]
 
