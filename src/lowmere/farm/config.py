@@ -79,8 +79,9 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Turn it on with `lowmere farm page`. See journal/the-farmers-page.md.
     page: PageConfig | None = None
     home_assistant: Server | None = None  # where to show the page's figures too
-    # Given, plans use a forecast of the sun, which helps a sunny farm. Off by default, since it tells
-    # an outside service roughly where the farm is. journal/a-better-planner.md has the gain.
+    # Given, plans use a forecast of the sun, which added up to 0.012 of the optimum in a model. Off by
+    # default, since it tells an outside service roughly where the farm is. Turn it on at a farm with much
+    # solar. See journal/a-better-planner.md.
     weather: WeatherConfig | None = None
 
     def key_files(self) -> KeyFiles:

@@ -1,0 +1,9 @@
+# Tests that changed when weights came to follow a step's gain
+
+| test | change | why |
+|---|---|---|
+| `learning/test_rules.py`: reward raises a weight, and violation lowers it | runs on `default-mean` in place of `default`. A new test gives the default's exact weights | the default no longer weighs by levels |
+| the same file: `learned`, under two tests of liars, and the test of order | build whole updates, in which liars also claim the top change. The assertions are the same | gains are applied outside `weights` |
+| `protocol/test_local.py`: a gap is never zero load | looks at the sum's first three sections | the fourth is planned charging, which may be zero |
+| `limits/test_check.py`: the sum's length | 364 | 96 values of plans |
+| `verify/test_operated.py`: a planted wrong merge | planted at the line's new text | the line was rewritten |
