@@ -249,6 +249,12 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 assert thief.heard == []
 
 
+def limits_and_bids(machine, moment):
+    """What it obeys, without the part of its bids that differs between any two farms."""
+    active = machine.limits.active_limits(moment)
+    return active._replace(bids=active.bids and (active.bids.first, active.bids.kw))
+
+
 async def is_as_if_untouched(coop, victims, honest, farms):
     await until(lambda: all(each.machine.trust.replicas.number > 1 for each in victims))
     await publishes(coop, [*victims, *honest])
@@ -256,7 +262,7 @@ async def is_as_if_untouched(coop, victims, honest, farms):
         machine, reference = victim.machine, honest[0].machine
         await until(
             lambda a=victim, b=reference: (
-                a.machine.limits.active_limits(a.moment()) == b.limits.active_limits(a.moment())
+                limits_and_bids(a.machine, a.moment()) == limits_and_bids(b, a.moment())
             )
         )
         assert not machine.limits.is_sent_to_share and not victim.clock_is_wrong
