@@ -34,6 +34,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)
 - [The baseline](baseline.md)
+- [A farm's start](a-farms-start.md)
+- [A faster study](a-faster-study.md), and [a Python interface](a-python-interface.md) to it
+- [The operator's waits, and standing still](waits-and-standing-still.md)
 - [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
 - [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)
 - [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
