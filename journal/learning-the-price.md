@@ -37,7 +37,8 @@ without the cover that hides a farm which the live sum lacked.
 | `default` | .935 | .908 | .897 | .934 |
 | money over the whole run | +0.04% | +0.02% | −0.14% | −0.01% |
 
-With no meter, on seed 0, `default` was 0.002 under `frozen` on 30 homes and on the businesses, with the same money. No run had a breach or a farm worse off.
+On 269 homes in winter it was .950 against .948, and 0.16% more money. Once farms claimed their whole batteries, the quick model had the learned price within 0.001 of `frozen`
+on three fleets, and three other settings did no better overall. With no meter, on seed 0, `default` was 0.002 under `frozen` on 30 homes and on the businesses, with the same money. No run had a breach or a farm worse off.
 
 **The aim of 0.003 over `frozen` was missed**, and so was a third less for the loop to cut. The hourly sale already does the price's job: in the quick model the loop
 cuts 2% of charging or less under either rule. The 96 values make a farm's hourly share 8.6 KB, from 6.4.
