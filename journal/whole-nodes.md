@@ -12,12 +12,12 @@ tests of real processes ran them: slowly, and never twice in the same order.
 etcd is still the model, now with a quorum. Farms' and signers' files are real, in a temporary folder. The checker is the live schedules', with more rules.
 
 **Cost.** A seed of 1,021 s takes 11 to 18 s of a core with 10 farms, and 14 to 31 s with 20. A short one takes 4 to 10 s. That is about 100 times a plain
-schedule, so those stay. A profile showed no one cause: control turns took 12%, and TLS reads and handshakes 8%. All the tests take about 280 s of a core.
+schedule, so those stay. A profile showed no one cause: control turns took 12%, and TLS reads and handshakes 8%. All the tests take about 250 s of a core.
 Two processes with different hash seeds gave the same 22,530 events.
 
 ## What it found
 
-Seeds 0 to 26 and the short seeds 100 to 195 were run, on code that was changing meanwhile.
+Seeds 0 to 26 and the short seeds 100 to 195 were run, on code that was changing meanwhile. After the fixes, short seeds 196 to 239 all passed.
 
 | what | found by | now |
 |---|---|---|
