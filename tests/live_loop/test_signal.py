@@ -11,6 +11,7 @@ from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.messages import Pong, to_farm
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, RESYNC_S, SignalReceiver, sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import WHOLE
+from tests.live_loop.feeder_model import BOTH, FeederModel
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 FENCE, AHEAD_S = 70, 5000.0  # The owner's uptime is this far ahead of the farm's.
@@ -131,3 +132,14 @@ def test_rounding_only_lowers_grants_and_a_signal_takes_under_100_bytes(farm):
     held = farm.held
     assert held.increment < 1 / 7 < held.cut and held.discharge > -1 / 7 and held.reading_age_s == 2
     assert held.issued_s <= 100.01 and len(data) < 100
+
+
+def test_the_owner_counts_an_increment_that_farms_count_because_a_readings_age_is_rounded_up():
+    feeder = FeederModel()
+    feeder.is_stalled[:] = True
+    feeder.run(60)
+    while feeder.now_s > feeder.decided_s + 1:
+        feeder.run(1)
+    for name in BOTH:  # Sent as 5 s old, which is the response time after the last increment, less 0.1 s.
+        feeder.live.read(feeder.decided_s + 9.9, name, feeder.decided_s + 5.5, 650.0)
+    assert feeder.decision.increment > 0.25 and feeder.live.tick(feeder.decided_s + 9.9).increment < 0.02

@@ -20,7 +20,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNews
-from lowmere.core.live.ledger import Ledger
+from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import HOLD_S, IntervalMeans, MeasuredInterval, breach_alarm
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterReading
@@ -204,12 +204,13 @@ class FeederController:
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
             reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.hidden_s)
-            unseen_kw = ledger.unseen_kw(reading.oldest_s, response_s)
+            unseen_kw = ledger.unseen_kw(reading.oldest_s, response_s + rounding_s(now_s, reading.oldest_s))
             seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
-            seen, reserves_kw = self._sums.measure(summed, slot, ledger, response_s, excess_kw)
+            counted_s = response_s + rounding_s(now_s, summed.taken_s)
+            seen, reserves_kw = self._sums.measure(summed, slot, ledger, counted_s, excess_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)

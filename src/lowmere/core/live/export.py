@@ -13,7 +13,7 @@ from lowmere.core.limits.export import hidden_export_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.interface import Decision
-from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
+from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import IntervalMeans, MeasuredInterval
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
@@ -53,7 +53,8 @@ class ExportController:
 
     def by_meters(self, now_s: float, reading: MeterReading, gain: float, response_s: float) -> Measurement:
         """The export by two meters that agree. Their own error, and any low `gain`, are reserved for."""
-        unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, response_s)
+        counted_s = response_s + rounding_s(now_s, reading.oldest_s)
+        unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
         reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
         return Measurement(
@@ -63,7 +64,8 @@ class ExportController:
     def by_sum(self, now_s: float, reading: SumReading, response_s: float) -> Measurement:
         """The export by a sum of draws. An absent farm's last report may have been an import."""
         ledger, absent = self._ledger_at(now_s), reading.absent
-        unseen_kw, present_kw, leased_kw, _, _ = ledger.account(reading, response_s, self._above_share_kw)
+        counted_s = response_s + rounding_s(now_s, reading.taken_s)
+        unseen_kw, present_kw, leased_kw, _, _ = ledger.account(reading, counted_s, self._above_share_kw)
         is_carried = absent & (reading.age != NOT_COUNTED)
         reserve_kw = (
             self._hidden_kw + leased_kw + float(self._absent_kw @ absent + self._carried_kw @ is_carried)

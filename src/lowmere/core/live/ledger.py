@@ -13,6 +13,11 @@ SAMPLE_AGE_S = 3.0  # of the sample with which a farm answers a poll
 _KEPT = int((MAX_RESPONSE_S + GRANT_LIFE_S) / 2)  # increments: signals that give one are over 2 s apart
 
 
+def rounding_s(now_s: float, taken_s: float) -> float:
+    """What a signal adds to a reading's age. Both ends count increments from that much earlier."""
+    return (taken_s - now_s) % 1
+
+
 class Ledger:
     """An owner's account of its own signals. It starts by assuming the worst of the last owner's."""
 
