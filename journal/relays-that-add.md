@@ -56,8 +56,8 @@ Samples of `benchmarks/round 900 --no-ticks`, of the time with Python's lock hel
 | aiohttp's reading | 11% | 5% |
 | decoding | 4% | 7% |
 
-Farms' messages come one at a time, so most batches hold one, and each costs a second send. Holding a batch for a millisecond or two should remove most of that fifth; it would also slow
-every simulated tick, and was not tried. **picows was not tried either.** In probes it was 1.5 to 2 times as quick on messages, with no limits on peers. Here it could take
+Farms' messages come one at a time, so most batches hold one, and each costs a second send. Pacing links by 8 ms [saved only 5%, and slowed rounds](partial-sums.md).
+**picows was not tried.** In probes it was 1.5 to 2 times as quick on messages, with no limits on peers. Here it could take
 the 11% of reading and some of the writing, and the limits would have to be rebuilt on it.
 
 Two changes were not timed by themselves. The garbage collector, which had paused a round for 190 ms, now skips all that was loaded at the start, and runs about a thirtieth as often.
