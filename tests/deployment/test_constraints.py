@@ -101,10 +101,14 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
             (("caps", "add", "feeder", 300, "--branch=yard"), "has no branch yard"),
             (("caps", "add", "feeder", 500, "--branch=mill"), "below the branch's 450 kW"),
             (("feeders", "set-export-cap", "feeder", "nan"), "must be a finite number"),
+            (("feeders", "set-export-cap", "feeder", 600_000), "Is it in W"),
+            (("feeders", "set-branch", "feeder", "mill", 450_000), "Is it in W"),
+            (("feeders", "set-branch", "feeder", "Mill", 400), "no site is on 'Mill'"),
         ):
             assert words in coop.run(*arguments).stderr
         coop.ask("feeders", "set-branch", "feeder", "yard", 500, *ids[10:])
         coop.ask("feeders", "remove-branch", "feeder", "mill")
+        coop.ask("feeders", "set-export-cap", "feeder", 600_000, "--insist")
         coop.ask("feeders", "set-export-cap", "feeder", "none")
         coop.ask("farms", "change", ids[10], "--share-kw=30")
         shown = coop.run("feeders", "show-constraints", "feeder").stdout

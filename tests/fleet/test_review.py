@@ -9,9 +9,11 @@ from typer.testing import CliRunner
 
 from lowmere.cli.inputs import reviewed_fleet
 from lowmere.cli.main import app
+from lowmere.core.grid.site import Branch, Feeder
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.provision.review import InputReview
 from lowmere.runtime.tables.cells import time_of
 
 FLEET = generate(8, 1, 8, 3)
@@ -58,6 +60,12 @@ def init(tmp_path, monkeypatch):
         ({}, {"Backup": 40}, "Is it backup_kwh?"),
         ({"meterd": 1}, {}, "Is it metered"),
         ({"response": 20}, {}, "Is it response_s?"),
+        ({"export_cap_kw": 300000}, {}, "column export_cap_kw: found 300000; expected at most 4500"),
+        ({"export_cap_kw": 0.3}, {}, "Is it in MW"),
+        ({"export_limit_kw": 300}, {}, "Is it export_cap_kw?"),
+        ({}, {"can_curtail": 0}, "Is it curtails?"),
+        ({}, {"tariff_name": "night"}, "Is it tariff_id?"),
+        ({}, {"transformer": "mill"}, "Is it branch_id?"),
     ],
 )
 def test_init_refuses_a_likely_mistake_unless_the_user_insists(tmp_path, init, feeder, site, words):
@@ -84,6 +92,34 @@ def test_init_refuses_a_likely_mistake_unless_the_user_insists(tmp_path, init, f
 def test_real_rosters_pass_in_silence(init, feeder, site):
     done = init(feeder, site)
     assert (done.exit_code, done.stderr) == (0, "")
+
+
+@pytest.mark.parametrize(
+    ("branches", "words"),
+    [
+        ([{}], ""),
+        ([{"cap_kw": 400000}], "spurs.csv, row 2, column cap_kw: found 400000"),
+        ([{"firm_cap_kw": 0.2}], "column firm_cap_kw: found 0.2"),
+        ([{"firm_kw": 100}], "Is it firm_cap_kw?"),
+        ([{}, {"branch_id": "yard"}], "row 3, column branch_id: no site is on 'yard'"),
+        ([{}, {"branch_id": "Total"}], "a spreadsheet's total"),
+    ],
+)
+def test_init_reviews_the_file_of_branches_that_it_is_given(tmp_path, monkeypatch, branches, words):
+    monkeypatch.chdir(tmp_path)
+    write(tmp_path / "feeders.csv", [FEEDER])
+    write(tmp_path / "sites.csv", [SITE | {"site_id": f"farm-{n}", "branch_id": "mill"} for n in range(8)])
+    write(tmp_path / "spurs.csv", [FEEDER | {"branch_id": "mill", "cap_kw": 400} | each for each in branches])
+    done = CliRunner().invoke(app, ["init", "coop", "--replica=a=127.0.0.1", "--branches=spurs.csv"])
+    assert words in str(done.exception) and (tmp_path / "coop").exists() == (not words)
+
+
+def test_a_cap_on_a_branch_is_judged_by_that_branchs_size(tmp_path):
+    feeder = Feeder("north", 45000, (), branches=(Branch("mill", 450),))
+    cap = FEEDER | {"start": "", "end": "", "announced": "", "branch_id": "mill"}
+    write(path := tmp_path / "caps.csv", [cap | {"cap_kw": 300}, cap | {"cap_kw": 300000}])
+    (review := InputReview()).temporary_caps(path, [feeder])
+    assert not review.warnings and len(review.doubts) == 1 and "row 3" in review.doubts[0]
 
 
 def test_a_column_of_the_users_own_is_only_warned_of(init):

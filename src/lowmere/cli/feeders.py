@@ -55,10 +55,11 @@ def set_branch(
         list[str] | None, typer.Argument(help="All of its sites. If left out, they stay as they are.")
     ] = None,
     firm_cap_kw: Annotated[float | None, typer.Option(help="No temporary cap on it will be lower.")] = None,
+    insist: Insist = False,
 ) -> None:
     """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""
     body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
-    api.change("POST", f"{feeder_path(feeder)}/branches", body)
+    api.change("POST", f"{feeder_path(feeder)}/branches", body, insist)
 
 
 @feeders.command()
@@ -69,7 +70,7 @@ def remove_branch(api: ApiClient, feeder: str, branch: str) -> None:
 
 @feeders.command()
 def set_export_cap(
-    api: ApiClient, feeder: str, kw: Annotated[str, typer.Argument(metavar="KW|none")]
+    api: ApiClient, feeder: str, kw: Annotated[str, typer.Argument(metavar="KW|none")], insist: Insist = False
 ) -> None:
     """Limit a feeder's export. Batteries take the excess first, and then solar is curtailed."""
     cap_kw = None if kw == "none" else math.nan
@@ -77,7 +78,7 @@ def set_export_cap(
         cap_kw = float(kw)
     if cap_kw is not None and not math.isfinite(cap_kw):
         raise UserError(f"KW is {kw!r}, but must be a finite number, or `none`")
-    api.change("POST", f"{feeder_path(feeder)}/export-cap", {"export_cap_kw": cap_kw})
+    api.change("POST", f"{feeder_path(feeder)}/export-cap", {"export_cap_kw": cap_kw}, insist)
 
 
 @feeders.command()

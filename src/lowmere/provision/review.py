@@ -12,15 +12,18 @@ from lowmere.core.grid.plausibility import (
     USUAL_PRICE,
     Doubt,
     TariffProblem,
+    branch_doubts,
     cap_doubts,
     check_setting_doubts,
+    export_cap_doubts,
     find_swap,
     site_doubts,
     temporary_cap_doubts,
 )
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import Branch, Feeder
 from lowmere.core.protocol.price_book import terms_doubts
 from lowmere.provision.rosters import (
+    BRANCH_COLUMNS,
     CHECK_COLUMNS,
     CONSTRAINT_COLUMNS,
     EXPORT_CAP,
@@ -30,6 +33,8 @@ from lowmere.provision.rosters import (
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
+    branches_file,
+    known_branch,
     known_feeder,
     read_rosters,
 )
@@ -53,6 +58,11 @@ OTHER_WORDS = {
     "import_kw": {"connection", "fuse", "mic", "import"},
     "export_kw": {"mec", "export"},
     "metered": {"meter", "metering"},
+    EXPORT_CAP: {"mec", "export"},
+    "firm_cap_kw": {"firm"},
+    "branch_id": {"branch", "transformer", "spur"},
+    "curtails": {"curtail", "curtailable", "curtailment"},
+    "tariff_id": {"tariff", "plan"},
 }
 TOTALS = {"total", "totals", "subtotal", "grand_total", "sum", "summe", "gesamt", "totaal"}
 
@@ -103,21 +113,32 @@ class InputReview:
         sites_path: Path,
         usual_price: float = USUAL_PRICE,
         peaks_kw: Mapping[str, float] | None = None,
+        branches: Path | None = None,
     ) -> None:
-        """Reviews feeders.csv and sites.csv. `peaks_kw` has each site's highest reading, if any."""
-        _, feeders = read_rosters(feeders_path, sites_path)  # as they are written, with nothing filled in
+        """Reviews the files that `read_rosters` reads. `peaks_kw` has each site's highest reading, if any."""
+        _, feeders = read_rosters(feeders_path, sites_path, branches=branches)  # with nothing filled in
         self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
         self.columns(sites_path, SITE_COLUMNS, KNOWN_SITE_COLUMNS)
         feeder_rows, site_rows = _row_numbers(feeders_path, "feeder_id"), _row_numbers(sites_path, "site_id")
         for feeder in feeders:
             place = f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}"
-            self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder)])
+            self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder), *export_cap_doubts(feeder)])
             self.add(place, _total_doubts("feeder_id", feeder.feeder_id))
             for site in feeder.sites:
                 peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
                 doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)
                 place = f"{sites_path}, row {site_rows[site.site_id]}"
                 self.add(place, [*doubts, *_total_doubts("site_id", site.site_id)])
+        if path := branches_file(feeders_path, branches):
+            self._branches(path, feeders)
+
+    def _branches(self, path: Path, feeders: Sequence[Feeder]) -> None:
+        self.columns(path, BRANCH_COLUMNS, (*BRANCH_COLUMNS, "firm_cap_kw"))
+        for row in read_rows(path, BRANCH_COLUMNS):
+            feeder, branch = _place_of(row, feeders)
+            assert branch
+            doubts = [*_total_doubts("branch_id", branch.branch_id), *branch_doubts(feeder, branch)]
+            self.add(f"{path}, row {row.number}", doubts)
 
     def tariff(self, path: Path) -> float:
         """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
@@ -133,11 +154,18 @@ class InputReview:
 
     def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
         """Reviews caps.csv against the feeders' usual caps."""
-        self.columns(path, CAP_COLUMNS, CAP_COLUMNS)
-        usual_kw = {feeder.feeder_id: feeder.cap_kw for feeder in feeders}
+        self.columns(path, CAP_COLUMNS, (*CAP_COLUMNS, "branch_id"))
         for row in read_rows(path, CAP_COLUMNS):
-            cap_kw, feeder_id = row.get("cap_kw", cells.finite), known_feeder(row, usual_kw)
-            self.add(f"{path}, row {row.number}", temporary_cap_doubts(cap_kw, usual_kw[feeder_id]))
+            cap_kw, (feeder, branch) = row.get("cap_kw", cells.finite), _place_of(row, feeders)
+            self.add(f"{path}, row {row.number}", temporary_cap_doubts(cap_kw, (branch or feeder).cap_kw))
+
+
+def _place_of(row: cells.Row, feeders: Sequence[Feeder]) -> tuple[Feeder, Branch | None]:
+    """The feeder that a row names, and the branch if it names one."""
+    feeder_id = known_feeder(row, {each.feeder_id: each.cap_kw for each in feeders})
+    feeder = next(each for each in feeders if each.feeder_id == feeder_id)
+    branch_id = known_branch(row, feeder)
+    return feeder, next((each for each in feeder.branches if each.branch_id == branch_id), None)
 
 
 def _total_doubts(column: str, name: str) -> list[Doubt]:

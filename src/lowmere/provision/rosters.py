@@ -58,8 +58,8 @@ def read_rosters(
     feeder has no `losses` unless they are stated. By default `branches` is any branches.csv beside `feeders`.
     """
     listed = _read_feeders(feeders, parse_id, is_real)
-    if branches or feeders.with_name(BRANCHES_FILE).exists():
-        listed = _with_branches(branches or feeders.with_name(BRANCHES_FILE), listed, parse_id)
+    if path := branches_file(feeders, branches):
+        listed = _with_branches(path, listed, parse_id)
     site_ids, rosters = _read_sites(sites, listed, parse_id, is_real)
     for roster in rosters:
         if part_of_sum_room(roster) > 1:
@@ -67,6 +67,12 @@ def read_rosters(
         if problem := layout_problem(roster):
             raise BadInput(f"{sites}: {problem}")
     return site_ids, rosters
+
+
+def branches_file(feeders: Path, named: Path | None) -> Path | None:
+    """The file of branches: the one that was named, or else any branches.csv beside `feeders`."""
+    beside = feeders.with_name(BRANCHES_FILE)
+    return named or (beside if beside.exists() else None)
 
 
 def _with_branches(

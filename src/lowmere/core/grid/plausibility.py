@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
-from lowmere.core.grid.site import INTERVALS_PER_HOUR, UNSTATED_KW, Feeder, Site
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, UNSTATED_KW, Branch, Feeder, Site
 from lowmere.core.grid.time import time_at
 
 LARGEST_SHARE_KW = 20_000.0  # A site that needs more has a substation of its own.
@@ -95,6 +95,25 @@ def check_setting_doubts(feeder: Feeder) -> Iterator[Doubt]:
     elif peak_kw < shares_kw / DEEPEST_CUT:
         found = f"found {peak_kw:g}; expected at least {shares_kw / DEEPEST_CUT:g} for sites whose shares"
         yield Doubt("uninstalled_peak_kw", f"{found} add up to {shares_kw:g} kW. Is it in MW, not kW?")
+
+
+def branch_doubts(feeder: Feeder, branch: Branch) -> Iterator[Doubt]:
+    """Doubts about a branch whose cap would hold nothing back, or whose firm cap is far from that cap."""
+    own = feeder.on_branch(branch)
+    if not own.sites:
+        yield Doubt("branch_id", f"no site is on {branch.branch_id!r}, so its cap would limit nothing.")
+    if branch.cap_kw > TIMES_CAP * feeder.cap_kw:
+        yield _above("cap_kw", branch.cap_kw, feeder.cap_kw, "on this feeder", _WATTS)
+    for doubt in temporary_cap_doubts(branch.firm_cap_kw or 0.0, branch.cap_kw):
+        yield doubt._replace(field="firm_cap_kw")
+
+
+def export_cap_doubts(feeder: Feeder) -> Iterator[Doubt]:
+    """A doubt about an export cap that is far from the feeder's size."""
+    if (kw := feeder.export_cap_kw or 0.0) > TIMES_CAP * feeder.cap_kw:
+        yield _above("export_cap_kw", kw, TIMES_CAP * feeder.cap_kw, "on this feeder", _WATTS)
+    elif 0 < kw <= (least_kw := feeder.cap_kw / 1000):
+        yield Doubt("export_cap_kw", f"found {kw:g}; expected 0, or over {least_kw:g}. Is it in MW, not kW?")
 
 
 def temporary_cap_doubts(cap_kw: float, usual_kw: float) -> Iterator[Doubt]:

@@ -5,12 +5,13 @@ from collections import Counter
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
 from lowmere.core.grid.site import Amount, Branch, checked_id
 from lowmere.core.limits.export import export_share
 from lowmere.replica.api.caps import fall_back_until_checked
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
-from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes
+from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
@@ -67,7 +68,7 @@ async def list_constraints(call: RequestContext, feeder_id: str) -> ListedConstr
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/branches", role="operator")
-async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange) -> Done:
+async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, insist: bool = False) -> Done:
     """Add a branch, or change its cap or its sites. It is refused if a sum would cover under eight farms.
 
     The live signal goes by it at once. Unless the cap only rises, farms go to their shares until a round has
@@ -87,6 +88,7 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange) -
     sites = tuple(replace(site, branch_id=moved.get(site.site_id, site.branch_id)) for site in was.sites)
     feeder = replace(was, sites=sites, branches=tuple(branches[each] for each in sorted(branches)))
     must_be_held(call, register, feeder)
+    refuse_doubts(branch_doubts(feeder, branches[name]), insist)
     writes, consequence = list[Put](), ""
     if not old or body.cap_kw < old.cap_kw or wanted != members:
         writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
@@ -113,10 +115,13 @@ async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) ->
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/export-cap", role="operator")
-async def set_export_cap(call: RequestContext, feeder_id: str, body: NewExportCap) -> Done:
+async def set_export_cap(
+    call: RequestContext, feeder_id: str, body: NewExportCap, insist: bool = False
+) -> Done:
     """Set or lift a feeder's export cap. A farm keeps to it once it has heard the next round's outcome."""
     register, kw = await register_of(call, feeder_id), body.export_cap_kw
     must_be_held(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
+    refuse_doubts(export_cap_doubts(feeder), insist)
     words = "no export cap" if kw is None else f"an export cap of {kw:g} kW"
     await call.commit(
         AuditEvent(f"gave feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id), put_roster(feeder)
