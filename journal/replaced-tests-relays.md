@@ -17,3 +17,4 @@ Redirects, the standby that farms were told of, and farms that hastened a takeov
 | `enrolment/test_stolen_replica.py` | The thief keeps a farm by `OwnerChanged` without end, in place of redirects to itself. It stores evidence with a forged outcome, since signers now repeat the check. A victim's bids are compared with another farm's without `unheard`, which differs between honest farms too |
 | `test_formats.py`: an earlier farm's greeting | The codec's sentence is tested on today's layout. The first release's real bytes are in `test_greeting_checks.py` and `test_relay.py` |
 | `deployment/test_signatures.py`, `hostile/conftest.py` | They find the worker by its process's name. The limit on growth is now for the worker and the relay together |
+| `verify/test_planted_live_bugs.py`: a cut-off owner | Its relay is provoked to keep its farms too, as its worker already was |

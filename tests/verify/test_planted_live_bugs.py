@@ -53,8 +53,9 @@ REPLAYING = provocation(
 )
 # A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.
 STAYING = provocation(
-    "replica/coordinator/worker.py", "if self._view and time.monotonic() - self._view_got", "return"
+    "replica/coordinator/worker.py", "if self._view and _now_s() - self._view_got", "return"
 )
+RELAY_STAYING = provocation("replica/coordinator/relay.py", "return is_in_minority and all(", "return False")
 # The lockstep moves only the newest owner, but real time would not stop for the one that it replaced.
 TICKING_ON = provocation(
     "lab/cluster/lockstep.py",
@@ -83,7 +84,9 @@ SCENARIOS = {
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
     "replays": Scenario(True, (), (REPLAYING,)),
     "one meter": Scenario(True, ({"round": 2, "do": "meter", "how": "silent"},), rounds=2),
-    "cut-off owner": Scenario(True, (in_round_1("isolate", 100, 250),), (STAYING, TICKING_ON), replicas=3),
+    "cut-off owner": Scenario(
+        True, (in_round_1("isolate", 100, 250),), (STAYING, RELAY_STAYING, TICKING_ON), replicas=3
+    ),
     "prying owner": Scenario(False, (), (PRYING,)),
     "false pads": Scenario(
         False, ({"round": 1, "do": "spoil", "how": "lowest", "sites": [HOSTILE]},), (FALSE_PADS,)

@@ -209,6 +209,8 @@ class FarmHistory:
             self._report.notes["farm reboots"] += 1
             self._blind_until(round)
         self._forget(event.disk, event.now_s)
+        if event.now_s // INTERVAL_S > self._interval:  # Its battery was idle while it was down.
+            self._recent_kw = deque([0.0], RECENT_STEPS)
         self._interval = max(int(event.now_s // INTERVAL_S), self._data.first_interval)
         self._meter.start_at(event.readings_from)
         self._lost = False
