@@ -4,6 +4,7 @@ import itertools
 import math
 import random
 from collections import deque
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -173,6 +174,10 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
     config.write_text(live)
     assert run("run").exit_code == 0, "a config file alone puts a farm live"
 
+    assert "display    NOT TRIED" in run("check").stdout
+    with monkeypatch.context() as at_a_terminal:
+        at_a_terminal.setattr("lowmere.cli.farm.sys", Mock(**{"stdin.isatty.return_value": True}))
+        assert "FAILED: the battery's display disagreed" in run("check", answer="n\n").stdout
     failed = run("check", timeout_s=math.inf)
     assert failed.exit_code == 1 and "FAILED: the battery still charged" in failed.stdout
     assert "NOT CHECKED" in run("check", stored_kwh=200).stdout and run("check", "--read-only").exit_code == 0

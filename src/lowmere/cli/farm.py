@@ -73,9 +73,7 @@ def run(config: FarmToml) -> None:
 def check(
     config: FarmToml,
     go_live: Annotated[bool, typer.Option("--go-live", help="If it passes, set `shadow = false`.")] = False,
-    yes: Annotated[
-        bool, typer.Option("--yes", help="Go live without asking what the battery's display showed.")
-    ] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Don't ask what the battery's display showed.")] = False,
     read_only: Annotated[
         bool, typer.Option("--read-only", help="Show the readings, and command nothing.")
     ] = False,
@@ -109,8 +107,12 @@ def check(
         if read_only:
             return
         question = "Did the battery's own display agree: the same percentage, and charging when told to?"
-        if go_live and settings.site.battery.kwh and not (yes or typer.confirm(question)):
-            raise Failed("the battery's display disagreed: check every sign, and the battery's `kwh`")
+        # The charge moves too little in two minutes to show a wrong unit, so only the display can.
+        if settings.site.battery.kwh and not yes:
+            if not (go_live or sys.stdin.isatty()):
+                typer.echo("display    NOT TRIED: compare its percentage with the one above")
+            elif not typer.confirm(question):
+                raise Failed("the battery's display disagreed: check signs, the charge's unit, and `kwh`")
     except (Failed, Undecided) as fault:
         if isinstance(fault, Failed):
             record_verdict(data_dir, str(fault))
