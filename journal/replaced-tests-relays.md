@@ -18,3 +18,4 @@ Redirects, the standby that farms were told of, and farms that hastened a takeov
 | `test_formats.py`: an earlier farm's greeting | The codec's sentence is tested on today's layout. The first release's real bytes are in `test_greeting_checks.py` and `test_relay.py` |
 | `deployment/test_signatures.py`, `hostile/conftest.py` | They find the worker by its process's name. The limit on growth is now for the worker and the relay together |
 | `verify/test_planted_live_bugs.py`: a cut-off owner | Its relay is provoked to keep its farms too, as its worker already was |
+| `lowmere verify`, on live reports | After a farm's outage, its battery's recent power is taken as 0, and not as it was before the crash. `cluster/test_apart.py` showed this when a farm was polled at its first step |
