@@ -48,6 +48,16 @@ The awards in full can now pass the cap on a mean day, by up to 18% of the room.
 
 The noise's mean, 2.6% of the cap on these feeders, stays unsold, since the checked sum must be a bound.
 
+With training, the newer planner and [the lower ceilings](a-fair-share-of-the-room.md) as well, so that these gains are not this change's alone:
+
+| two meters | window | autumn | winter | january | mean of those | drift |
+|---|---|---|---|---|---|---|
+| before | .889 | .909 | .931 | .847 | .894 | .923 |
+| now | .919 | .933 | .946 | .898 | .924 | .966 |
+| target | .91 | .90 | .91 | .85 | .93, missed | .96 |
+
+None had a breach. Nor did `win50` with two meters under a shock, a jump, an outage, a bad meter or a subtly wrong one; nor with none under a shock; nor `small` with hostile farms.
+
 ## Cutting the least valuable charging first
 
 Both forms ranked a farm's last kW by its own bids at the next three prices. The first halved its increment for each that it was above, which is safe by construction.
