@@ -1,7 +1,9 @@
 """Events, written as XML by OpenLEADR and read back, become the right caps and are stored once."""
 
+import re
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -15,7 +17,7 @@ from lowmere.replica.api.routes import Transaction
 from lowmere.replica.coordinator.config import OpenAdrConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link, openadr_alarms
 from lowmere.replica.openadr.events import ServerFailure, caps_of
-from lowmere.replica.openadr.follower import _Overtaken, first_lowered, store_event_caps
+from lowmere.replica.openadr.follower import _Follower, _Overtaken, first_lowered, store_event_caps
 from lowmere.replica.openadr.ven2 import _answer, _listed
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
@@ -32,10 +34,12 @@ LEVEL = {"signal": ("SIMPLE", "level"), "scale": None}
 FRACTION = {"signal": ("LOAD_CONTROL", "x-loadControlCapacity"), "scale": None}
 
 
-def read(values, feeders=ONE, config=CONFIG, start=START, **how):
-    sent = asdict(event("e", values, start=start, **how))
+def read(values, feeders=ONE, config=CONFIG, start=START, edit=len, **how):
+    edit(sent := asdict(event("e", values, start=start, **how)))
     xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
-    validate_xml_schema(xml)
+    own_target = r"<ei:eiTarget><ei:resourceID>\2</ei:resourceID></ei:eiTarget>\1"  # OpenLEADR writes none.
+    validate_xml_schema(xml := re.sub(r"(<ei:signalName>\w+)@(\w+)", own_target, xml))
+    xml = xml.replace(">P7D<", ">P1W<")  # as other servers write it
     (listed,) = _listed(parse_message(xml)[1]).events
     found = caps_of(listed, feeders, config, START.timestamp())
     caps = [(f, c.start - FIRST, c.end - FIRST, c.cap_kw) for f, caps in found.caps.items() for c in caps]
@@ -51,6 +55,7 @@ def read(values, feeders=ONE, config=CONFIG, start=START, **how):
         ([300], {"scale": None}, [("north", 0, 4, 300)]),
         ([0], {}, [("north", 0, 4, 1)]),
         ([300], {"start": START + timedelta(minutes=10), "hours": 0.25}, [("north", 0, 2, 300)]),
+        ([300], {"hours": 168}, [("north", 0, 672, 300)]),
         ([300], {"hours": 0}, [("north", 0, NO_END - FIRST, 300)]),
         ([300], {"feeders": TWO, "resources": ["12"]}, [("north", 0, 4, 300)]),
         ([300], {"feeders": TWO, "resources": ["south"]}, [("south", 0, 4, 300)]),
@@ -85,6 +90,28 @@ def test_an_event_that_is_not_understood_names_the_key(values, how, key):
 def test_a_known_feeder_is_capped_although_the_event_also_names_an_unknown_one():
     caps, problem = read([300], resources=["12", "west"])
     assert caps == [("north", 0, 4, 300)] and "west" in problem
+
+
+def test_each_signal_caps_its_own_targets_and_one_that_is_not_understood_is_named():
+    def edit(sent):
+        for kw, how in (200, {}), (-50, {"signal": ("LOAD_DISPATCH", "delta")}):
+            sent["event_signals"] += asdict(event("e", [kw], start=START, **how))["event_signals"]
+        for signal, name in zip(sent["event_signals"], TWO, strict=False):
+            signal["signal_name"] += f"@{name}"
+
+    caps, problem = read([300], TWO, edit=edit)
+    assert caps == [("north", 0, 4, 300), ("south", 0, 4, 200)] and "LOAD_DISPATCH delta" in problem
+
+
+async def test_a_cap_whose_server_has_no_list_any_more_is_a_problem():
+    follower = SimpleNamespace(_client=Store(), _clock=SimulatedClock(START.timestamp()))
+    caps = [
+        TemporaryCap(FIRST, end, 300, 0, name)
+        for end, name in [(NO_END, "storm"), (NO_END, ""), (FIRST + 1, "ending")]
+    ]
+    follower._client.put(layout.CAPS + "north", encode(caps))
+    (problem,) = await _Follower._unlisted(follower)
+    assert "storm" in problem
 
 
 async def test_an_error_with_no_events_is_not_taken_for_an_empty_list():

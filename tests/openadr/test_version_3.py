@@ -134,3 +134,12 @@ async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure
         with pytest.raises(ServerFailure, match="its secret with 400"):
             await ven.events()
         await ven.close()
+
+
+def test_an_event_that_is_partly_understood_keeps_those_caps_and_names_the_rest():
+    body = event([810], [3], [300])
+    for interval, kind in zip(body["intervals"], (LIMIT, "SIMPLE", "EXPORT_CAPACITY_LIMIT"), strict=True):
+        interval["payloads"][0]["type"] = kind
+    body["intervals"][0]["payloads"].append({"type": "SIMPLE", "values": [3]})
+    caps, problem = read(body)
+    assert caps == [(0, 4, 810), (4, 8, 500)] and "EXPORT_CAPACITY_LIMIT" in problem

@@ -28,6 +28,7 @@ class Limit(NamedTuple):
     end_s: float
     value: float
     has_unit: bool
+    resources: tuple[str, ...] = ()  # if it is for only some of the event's
 
 
 class Request(NamedTuple):
@@ -37,6 +38,7 @@ class Request(NamedTuple):
     limits: Sequence[Limit] = ()
     resources_field: str = ""  # as its version calls them, for messages
     value_field: str = ""
+    unread: str = ""  # a sentence about any part of it that states no cap in a known way
 
 
 class Unusable(Exception):
@@ -73,46 +75,57 @@ class EventCaps(NamedTuple):
 def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, now_s: float) -> EventCaps:
     """The caps that an event asks for, widened to quarter-hours. `usual_kw` is each feeder's own cap."""
     try:
-        if not (limits := _usable((request := event.read(now_s)).limits, config)):
-            return EventCaps({})
-        feeders, problem = _targeted(request, list(usual_kw), config)
-        caps = {
-            feeder_id: [
-                TemporaryCap(*_intervals(each), cap_kw, 0, event.event_id)
-                for each in limits
-                if (cap_kw := _cap_kw(each, request.value_field, usual_kw[feeder_id], config))
-                < usual_kw[feeder_id]
-            ]
-            for feeder_id in feeders
-        }
+        request, caps = event.read(now_s), dict[str, list[TemporaryCap]]()
+        problem = request.unread
+        for limit in _usable(request.limits, config):
+            feeders, unknown = _targeted(limit, request, list(usual_kw), config)
+            problem = problem or unknown
+            for name in feeders:
+                if (cap_kw := _cap_kw(limit, request.value_field, usual_kw[name], config)) < usual_kw[name]:
+                    caps.setdefault(name, []).append(
+                        TemporaryCap(*_intervals(limit), cap_kw, 0, event.event_id)
+                    )
     except (Unusable, msgspec.ValidationError) as error:
         return EventCaps({}, str(error).replace("`$.", "`"))
     return EventCaps(caps, problem)
 
 
 def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:
-    """A level counts only alone, since servers send one as a summary of the exact figures."""
+    """Servers send a level as a summary of exact figures, so it counts only if they leave a gap in it."""
     if len(limits) > MOST_LIMITS:
         raise Unusable(f"it has more than {MOST_LIMITS} intervals")
     lasting = [each for each in limits if each.end_s > each.start_s]
     exact = [each for each in lasting if each.kind != "level"]
-    if lasting and not exact and not config.simple_levels:
+    levels = [
+        each for each in lasting if each.kind == "level" and each.value and not _is_covered(each, exact)
+    ]
+    if levels and not config.simple_levels:
         raise Unusable("it has only a SIMPLE level, and `openadr.simple_levels` is not set")
-    return exact or lasting
+    return exact + levels
+
+
+def _is_covered(level: Limit, exact: list[Limit]) -> bool:
+    until_s = level.start_s
+    for each in sorted(exact, key=lambda each: each.start_s):
+        if each.start_s <= until_s and each.resources in ((), level.resources):
+            until_s = max(until_s, each.end_s)
+    return until_s >= level.end_s
 
 
 def _intervals(limit: Limit) -> tuple[int, int]:
     return int(limit.start_s // INTERVAL_S), math.ceil(min(limit.end_s / INTERVAL_S, NO_END))
 
 
-def _targeted(request: Request, known: list[str], config: OpenAdrConfig) -> tuple[list[str], str]:
-    """The feeders that an event is for, and a sentence about any resource that is not one."""
+def _targeted(
+    limit: Limit, request: Request, known: list[str], config: OpenAdrConfig
+) -> tuple[list[str], str]:
+    """The feeders that a limit is for, and a sentence about any resource that is not one."""
     field = request.resources_field
-    if not request.resources:
-        if len(known) > 1 and any(each.kind == "power" for each in request.limits):
+    if not (resources := limit.resources or request.resources):
+        if len(known) > 1 and limit.kind == "power":
             raise Unusable(f"`{field}` is missing, so its power may be for any of {len(known)} feeders")
         return known, ""
-    feeders = {each: config.resources.get(each, each) for each in request.resources}
+    feeders = {each: config.resources.get(each, each) for each in resources}
     unknown = ", ".join(each for each, feeder_id in feeders.items() if feeder_id not in known)
     problem = unknown and f"`{field}`: found {unknown}; expected a feeder, or one in `openadr.resources`"
     return [each for each in known if each in feeders.values()], problem

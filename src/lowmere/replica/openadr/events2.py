@@ -33,6 +33,7 @@ class _Signal(Struct):
     signal_type: str
     intervals: list[_Interval]
     measurement: _Measurement | None = None
+    targets: list[dict[str, Any]] = []
 
 
 class _Signals(Struct):
@@ -65,14 +66,19 @@ def read_event(parsed: object, now_s: float) -> Request:
         return Request()
     signals = body.event_signals
     signals = signals.event_signals if isinstance(signals, _Signals) else signals
-    if not (known := [each for each in signals if _name(each) in KINDS]):
-        found, expected = (map(" ".join, names) for names in (map(_name, signals), KINDS))
-        raise Unusable(
-            f"`signalName` and `signalType`: found {', '.join(found)}; expected {' or '.join(expected)}"
-        )
-    limits = [limit for each in known for limit in _limits(body.active_period, each)]
-    resources = [str(each["resource_id"]) for each in body.targets if "resource_id" in each]
-    return Request(resources, limits, "resourceID", "signalPayload")
+    found = ", ".join(" ".join(name) for name in map(_name, signals) if name not in KINDS)
+    unread = (
+        found
+        and f"`signalName` and `signalType`: found {found}; expected {' or '.join(map(' '.join, KINDS))}"
+    )
+    limits = [
+        limit for each in signals if _name(each) in KINDS for limit in _limits(body.active_period, each)
+    ]
+    return Request(_resources(body.targets), limits, "resourceID", "signalPayload", unread)
+
+
+def _resources(targets: list[dict[str, Any]]) -> tuple[str, ...]:
+    return tuple(str(each["resource_id"]) for each in targets if "resource_id" in each)
 
 
 def _name(signal: _Signal) -> tuple[str, str]:
@@ -88,7 +94,14 @@ def _limits(period: _Period, signal: _Signal) -> Iterator[Limit]:
         if length_s < 0:
             raise Unusable(f"`duration`: found {length_s:g} s; expected 0 or more")
         end_s = start_s + (length_s or math.inf)
-        yield Limit(kind, start_s, end_s, scale * each.signal_payload, has_unit=bool(signal.measurement))
+        yield Limit(
+            kind,
+            start_s,
+            end_s,
+            scale * each.signal_payload,
+            bool(signal.measurement),
+            _resources(signal.targets),
+        )
         start_s += length_s
 
 

@@ -53,15 +53,15 @@ def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     if not (spans := list(_spans(body))):
         return Request()
     limits = [limit for span in spans for limit in _limits(body, *span)]
-    if not limits:
-        found = ", ".join(sorted({each.type for _, _, payloads in spans for each in payloads}))
-        raise Unusable(f"`payloads`: found {found or 'none'}; expected values of {' or '.join(KINDS)}")
-    if body.duration:
+    payloads = (each for _, _, payloads in spans for each in payloads)
+    found = ", ".join(sorted({each.type for each in payloads if each.type not in KINDS or not each.values}))
+    unread = found and f"`payloads`: found {found}; expected values of {' or '.join(KINDS)}"
+    if limits and body.duration:
         first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
         limits = _repeated(limits, first_s, last_s - first_s, _end_s(first_s, body.duration), now_s)
     targets = [_Values("", [each]) if isinstance(each, str) else each for each in body.targets or ()]
     names = [str(name) for each in targets if each.type not in NOT_PLACES for name in each.values]
-    return Request([name for name in names if name != ven_name], limits, "targets", "values")
+    return Request([name for name in names if name != ven_name], limits, "targets", "values", unread)
 
 
 def _spans(body: _Body) -> Iterator[tuple[float, float, list[_Values]]]:

@@ -153,7 +153,19 @@ class _Follower:
             for resource, feeder_id in self._openadr.resources.items()
             if feeder_id not in usual_kw
         )
-        return misnamed + (await self._apply(listed, usual_kw, taken.revision) if listed else ())
+        return misnamed + await (
+            self._apply(listed, usual_kw, taken.revision) if listed else self._unlisted()
+        )
+
+    async def _unlisted(self) -> tuple[str, ...]:
+        """A server with no list may have cancelled its last event, or lost it. Only a person can tell."""
+        (items,) = await self._client.read(under(layout.CAPS))
+        now = int(self._clock.now_s() // INTERVAL_S)
+        events = sorted({cap.event_id for item in items for cap in caps_in([item], now + 1) if cap.event_id})
+        advice = "Its caps stay. If the network operator says that it is over, use `lowmere caps cancel`"
+        return tuple(
+            f"The OpenADR server now lists no events, not even {each[:64]}. {advice}" for each in events
+        )
 
     async def _apply(self, listed: EventList, usual_kw: dict[str, float], fence: int) -> tuple[str, ...]:
         now_s = self._clock.now_s()

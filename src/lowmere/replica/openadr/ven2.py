@@ -5,12 +5,13 @@ memory, answers before they are stored, and hides failures.
 """
 
 import logging
+import re
 from collections.abc import Awaitable, Mapping
 from functools import partial
 from typing import Any
 
 import aiohttp
-from openleadr import OpenADRClient
+from openleadr import OpenADRClient, utils
 
 from lowmere.replica.coordinator.config import OpenAdrConfig
 from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
@@ -32,6 +33,15 @@ class _LastWarning(logging.Handler):
 _warning = _LastWarning(logging.WARNING)
 logging.getLogger("openleadr").addHandler(_warning)
 logging.getLogger("openleadr").propagate = False
+
+
+def _parse_duration(value: Any, parse: Any = utils.parse_duration) -> Any:
+    """OpenLEADR reads a length in weeks as zero, which means no end."""
+    weeks = re.fullmatch(r"\+?P(\d+)W", str(value))
+    return parse(f"P{7 * int(weeks[1])}D" if weeks else value)
+
+
+utils.parse_duration = _parse_duration
 
 
 class Ven2:

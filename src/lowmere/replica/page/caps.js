@@ -15,11 +15,13 @@ export const capInWords = ({ cap_kw, start, end, event_id, branch_id }, now_s) =
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
   ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
 
+export const soonestFirst = (caps) => caps.toSorted((one, other) => unixOf(one.start) - unixOf(other.start));
+
 export function showCaps(view, { now_s }) {
   latest = { view, now_s };
   const entry = (cap) =>
     h("li.row", h("span", capInWords(cap, now_s)), h("button", { type: "button", value: cap.id }, "Cancel it"));
-  show("cap-list", view.feeder.feeder_id === feederId && view.caps.map(entry));
+  show("cap-list", view.feeder.feeder_id === feederId && soonestFirst(view.caps).map(entry));
 }
 
 /** `refresh` is called after each change. */

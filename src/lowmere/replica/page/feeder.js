@@ -1,6 +1,6 @@
 // The panels about one feeder: its safety, its round, its farms and its outcomes.
 
-import { capInWords } from "./caps.js";
+import { capInWords, soonestFirst } from "./caps.js";
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
 import { SLOT_S, ago, clock, count, duration, kw, markUtc, sentence, since, unixOf, whole } from "./format.js";
@@ -14,6 +14,7 @@ const STEPS = {
   unmasking: "unmask",
   decided: "decide",
 };
+const CAPS_SHOWN = 3;
 const MOST_NAMES = 300;
 
 export function showFeeder(view, health) {
@@ -35,7 +36,8 @@ function showHeading({ feeder, caps }, { now_s }) {
     to_share && "Farms sent to their shares",
     shares_until_round && `Farms on their shares until round ${shares_until_round}`,
     going_back !== null && `Going back to version ${going_back}${holds_go_back ? " after the pause" : ""}`,
-    ...caps.map((cap) => capInWords(cap, now_s)),
+    ...soonestFirst(caps).slice(0, CAPS_SHOWN).map((cap) => capInWords(cap, now_s)),
+    caps.length > CAPS_SHOWN && `and ${count(caps.length - CAPS_SHOWN, "more cap")}`,
   ];
   show(
     "heading",
