@@ -79,3 +79,9 @@ A quarter of 48 farms are cut off for six days. In the cheap hours, of a cap of 
 None reaches the test's 97%, so it stays open. Two meters do.
 
 A small feeder's fallback allowance is near zero for a like reason: two connections are kept free on top of the worst day. Nothing was tried for that.
+
+## The discount was taken out again
+
+An independent check read it against the promises. The sum counted as little as 85% of an award, while a grant could release all of it. So P8's first
+sentence was false, and P3's note and `verify` had been loosened to suit. It caused no breach in any run, but the promises are fixed. Commit 6dc8cd59
+has the code. Winning this room back needs a way to pass a silent farm's award to others that never releases more than was checked.

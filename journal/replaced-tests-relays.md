@@ -14,7 +14,7 @@ Redirects, the standby that farms were told of, and farms that hastened a takeov
 | the same: four tests of the standby | The same times, for any other relay |
 | `deployment/test_signal.py` | It finds the owner by `lowmere status`. A deposed owner's farm reads until `OwnerChanged`, or the connection's end. An owner that is cut off from the store keeps its relay running, and its farm must stay with it until the lease has run out, where it had to hear from it |
 | `enrolment/test_shares.py`, `test_rotation.py` | They find the owner by `lowmere status` |
-| `enrolment/test_stolen_replica.py` | The thief keeps a farm by `OwnerChanged` without end, in place of redirects to itself. It stores evidence with a forged outcome, since signers now repeat the check. A victim's bids are compared with another farm's without `unheard`, which differs between honest farms too |
+| `enrolment/test_stolen_replica.py` | The thief keeps a farm by `OwnerChanged` without end, in place of redirects to itself. It stores evidence with a forged outcome, since signers now repeat the check. |
 | `test_formats.py`: an earlier farm's greeting | The codec's sentence is tested on today's layout. The first release's real bytes are in `test_greeting_checks.py` and `test_relay.py` |
 | `deployment/test_signatures.py`, `hostile/conftest.py` | They find the worker by its process's name. The limit on growth is now for the worker and the relay together |
 | `verify/test_planted_live_bugs.py`: a cut-off owner | Its relay is provoked to keep its farms too, as its worker already was |

@@ -5,18 +5,15 @@ its planner asks for, each is cut to a ceiling that falls as the price rises, wh
 
     bid(step)  <= min(battery kW, CEILINGS[step] * headroom * claim)
     room(step)  = min(battery kW, max(surplus, clip(bid + ABSORBS * (usual - load), 0, REACH * bid)))
-    draw(step)  = load + room - unheard * max(room - surplus - fallback allowance, 0)
 
 `headroom` is the last outcome's room for each kWh of battery, and `usual` is the farm's mean load at that
-time. `unheard` is the part of the week in which it had no signal, and so could use no award. The secure sum
-adds the week's mean of `draw`. The round clears at a step that may lie between two, and a farm's award is
-that mix of their rooms. So the draw is the same mix of two checked sums. After the last step comes NO_SALE,
-at which nothing is charged. docs/bids.md has the whole, and journal/bids.md the runs.
+time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie between two,
+and a farm's award is that mix of their rooms. So the draw is the same mix of two checked sums. After the last
+step comes NO_SALE, at which nothing is charged. docs/bids.md has the whole, and journal/bids.md the runs.
 """
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import Week
@@ -42,8 +39,6 @@ class Bids(Struct, frozen=True):
     kw: bytes  # step x interval
     usual_kw: bytes  # by interval: its mean load over the week
     battery_kw: float
-    unheard: float = 0.0  # the part of its recent time in which no signal released its award
-    allowed_kw: bytes = b""  # by interval: what its fallback allowance lets it charge from the grid then
     planned_kw: bytes = b""  # by slot: the charging that it plans for the coming day
 
     def rooms_kw(self, load_kw: Floats) -> Floats:
@@ -52,19 +47,6 @@ class Bids(Struct, frozen=True):
         room_kw = np.minimum(np.maximum(bid_kw - ABSORBS * rise_kw, 0), REACH * bid_kw)
         rooms_kw: Floats = np.minimum(np.maximum(room_kw, -load_kw), self.battery_kw)
         return rooms_kw
-
-    def mean_charging_kw(self, load_kw: Floats) -> Floats:
-        """Step x interval: the most that it would have charged on average, on these days and its signals."""
-        rooms_kw = self.rooms_kw(load_kw)
-        if self.unheard:
-            alone_kw = unpack(self.allowed_kw) + np.maximum(-load_kw, 0)
-            rooms_kw = rooms_kw - self.unheard * np.maximum(rooms_kw - alone_kw, 0)
-        mean_kw: Floats = rooms_kw.mean(1)
-        return mean_kw
-
-    def with_reception(self, unheard: float, allowed_kw: Floats) -> "Bids":
-        """These bids, for a farm that lacks a signal for this part of the time. `allowed_kw` is by slot."""
-        return replace(self, unheard=unheard, allowed_kw=pack(allowed_kw[slots_from(self.first)[:BID_SPAN]]))
 
     def award_kw(self, cleared_step: float, interval: int, load_kw: float) -> float:
         """The most that the battery may charge in one of its intervals, if the farm's load is this."""

@@ -60,7 +60,7 @@ def farms_values(
     """
     by_slot, load_kw = slots_from(-now), week.demand_kw - week.solar_kw
     days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
-    rooms_kw = bids.mean_charging_kw(load_kw[:, :BID_SPAN]) if bids else np.zeros((STEPS, BID_SPAN))
+    rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
     away, intervals = np.zeros_like(load_kw), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
     for first, end in absences:
         away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)

@@ -14,7 +14,6 @@ from lowmere.lab.checker.meter import SiteTraces
 CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8  # times the headroom, at each price but the first
 NO_SALE = 1 + len(CEILINGS)
 ABSORBS, REACH = 0.75, 4.0
-MOST_UNHEARD = 0.15
 _HALVINGS = 24
 
 
@@ -39,18 +38,10 @@ class BidBounds:
         self._usual_kw, self._hiding_kw = self._days_kw.mean(0), meter.hiding_kw(now)[:BID_SPAN]
         rates = np.outer(CEILINGS, headroom[slots_of_bids(now)]).clip(0, OPEN)
         self.most_kw = (np.vstack([np.full(BID_SPAN, OPEN), rates]) * battery.kwh).clip(max=battery.kw)
-        self._unheard, self._allowed_kw = 0.0, np.zeros(BID_SPAN)
-
-    def allow_for(self, unheard: float, allowed_kw: Floats) -> None:
-        """Takes the farm's word, within bounds, for its time with no signal, and what it may charge then."""
-        self._unheard, self._allowed_kw = min(max(unheard, 0.0), MOST_UNHEARD), allowed_kw.clip(0)
 
     def draws_kw(self, bids_kw: Floats) -> Floats:
         """The week's mean draw if each of these bids is awarded."""
-        rooms_kw = self._rooms_kw(bids_kw[:, None], self._days_kw)
-        alone_kw = np.minimum(rooms_kw, self._allowed_kw - self._days_kw.clip(max=0))
-        charging_kw = (1 - self._unheard) * rooms_kw + self._unheard * alone_kw
-        draws_kw: Floats = (self._days_kw + charging_kw).mean(1)
+        draws_kw: Floats = (self._days_kw + self._rooms_kw(bids_kw[:, None], self._days_kw)).mean(1)
         return draws_kw + self._hiding_kw
 
     def tighten(self, draws_kw: Floats) -> None:

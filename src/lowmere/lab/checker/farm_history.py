@@ -338,8 +338,6 @@ class FarmHistory:
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
         self._meter.absences = disk.absences if disk else ()
         bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
-        if disk and disk.reception[0]:
-            bids.allow_for(disk.reception[0], unpack(disk.reception[1]))
         self._shares.judge(check, draw, self._meter, bids)
         if evidence and evidence.attempts == draw.attempt:
             self._bids[draw.round] = bids

@@ -29,7 +29,6 @@ from lowmere.lab.plant.feeder_meter import extra_delay_s
 
 # In kW, kWh and flags. IN and OUT are the battery's mean power each way, as far as the interval has run.
 # CURTAILED is the solar that is thrown away now, and SPILT its mean likewise.
-# HEARD is the part of the interval in which a signal released its award.
 # From _COMMANDS on are the last few setpoints, newest first. The battery obeys the one _LAG steps old.
 (
     DEMAND,
@@ -43,11 +42,10 @@ from lowmere.lab.plant.feeder_meter import extra_delay_s
     IS_BELIEVED,
     CURTAILED,
     SPILT,
-    HEARD,
     _LIMIT,
     _LAG,
     _COMMANDS,
-) = range(15)
+) = range(14)
 # Then the load that its history thinks the meter may be hiding, and the parts of the plan.
 _HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
@@ -131,8 +129,6 @@ class SimulatedSite:
         if not is_believed:
             demand_kw = solar_kw = math.nan
         machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh))
-        if len(row) > _HIDDEN:  # It was planned, so its controller has not seen the steps.
-            machine.battery.reception.note((interval + 1) * INTERVAL_S, float(row[HEARD]), INTERVAL_S)
         self.resume(interval + 1, stored_kwh)
         self._hour.append(Dispatch(in_kw - out_kw, *self._running, min(in_kw, out_kw), float(row[SPILT])))
         return self._hour[-1]
@@ -146,7 +142,7 @@ class SimulatedSite:
         """Make the row of an interval with this reading."""
         hardware = self.row[POWER], self.battery.kwh, self.battery.efficiency
         commands = self._lag, *self.row[_COMMANDS:_HIDDEN].tolist()
-        self.row = np.array([*reading[:3], *hardware, 0, 0, 0, 0, 0, 0, math.inf, *commands, *plan], float)
+        self.row = np.array([*reading[:3], *hardware, 0, 0, 0, 0, 0, math.inf, *commands, *plan], float)
         if self._solar_limit_kw < reading.solar_kw:
             self.row[CURTAILED] = reading.solar_kw - self._solar_limit_kw
         self._running = None, True
@@ -184,7 +180,6 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         _curtail(row, state.solar_limit_kw)
-        row[HEARD] += state.releases_awards / STEPS
         total_kw += row[POWER] + row[CURTAILED]
         if is_linked[site] and verdict <= HUGE_IMPORT:
             reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else state.shown_kw

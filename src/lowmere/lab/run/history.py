@@ -64,7 +64,6 @@ class OnDisk(Struct, frozen=True, array_like=True):
     keeper_answer: tuple[int, int, bytes]
     check_answer: tuple[int, int, bytes] = (0, 0, b"")
     absences: tuple[tuple[float, float], ...] = ()
-    reception: tuple[float, bytes] = (0.0, b"")  # `unheard` and `allowed_kw` of the bids in its last draw
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
@@ -318,9 +317,7 @@ class HistoryRecorder:
         saved = self._disk.load()
         outcome = self._history.name(saved.outcome) if saved.outcome else None
         now = saved.outlook.now if saved.outlook else None
-        bids = saved.bids.get(saved.check_answer[0])
-        reception = (bids.unheard, bids.allowed_kw) if bids else (0.0, b"")
-        return OnDisk(outcome, now, saved.keeper_answer, saved.check_answer, saved.absences, reception)
+        return OnDisk(outcome, now, saved.keeper_answer, saved.check_answer, saved.absences)
 
     def _stamp(self) -> tuple[str, float]:
         return self._site_id, time.time()

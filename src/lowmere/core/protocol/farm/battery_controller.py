@@ -11,9 +11,8 @@ from typing import NamedTuple
 from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
-from lowmere.core.control.reception import Reception
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
-from lowmere.core.control.tracking import LONGEST_GAP_S, highest_load_kw, interval_means, new_states
+from lowmere.core.control.tracking import highest_load_kw, interval_means, new_states
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
@@ -56,7 +55,6 @@ class BatteryController:
         self.planning = local.Planning()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
-        self.reception = Reception()
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
@@ -188,7 +186,6 @@ class BatteryController:
             self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh))
             inputs = self.plan(moment, interval)
         verdict = turn(state, *given, inputs, self.signal.held)
-        self.reception.note(moment.uptime_s, float(state["releases_awards"]), LONGEST_GAP_S)
         wanted_kw = float(state["setpoint_kw"])
         state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
         # A verdict of 0 is SOUND.

@@ -6,7 +6,6 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
@@ -162,13 +161,8 @@ class FarmRound:
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:
         """Its bids. They hold for the round, since any attempt may decide it."""
         battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
-        if made := self._trust.saved.bids.get(check.round):
-            return made
-        bids = self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
-        if not (active.limit and battery.reception.unheard):
-            return bids
-        allowed_kw = unpack(active.limit.fallback_allowance).clip(0) * battery.site.battery.kwh
-        return bids.with_reception(battery.reception.unheard, allowed_kw)
+        made = self._trust.saved.bids.get(check.round)
+        return made or self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
 
     def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
         trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
