@@ -1,6 +1,6 @@
 """How far ahead each tariff has prices, and the alarm for when that is not far enough."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from lowmere.store import layout
 from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import Client, under
 
-DAYS_BACK = 7  # A tariff with no price since then counts as not yet set up, and pages nobody.
+DAYS_BACK = 7  # A tariff with no price since then counts as not yet set up.
 DAYS_AHEAD = 1000  # that are looked at
 WARNING_S = 6 * 3600  # Europe's auction leaves 11 hours when it is on time, and 9 when it is run again.
 
@@ -50,11 +50,11 @@ def priced_until_s(tariffs: Iterable[TariffCoverage]) -> float | None:
     return min((each.until_s or 0 for each in tariffs if each.farms), default=0) or None
 
 
-def price_alarms(tariffs: Iterable[TariffCoverage], now_s: float) -> Iterator[Alarm]:
-    """An alarm for each tariff whose farms will soon have no prices, or a notice if it never had any."""
+def price_alarms(tariffs: Sequence[TariffCoverage], now_s: float) -> Iterator[Alarm]:
+    """An alarm for each tariff whose farms will soon have no prices; a notice while no tariff is set up."""
+    kind = AlarmKind.PRICES_RUN_OUT if any(each.is_set_up for each in tariffs) else AlarmKind.NO_PRICES
     for each in tariffs:
         if each.farms and (each.until_s or now_s) < now_s + WARNING_S:
-            kind = AlarmKind.PRICES_RUN_OUT if each.is_set_up else AlarmKind.NO_PRICES
             state = f"Tariff {each.tariff_id}, of {each.farms} farm(s), has {each.summary}."
             yield Alarm(kind, f"{state} Run `lowmere tariff load` or `lowmere tariff set`.")
 
