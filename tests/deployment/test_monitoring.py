@@ -97,7 +97,7 @@ def test_a_viewer_scrapes_every_metric_that_an_alert_names(coop):
     (coop.folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
     token = coop.ask("operators", "add", "prometheus", "--viewer")["token"]
     with running_farms(coop):
-        assert "There are no prices for now" in coop.run("status").stdout
+        assert "has no prices for now" in coop.run("status").stdout
         coop.ask("tariff", "load", "tariff.csv")
         _, health = eventually(lambda: (found := coop.status())[1]["tariff_until_s"] and found)
         assert health["tariff_until_s"] == (now + 30) * 3600
