@@ -88,4 +88,4 @@ def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to
         each for each in reversed(coop.ask("rounds", "feeder")) if each["version"] > newest["version"]
     )
     assert back["reason"].startswith(f"back to version {oldest['version']}")
-    assert back["parameters"] == oldest["parameters"]
+    assert back["parameters"] == oldest["parameters"] | {"pace": oldest["parameters"]["stored_value"]}

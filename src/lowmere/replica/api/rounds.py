@@ -187,8 +187,14 @@ def _round(evidence: Evidence, ending: Ending) -> RoundSummary:
         notices=only_notices(verdict.alarms),
         named_farms=len(evidence.named),
         median_reward=evidence.median_reward,
-        parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
+        parameters=_by_name(policy.parameters) if policy else None,
         measured_kw=_where_known(evidence.measured_kw),
         measured_caps_kw=_where_known(evidence.measured_caps_kw),
         hour_caps_kw=_caps_kw(evidence)[slots].tolist(),
     )
+
+
+def _by_name(parameters: bytes) -> dict[str, float]:
+    """A version's parameters. The last is also given as `stored_value`, its name up to 0.4.1."""
+    named = dict(zip(PARAMETERS, unpack(parameters).tolist(), strict=True))
+    return named | {"stored_value": named["pace"]}

@@ -7,6 +7,7 @@ import { count, twoPlaces, whole } from "./format.js";
 const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
 const STEADY = 0.05; // half the largest step that one round may take
 const LABELS_PX = 154; // beside each sparkline
+const isShown = (name) => name !== "stored_value"; // the API's older name for "pace"
 
 export function showLearning({ feeder, rounds }) {
   const rewarded = rounds.filter((each) => each.updates_counted);
@@ -74,7 +75,7 @@ function showSignals(published, rewarded) {
     h("p.note", "It also follows prices and weather, so a rise is no proof of learning."),
     h("h3", "Parameters ", h("span.note", "from −1 to +1; they start at 0")),
     published.length
-      ? h("ul", Object.keys(published[0].parameters).map(parameter))
+      ? h("ul", Object.keys(published[0].parameters).filter(isShown).map(parameter))
       : h("p.note", "None published."),
   );
 }
