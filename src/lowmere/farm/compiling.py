@@ -49,7 +49,8 @@ def _checksum(folder: Path) -> bytes:
     """Of the cached code and of all that it was made from. While that stays, a warm-up need not be tried."""
     package, numba = Path(__file__).parents[1], find_spec("numba")
     assert numba and numba.origin
-    files = {*package.rglob("*.py"), *package.rglob("*.nb[ic]"), *folder.rglob("*.nb[ic]")}
+    cache = package if folder.parent == package else folder  # Beside the source, each folder has its own.
+    files = {*package.rglob("*.py"), *cache.rglob("*.nb[ic]")}
     checksum = zlib.crc32(f"{sys.version} {package} {Path(numba.origin).stat().st_mtime}".encode())
     for path in sorted(files):
         checksum = zlib.crc32(path.read_bytes(), checksum)
