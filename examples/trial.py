@@ -17,9 +17,9 @@ def stamp(interval: int) -> str:
     return datetime.fromtimestamp(900 * interval, UTC).isoformat()
 
 
-def demand_kw(interval: int) -> float:
-    """Milking at 06:00 and 18:00."""
-    return 20 + 15 * math.sin(2 * math.pi * interval / DAY) ** 8
+def demand_kw(from_now: int) -> float:
+    """Milking is six hours either side of now, so that the trial goes alike at any time of day."""
+    return 20 + 15 * math.sin(2 * math.pi * from_now / DAY) ** 8
 
 
 def write(folder: Path) -> None:
@@ -38,7 +38,7 @@ def write(folder: Path) -> None:
                 for i in intervals
             ),
         ],
-        "meter.csv": ["time,demand_kw,solar_kw", *(f"{stamp(i)},{demand_kw(i):.1f},0" for i in intervals)],
+        "meter.csv": ["time,demand_kw,solar_kw", *(f"{stamp(i)},{demand_kw(i - now):.1f},0" for i in intervals)],
     }
     folder.mkdir(parents=True, exist_ok=True)
     for name, lines in tables.items():
