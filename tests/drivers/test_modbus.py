@@ -11,7 +11,10 @@ from pymodbus.constants import ExcCodes
 from pymodbus.simulator import DataType, SimData, SimDevice
 from pytest import approx
 
-from lowmere.devices.batteries.modbus import PROFILES, read_profile
+from lowmere.core.control.grant import LIFE_S
+from lowmere.core.live.ledger import GRANT_LIFE_S
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S
+from lowmere.devices.batteries.modbus import PROFILES, Profile, read_profile
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import ModbusServer
@@ -150,7 +153,22 @@ def test_every_included_profile_loads_and_says_if_it_is_untried(tmp_path):
         )
 
 
-async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_among_them():
+def test_a_fixed_watchdog_ends_the_last_command_of_a_grant_in_time():
+    assert LIFE_S + LONGEST_WATCHDOG_S <= GRANT_LIFE_S
+
+
+@pytest.mark.parametrize("profile", ["victron-ess", "huawei-luna", "fixed.toml"])
+def test_a_device_with_a_slow_timeout_opens_only_in_shadow_mode(tmp_path, profile):
+    fixed = "watchdog_s = 6\n" + ACME.replace('value = "hold_s", scale = 1', "value = 6")
+    (tmp_path / "fixed.toml").write_text(fixed)
+    table = {"kind": "modbus", "profile": profile, "host": LOOPBACK}
+    driver_for(table, tmp_path, shadow=True)
+    with pytest.raises(BadConfig, match=f"{profile} can only be read or run in shadow mode"):
+        driver_for(table, tmp_path)
+
+
+async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_among_them(monkeypatch):
+    monkeypatch.setattr(Profile, "stops_in_time", True)
     system = {820: 9000, 821: -500, 822: 3000, 811: 1000, 812: 1000, 813: 1500, 843: 40}
     values = {(100, HOLDING, address): words(each, "INT16") for address, each in system.items()}
     values |= {(227, HOLDING, address): words(-200, "INT16") for address in (12, 13, 14)}
@@ -201,7 +219,7 @@ def float32(value):
             "sma-storage",
             {30865: int32(9000), 30867: int32(0), 30775: int32(-2000), 30845: int32(40)},
             0,
-            {41195: int32(15), 40151: int32(802), 40149: int32(4000)},
+            {41195: int32(5), 40151: int32(802), 40149: int32(4000)},
         ),
         (
             "solaredge-storedge",
@@ -239,7 +257,11 @@ def float32(value):
         ),
     ],
 )
-async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(profile, held, solar_kw, told):
+async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(
+    profile, held, solar_kw, told, monkeypatch
+):
+    if profile == "huawei-luna":
+        monkeypatch.setattr(Profile, "stops_in_time", True)
     held = held | {address: [7] * len(each) for address, each in told.items()}
     with Registers({(1, HOLDING, address): each for address, each in held.items()}) as device:
         async with opened(

@@ -6,7 +6,7 @@ from statistics import median
 
 from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
+from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.runtime.clock import Clock
 
@@ -170,7 +170,7 @@ class _Check:
 
     async def _timeout(self) -> None:
         """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers."""
-        for allowed_s in COMMAND_TIMEOUT_S, LONGEST_WATCHDOG_S:
+        for allowed_s in COMMAND_TIMEOUT_S, 60:
             charging = await self._await_move(self._power_kw)
             silent_s = allowed_s + self._response_s + TIMEOUT_SLACK_S
             self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")

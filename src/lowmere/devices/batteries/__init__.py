@@ -19,7 +19,8 @@ __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "Reservin
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
 PATIENCE_S = 10.0
-LONGEST_WATCHDOG_S = 60  # that a battery with a fixed timeout may take to stop by itself
+# That a battery with a fixed timeout may take to stop: a grant is used for 25 s, and must be over in 30.
+LONGEST_WATCHDOG_S = 5
 _BUILT_IN = {
     "sunspec": f"{__name__}.sunspec:KIND [modbus]",
     "modbus": f"{__name__}.modbus:KIND [modbus]",

@@ -21,6 +21,7 @@ from lowmere.runtime.config import BadConfig, read_config
 
 PROFILES = Path(__file__).with_name("profiles")
 _POWERS = ("power", "charge_power", "discharge_power")
+_LAST_ZERO_S = 60  # for which a clean stop holds the battery idle
 
 
 class Register(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -108,7 +109,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     reserve: Reserve | None = None
     word_order: WordOrder = "big"
     # After how long the device stops by itself, if that is fixed and no step writes `hold_s`.
-    watchdog_s: Annotated[float, Meta(gt=0, le=LONGEST_WATCHDOG_S)] | None = None
+    watchdog_s: Annotated[float, Meta(gt=0, le=60)] | None = None
 
     def __post_init__(self) -> None:
         values = [step.value for step in self.command]
@@ -119,6 +120,12 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
                 "nothing stops the battery if the controller dies: add a `command` with the `value` "
                 "'hold_s', or give the device's own `watchdog_s`"
             )
+
+    @property
+    def stops_in_time(self) -> bool:
+        """Whether the device ends every command by itself before the grant behind it is over."""
+        counts_seconds = any(step.value == "hold_s" and abs(step.scale or 0) <= 1 for step in self.command)
+        return counts_seconds or (self.watchdog_s or math.inf) <= LONGEST_WATCHDOG_S
 
 
 class ModbusConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -136,6 +143,12 @@ class ModbusDriver:
 
     def __init__(self, config: ModbusConfig, farm: DriverContext) -> None:
         self._config, self._profile = config, read_profile(config.profile, farm.folder)
+        if not (farm.shadow or self._profile.stops_in_time):
+            raise BadConfig(
+                f"`driver.profile`: {config.profile} can only be read or run in shadow mode, since its "
+                "battery would charge on for too long if the controller died (going live needs a timeout "
+                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less)"
+            )
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded = False
         self._modbus_lock = asyncio.Lock()
@@ -198,7 +211,7 @@ class ModbusDriver:
         """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
-                await self.command(0, LONGEST_WATCHDOG_S)
+                await self.command(0, _LAST_ZERO_S)
         finally:
             self._client.close()
 
