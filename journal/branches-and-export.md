@@ -51,3 +51,24 @@ One study each, on seed 0, over two weeks. *Curtailed* is over what a perfect li
 None of those breached. Nor did measured homes with branches, an export cap and a shock, or the branches with hostile farms. All were run before the last two fixes above.
 
 The run that would have shown the lower value's gain by itself was the one that convicted the meters (0.924 and 0.649), so that gain is not isolated.
+
+## A branch that needs its sun, with no signal
+
+This is still open. In the test, eight farms draw about 516 kW on a 440 kW branch, so its four sunny farms must export 76 kW. The feeder's export cap is 200 kW,
+which gives each of 24 farms a share of 8 kW. The branch's farms are then cut off. Each way of sharing was tried by changing the listed `export_kw`, in one study each.
+
+| option | the branch's peak, of its cap | why it fails |
+|---|---|---|
+| Equal shares, as built | 110% | |
+| No curtailment, tried by lifting the cap | 37% | Nothing holds the export cap (SIG-7) |
+| Shares only for farms that have sun | 106% | The sunny farms off the branch take three quarters |
+| The whole cap to the branch's farms | 103% | Its pumping farms take two thirds, and other farms get nothing |
+| The whole cap to the four | 73% | It holds only while the branch needs less than the export cap |
+| The same, under a cap of 60 kW | 104% | |
+| Import shares that fit the branch (36 kW, not 40) | 110% | Farms discharge to their shares only after two rounds, and batteries run out |
+| Keep the last lease; not run | | If the pumps then stop, the export cap is breached for as long as the silence lasts |
+| Refuse such a layout; not run | | A roster has no loads. By connections, nearly every branch would be refused |
+
+No rule at the farm can be right in general. A cut-off farm reads the same whether its neighbours pump or are idle. If they pump, the sunny farms must export
+what the branch lacks. If all are idle, they must export no more than the cap. When the first is above the second, one cap is breached, whatever they do.
+Below that point, an operator can favour the farms that a branch needs, by listing a lower `export_kw` for the others.
