@@ -5,7 +5,7 @@ use_directory_urls: false  # so that the built site can be read from disk
 hooks: [docs_site/hooks.py]
 watch: [journal, src]
 validation:
-  omitted_files: info
+  omitted_files: warn
   absolute_links: warn
   unrecognized_links: warn
   anchors: warn
@@ -26,11 +26,11 @@ markdown_extensions:
 
 nav:
   - Home: README.md
-  - Tutorials: [installing.md, tutorial.md, trial.md]
+  - Tutorials: [installing.md, tutorial.md, trial.md, research.md]
   - How-to guides:
       - Set up a co-op: [deployment.md, enrolment.md, rolling-out.md, tariffs.md, openadr.md, monitoring.md]
-      - Operate it: [operating.md, page.md, runbook.md, replicas.md, backup.md, proof.md]
-      - Install at a farm or substation: [farm.md, drivers.md, home-assistant.md, feeder-meter.md]
+      - Operate it: [operating.md, page.md, runbook.md, replicas.md, backup.md, updating-farms.md, proof.md]
+      - Install at a farm or substation: [farm.md, farmer.md, drivers.md, home-assistant.md, feeder-meter.md]
       - Extend and test: [adding-a-modbus-device.md, writing-a-driver.md, writing-a-rule.md, separate-machines.md]
   - Concepts: [architecture.md, relays.md, cap-check.md, bids.md, live-loop.md, live-sum.md, branches-and-export.md, fallback.md, planner.md, merge.md, security.md, range-proofs.md]
   - Reference: [commands.md, settings.md, api.md, alarms.md, files.md, folders.md, faults.md, protocol.md, promises.md]
