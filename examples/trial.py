@@ -38,7 +38,10 @@ def write(folder: Path) -> None:
                 for i in intervals
             ),
         ],
-        "meter.csv": ["time,demand_kw,solar_kw", *(f"{stamp(i)},{demand_kw(i - now):.1f},0" for i in intervals)],
+        "meter.csv": [
+            "time,demand_kw,solar_kw",
+            *(f"{stamp(i)},{demand_kw(i - now):.1f},0" for i in intervals),
+        ],
     }
     folder.mkdir(parents=True, exist_ok=True)
     for name, lines in tables.items():

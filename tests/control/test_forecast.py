@@ -76,3 +76,11 @@ def test_another_models_scenarios_of_the_wrong_shape_are_refused():
     model.scenarios = lambda *_: np.ones((7, 24))
     with pytest.raises(ValueError, match=r"shape is \(7, 24\)"):
         model.plan(NEUTRAL, Situation(SITE, NOW, ones, ones), PlanInputs(ones, ones, ones, ones), 1)
+
+
+@pytest.mark.parametrize(("solar_kw", "last_value"), [(5, 0.25), (20, 0.1)])
+def test_only_a_farm_with_little_sun_values_leftover_energy_as_earlier_plans_did(solar_kw, last_value):
+    price, zeros = np.where(np.arange(DAY) < 8, 0.1, 0.3), np.zeros(DAY)
+    situation = Situation(SITE, NOW, days(*[50] * 7), days(*[solar_kw] * 7), leftover_value=np.full(64, 0.25))
+    plan = ScenarioPlanner().plan(NEUTRAL, situation, PlanInputs(price, zeros, zeros + 99, zeros), DAY)
+    assert plan.values[-1] == pytest.approx(last_value)

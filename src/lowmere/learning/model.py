@@ -13,6 +13,8 @@ from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.training import spsa_update
 from lowmere.learning.update import LocalUpdate
 
+# Of its demand. Farms with more solar lost by carrying leftover value: see journal/a-better-planner.md.
+SUNNY = 0.2
 MOST_PACE = 4.0  # times the usual room that a plan counts on, when the parameter `pace` is 1
 
 
@@ -49,7 +51,8 @@ class ScenarioPlanner(Model):
         net_kw = np.ascontiguousarray(self.scenarios(parameters, situation), np.float64)
         if net_kw.ndim != 2 or not len(net_kw) or net_kw.shape[1] != DAY:  # The planner checks no index.
             raise ValueError(f"the scenarios' shape is {net_kw.shape}, but must be (scenarios, {DAY})")
-        leftover = situation.leftover_value if self.leftover else None
+        is_sunny = situation.solar_kw.sum() > SUNNY * situation.demand_kw.sum()
+        leftover = situation.leftover_value if self.leftover and not is_sunny else None
         values = marginal_values(net_kw, inputs, BatteryParams.of(situation.site), steps, leftover)
         return Plan(net_kw, inputs, values)
 
