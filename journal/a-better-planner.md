@@ -52,7 +52,7 @@ Money leaves out the last charge, which is higher with leftover value. These run
 
 I hoped that planning twice would do. In a study of 30 homes it got .904 against .912, and it doubles the cost of a plan. So the value is carried, in memory only.
 
-It costs dairy farms something. My guess is that on a feeder that is short of room every day, farms then bid to fill up for later days, and the sale's ceilings share
+It costs dairy farms something. My guess was that on a feeder that is short of room every day, farms then bid to fill up for later days, and the sale's ceilings share
 room evenly between them and farms that need it today.
 
 | quick model | homes | dairy |
@@ -63,6 +63,19 @@ room evenly between them and farms that need it today.
 | 0.98, and at most 0.3 mean prices above the lowest | .934 | .918 |
 
 No setting wins on both, and 0.9 is a compromise. The value starts afresh when prices halve, and while charging is held after a theft, since false prices would otherwise steer for days.
+
+The loss was larger with no meter: 50 dairy farms under `frozen` fell from .825 to .814 in a study. It turned out to be all at farms with much solar,
+so those now carry no leftover value.
+
+| no leftover value where solar is over | dairy, no meter, in a study | homes, quick model | evening, quick model |
+|---|---|---|---|
+| never | .814 | .932 | .911 |
+| 0.35 of demand | | .932 | .910 |
+| 0.3 | .821 | | |
+| **0.2** | .825 | .929 | .909 |
+| 0.1 | .826 | .928 | .908 |
+
+The large fleets were not studied again after this.
 
 ## Kinds of day
 

@@ -40,6 +40,9 @@ without the cover that hides a farm which the live sum lacked.
 On 269 homes in winter it was .950 against .948, and 0.16% more money. Once farms claimed their whole batteries, the quick model had the learned price within 0.001 of `frozen`
 on three fleets, and three other settings did no better overall. With no meter, on seed 0, `default` was 0.002 under `frozen` on 30 homes and on the businesses, with the same money. No run had a breach or a farm worse off.
 
+On 50 dairy farms with no meter, `default` then got .811 against .814. With no leftover value at sunny farms, both get .825, and 30 homes get .687 against .685.
+Counting the guard's room as room, since the sale sells it, seemed right but took those homes to .651.
+
 **The aim of 0.003 over `frozen` was missed**, and so was a third less for the loop to cut. The hourly sale already does the price's job: in the quick model the loop
 cuts 2% of charging or less under either rule. The 96 values make a farm's hourly share 8.6 KB, from 6.4.
 
