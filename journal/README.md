@@ -35,9 +35,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)
 - [The baseline](baseline.md)
-- [A farm's start](a-farms-start.md)
-- [A faster study](a-faster-study.md), and [a Python interface](a-python-interface.md) to it
-- [The operator's waits, and standing still](waits-and-standing-still.md)
 - [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
 - [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)
 - [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
@@ -51,14 +48,18 @@ older ones describe designs and files that have since been replaced. [The manual
 - [What grows in a year](long-life.md)
 - [An independent check of operating, enrolment and restores](operations-check.md)
 - [Performance before the closed loop](performance-before-the-closed-loop.md)
+- [The round at 900 farms, with relays](performance-with-relays.md)
 - [Random faults on the real cluster](random-faults.md)
 - [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
 - [Tests replaced when the inverter took over the backup](replaced-tests-battery.md)
 - [Tests that the small cap check replaced](replaced-tests-cap-check.md)
 - [Tests of the checkers that the closed loop replaced](replaced-tests-checkers.md)
+- [Tests changed when the live sum came to count exports](replaced-tests-exports.md)
 - [Tests replaced with the fixes to keys, clocks and shares](replaced-tests-keys-and-clocks.md)
 - [Tests replaced with the level](replaced-tests-live-signal.md)
+- [Tests changed with the meters' pooled probes](replaced-tests-meter-probes.md)
 - [Tests that were replaced with the operator's views and the stored format](replaced-tests-operator-views.md)
+- [Tests changed with the operator's page, and beside it](replaced-tests-page.md)
 - [Tests that became scenarios of the whole loop](replaced-tests-scenarios.md)
 - [Tests replaced when the live sum came](replaced-tests-secure-sums.md)
 - [Tests of `tests/cluster` that the closed loop changed](replaced-tests-simulation.md)
@@ -71,7 +72,6 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Fixes and smaller decisions
 
-- [An old disk with nobody to ask](an-old-disk-with-nobody-to-ask.md)
 - [A backup that caught a version before its signatures](a-backup-just-before-the-signatures.md)
 - [`backup` onto a link left the real backup stale](a-backup-onto-a-link.md)
 - [A thief's bar on rises in shares never ended](a-bar-on-rises-that-never-ended.md)
@@ -99,6 +99,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm that boots with the time of a power cut](a-farm-that-boots-with-an-old-time.md)
 - [One farm that hid its draw breached the cap](a-farm-that-hides-its-draw.md)
 - [A farm that had lost its readings was counted at its share](a-farm-that-lost-its-readings.md)
+- [A farm's start](a-farms-start.md)
+- [A faster study](a-faster-study.md)
 - [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
@@ -165,6 +167,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A power cut released what the signal had withheld](a-power-cut-under-a-signal.md)
 - [A power figure that thawed before the gauge let the backup be spent](a-power-figure-that-thawed-first.md)
 - [A battery in shadow mode began a programme that no history showed](a-programme-that-no-history-shows.md)
+- [A Python interface for studies](a-python-interface.md)
 - [A new owner with a slow clock diluted a quarter-hour that had ended](a-quarter-hour-that-was-diluted.md)
 - [A read-only disk at the start stopped the controller for good](a-read-only-disk-at-the-start.md)
 - [A farm that could not charge under an outcome did not discharge either](a-refitted-farm-that-did-not-discharge.md)
@@ -265,6 +268,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An import raised a farm's limit under an outcome that had not seen it](an-import-under-a-checked-outcome.md)
 - [One impossible figure counted the battery empty](an-impossible-figure-for-the-battery.md)
 - [An impossible figure that lasted idled a sound battery](an-impossible-figure-that-lasted.md)
+- [An old disk with nobody to ask: no rule is right for both farms](an-old-disk-with-nobody-to-ask.md)
 - [A later change shut out a running replica without a word](an-old-machine-that-came-back.md)
 - [An order was starved by changes of logins](an-order-starved-by-logins.md)
 - [`to-share` was starved by other orders](an-order-starved-by-other-orders.md)
@@ -280,6 +284,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Batteries that answer late, or never](battery-response.md)
 - [The bold allowance between its candidates](bold-between-candidates.md)
 - [What a farm runs after a boot, and rounds from the future](boot-and-future-rounds.md)
+- [Branches and export caps](branches-and-export.md)
 - [Caps, through a replica whose clock is a little ahead](caps-through-a-replica-that-is-ahead.md)
 - [What must act between rounds](changes-between-rounds.md)
 - [`changes` was not in the order of storing](changes-in-the-order-of-storing.md)
@@ -305,6 +310,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Events smaller than the design event](events-smaller-than-the-design-event.md)
 - [Every clock ahead](every-clock-ahead.md)
 - [Rounds stopped while every disk was slow](every-disk-slow.md)
+- [Exports in the live sum](exports-in-the-live-sum.md)
 - [Old and new fallback allowances did not fit together](fallbacks-of-two-ages.md)
 - [Farms' health reports, and wrong tariffs](farm-health.md)
 - [A few farms that came and went stopped all charging](farms-that-come-and-go.md)
@@ -356,6 +362,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One list of invariants](one-list-of-invariants.md)
 - [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
 - [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)
+- [Caps by OpenADR: one poller, and no memory](openadr.md)
+- [OpenADR 3, with no server of anyone else's to try it against](openadr-3.md)
 - [The operator's page](operators-page.md)
 - [The operator's orders](orders.md)
 - [`resume` failed for over 510 feeders at once](orders-to-many-feeders.md)
@@ -413,6 +421,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The design event on a weekly peak at farms with batteries](the-design-event-on-the-worst-day.md)
 - [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
 - [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)
+- [The month's proof](the-months-proof.md)
 - [A lapse released the firm allowance to idle batteries, with no fall in price to warn of it](the-part-of-firm-that-fits.md)
 - [After a round with no sum, the live loop kept the last round's room](the-room-after-a-round-with-no-sum.md)
 - [A second confirmation made the same token](the-same-token-twice.md)
@@ -441,6 +450,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`verify` passed a record that was not whole](verifying-a-damaged-record.md)
 - [Viewers see the draw as quarter-hours' means](viewers-see-means.md)
 - [A recovery called a version unsigned that farms held](votes-that-a-recovery-lost.md)
+- [The operator's waits, and standing still](waits-and-standing-still.md)
 - [Watts with a thousands point were imported from a file with tabs](watts-between-tabs.md)
 - [What a thief stored outlasted the confirmation](what-a-confirmation-clears.md)
 - [What is known adds in full](what-is-known-adds-in-full.md)
