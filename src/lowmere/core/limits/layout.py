@@ -46,3 +46,22 @@ def layout_problem(feeder: Feeder) -> str | None:
             "List their true export_kw, which is 0 for a site that generates nothing"
         )
     return None
+
+
+def unsummed_warning(before: Feeder, after: Feeder) -> str:
+    """A sentence for each group that a change leaves with too few installed farms for a sum; or none.
+
+    Such a change is not refused: the roster must be true, and every roll-out passes through it.
+    """
+    were = _unsummed(before)
+    return "".join(
+        f" Warning: only {count} installed farm(s) are on {f'branch {name}' if name else 'no branch'}, and a "
+        f"sum needs {MIN_SUM}, so they get no grant until more are installed or the branches are changed."
+        for name, count in _unsummed(after).items()
+        if count != were.get(name)
+    )
+
+
+def _unsummed(feeder: Feeder) -> dict[str, int]:
+    farms = Counter(site.branch_id for site in feeder.installed_sites)
+    return {name: count for name, count in farms.items() if feeder.branches and count < MIN_SUM}

@@ -19,7 +19,7 @@ from lowmere.core.grid.site import (
     checked_id,
     is_refitted,
 )
-from lowmere.core.limits.layout import layout_problem
+from lowmere.core.limits.layout import layout_problem, unsummed_warning
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
@@ -190,7 +190,10 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id), insist)
     await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
     raised = _raised_peak_in_words(register.feeder, after.feeder)
-    return Done(f"{body.site_id} is on the roster.{raised} Next: `lowmere farms invite {body.site_id}`.")
+    warning = unsummed_warning(register.feeder, after.feeder)
+    return Done(
+        f"{body.site_id} is on the roster.{raised}{warning} Next: `lowmere farms invite {body.site_id}`."
+    )
 
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
@@ -225,7 +228,8 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if is_held else ""
     is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
     raised = _raised_peak_in_words(register.feeder, after.feeder)
-    return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}")
+    warning = unsummed_warning(register.feeder, after.feeder)
+    return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}{warning}")
 
 
 @routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
@@ -262,7 +266,8 @@ async def remove_farm(call: RequestContext, site_id: str) -> Done:
     event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
     claim = Delete(layout.FeederKeys(feeder.feeder_id).claim(site_id))
     await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder))
-    return Done(f"{site_id} is off the roster, and its share is free.")
+    warning = unsummed_warning(register.feeder, feeder)
+    return Done(f"{site_id} is off the roster, and its share is free.{warning}")
 
 
 @routes.post("/api/v1/feeders", role="operator")

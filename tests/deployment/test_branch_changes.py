@@ -1,0 +1,19 @@
+"""What changes to the roster do to a branch, on a real replica."""
+
+import pytest
+
+from tests.deployment.coop import running_coop
+from tests.deployment.test_constraints import FEEDER
+
+pytestmark = pytest.mark.cluster
+
+
+def test_the_operator_is_warned_as_a_branch_dwindles(tmp_path):
+    with running_coop(tmp_path, feeders=(FEEDER,)) as coop:
+        said = []
+        for site in FEEDER.sites[:3]:
+            coop.ask("farms", "revoke", site.site_id)
+            said.append(coop.run("farms", "change", site.site_id, "--not-installed").stdout)
+        assert said[1] == "farm-01 is changed.\n"
+        assert "only 7 installed farm(s) are on branch mill" in said[2]
+        assert "only 6 installed" in coop.run("farms", "remove", "farm-09").stdout
