@@ -145,3 +145,10 @@ def test_a_layout_that_exposes_farms_or_cannot_be_held_is_refused(feeder, words)
 @pytest.mark.parametrize("farms", [0, 8, 32, 40])
 def test_groups_of_none_or_at_least_eight_are_accepted(farms):
     assert layout_problem(branched(4000.0, range(farms))) is None
+
+
+def test_a_roomy_branchs_terms_count_the_allowance_that_it_was_given():
+    results = [Coop(branched(kw)).run(hours=2).result for kw in (CAP_KW, 2 * CAP_KW)]
+    one, other = (each.branches["b"] for each in results)
+    assert one.allowance == other.allowance == results[0].allowance
+    assert unpack(one.summed_kw) == pytest.approx(unpack(other.summed_kw))

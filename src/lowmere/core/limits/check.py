@@ -107,9 +107,10 @@ def check_round(
     inside &= summed_kw is not None and not doubt
 
     parts = _parts(feeder, state, outlook, farms, inside, sums_kw)
-    fallbacks = [part.check.fallback(has_grown) for part in parts]
+    fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
-    allowances = [allowance, *(np.minimum(allowance, own) for own, _, _ in fallbacks[1:])]
+    fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
+    allowances = [own for own, _, _ in fallbacks]
     sales = _sales(parts, allowances) if inside.any() else [None] * len(parts)
     ids = [branch.branch_id for branch in feeder.branches]
     usual_prices = state.usual_price, *(state.branches_usual_price.get(each, b"") for each in ids)

@@ -59,10 +59,11 @@ class ConstraintCheck:
             farms.usual_beyond_kw,
         )
 
-    def fallback(self, has_grown: bool) -> tuple[Floats, Floats, Terms]:
+    def fallback(self, has_grown: bool, at_most: Floats | float = OPEN) -> tuple[Floats, Floats, Terms]:
         """The fallback allowance, its slope and its terms. It fits each of the last seven days.
 
         If the roster `has_grown`, even checked farms may miss this outcome, and keep new batteries' room.
+        A branch's is `at_most` its feeder's.
         """
         feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
         worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
@@ -83,6 +84,7 @@ class ConstraintCheck:
         allowance = np.where(
             allowance > 0, allowance, np.where(surplus.total_kw <= USED * cap_kw, 0.0, CLOSED)
         )
+        allowance = np.minimum(allowance, at_most)
         terms = self._charging(cut_off, farms.losses, allowance, self._held)
         slope = no_sun.with_losses(farms.losses).total_kw / self._kwh(self._limit.members)
         return (
