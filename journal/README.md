@@ -286,7 +286,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Batteries that answer late, or never](battery-response.md)
 - [The bold allowance between its candidates](bold-between-candidates.md)
 - [What a farm runs after a boot, and rounds from the future](boot-and-future-rounds.md)
-- [Branches and export caps](branches-and-export.md)
 - [Caps, through a replica whose clock is a little ahead](caps-through-a-replica-that-is-ahead.md)
 - [What must act between rounds](changes-between-rounds.md)
 - [`changes` was not in the order of storing](changes-in-the-order-of-storing.md)
@@ -312,7 +311,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Events smaller than the design event](events-smaller-than-the-design-event.md)
 - [Every clock ahead](every-clock-ahead.md)
 - [Rounds stopped while every disk was slow](every-disk-slow.md)
-- [Exports in the live sum](exports-in-the-live-sum.md)
 - [Old and new fallback allowances did not fit together](fallbacks-of-two-ages.md)
 - [Farms' health reports, and wrong tariffs](farm-health.md)
 - [A few farms that came and went stopped all charging](farms-that-come-and-go.md)
@@ -364,8 +362,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One list of invariants](one-list-of-invariants.md)
 - [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
 - [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)
-- [Caps by OpenADR: one poller, and no memory](openadr.md)
-- [OpenADR 3, with no server of anyone else's to try it against](openadr-3.md)
 - [The operator's page](operators-page.md)
 - [The operator's orders](orders.md)
 - [`resume` failed for over 510 feeders at once](orders-to-many-feeders.md)
@@ -423,7 +419,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The design event on a weekly peak at farms with batteries](the-design-event-on-the-worst-day.md)
 - [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
 - [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)
-- [The month's proof](the-months-proof.md)
 - [A lapse released the firm allowance to idle batteries, with no fall in price to warn of it](the-part-of-firm-that-fits.md)
 - [After a round with no sum, the live loop kept the last round's room](the-room-after-a-round-with-no-sum.md)
 - [A second confirmation made the same token](the-same-token-twice.md)
@@ -432,6 +427,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The supervisor's port had no limit on connections](the-supervisors-port.md)
 - [A confirmation could lock the operator out of a rebuilt cluster](the-token-that-backups-know.md)
 - [The work that was set aside](the-work-that-was-set-aside.md)
+- [Timeouts that outlast a grant](timeouts-that-outlast-a-grant.md)
 - [The API took TLS 1.2](tls-at-the-api.md)
 - [Commands gave their token to a revoked replica](tokens-and-revoked-keys.md)
 - [Running totals that were imported as demand](totals-that-were-imported.md)

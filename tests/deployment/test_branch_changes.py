@@ -8,7 +8,7 @@ from tests.deployment.test_constraints import FEEDER
 pytestmark = pytest.mark.cluster
 
 
-def test_the_operator_is_warned_as_a_branch_dwindles(tmp_path):
+def test_the_operator_is_warned_as_a_branch_dwindles_and_its_caps_go_with_it(tmp_path):
     with running_coop(tmp_path, feeders=(FEEDER,)) as coop:
         said = []
         for site in FEEDER.sites[:3]:
@@ -17,3 +17,10 @@ def test_the_operator_is_warned_as_a_branch_dwindles(tmp_path):
         assert said[1] == "farm-01 is changed.\n"
         assert "only 7 installed farm(s) are on branch mill" in said[2]
         assert "only 6 installed" in coop.run("farms", "remove", "farm-09").stdout
+        eight = [site.site_id for site in FEEDER.sites[:8]]
+        assert "only 5 installed" in coop.run("feeders", "set-branch", "feeder", "mill", 450, *eight).stdout
+
+        coop.ask("caps", "add", "feeder", 1200)
+        coop.ask("caps", "add", "feeder", 300, "--branch=mill")
+        coop.ask("feeders", "remove-branch", "feeder", "mill")
+        assert [cap["cap_kw"] for cap in coop.ask("caps", "list", "feeder")] == [1200]

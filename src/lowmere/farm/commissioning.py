@@ -6,7 +6,7 @@ from statistics import median
 
 from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
-from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.runtime.clock import Clock
 
@@ -170,26 +170,23 @@ class _Check:
 
     async def _timeout(self) -> None:
         """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers."""
-        for allowed_s in COMMAND_TIMEOUT_S, 60:
-            charging = await self._await_move(self._power_kw)
-            silent_s = allowed_s + self._response_s + TIMEOUT_SLACK_S
-            self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
-            await self._sleep(silent_s)
-            after = await self._read(COMMAND_TIMEOUT_S)
-            # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
-            is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
-                after.battery_kw, charging.battery_kw
-            )
-            if after.battery_kw < self._tolerance_kw or is_spare:
-                late = f", though not within the {COMMAND_TIMEOUT_S:g} s that it was given" * (
-                    allowed_s > COMMAND_TIMEOUT_S
-                )
-                self._say(f"timeout    it had stopped by itself{late}")
-                return
-        raise Failed(
-            f"the battery still charged at {after.battery_kw:.1f} kW, {silent_s:.0f} s after its last "
-            "command, so it would go on if the controller died: set up its timeout or watchdog"
+        charging = await self._await_move(self._power_kw)
+        await self._command(self._power_kw, LONGEST_WATCHDOG_S)  # as short as the last command of a grant
+        silent_s = LONGEST_WATCHDOG_S - SAMPLE_S + self._response_s + TIMEOUT_SLACK_S
+        self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
+        await self._sleep(silent_s)
+        after = await self._read(COMMAND_TIMEOUT_S)
+        # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
+        is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
+            after.battery_kw, charging.battery_kw
         )
+        if after.battery_kw >= self._tolerance_kw and not is_spare:
+            raise Failed(
+                f"the battery still charged at {after.battery_kw:.1f} kW after {silent_s:.0f} s of silence, "
+                "so it would go on if the controller died: it must end each command when told to, or have "
+                f"a watchdog of {LONGEST_WATCHDOG_S} s or less"
+            )
+        self._say("timeout    it had stopped by itself")
 
     async def _settle_at_zero(self) -> DeviceSample:
         """The readings once the battery is idle, and the meter has had time to show that."""
@@ -230,10 +227,10 @@ class _Check:
         )
         return DeviceSample(grid_kw, solar_kw, battery_kw, stored_kwh)
 
-    async def _command(self, setpoint_kw: float) -> DeviceSample:
+    async def _command(self, setpoint_kw: float, hold_s: float = COMMAND_TIMEOUT_S) -> DeviceSample:
         """Send a command, and read a moment later."""
         try:
-            await self._driver.command(setpoint_kw, COMMAND_TIMEOUT_S)
+            await self._driver.command(setpoint_kw, hold_s)
         except OSError as error:
             raise Undecided(f"the battery took no command: {error}") from None
         await self._sleep(SAMPLE_S)

@@ -8,13 +8,17 @@ from msgspec.structs import replace
 from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
 from lowmere.core.grid.site import Amount, Branch, checked_id
 from lowmere.core.limits.export import export_share
-from lowmere.replica.api.caps import fall_back_until_checked
+from lowmere.core.limits.layout import unsummed_warning
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
 from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
+from lowmere.store.layout import FeederKeys
 
 routes = Routes(use_the_clock=True)
 
@@ -97,21 +101,28 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     words = f"a cap of {body.cap_kw:g} kW and {len(wanted)} site(s)"
     event = AuditEvent(f"gave branch {name} of feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id)
     await call.commit(event, put_roster(feeder), *writes)
-    return Done(f"Branch {name} has {words}.{consequence}")
+    return Done(f"Branch {name} has {words}.{consequence}{unsummed_warning(was, feeder)}")
 
 
 @routes.delete("/api/v1/feeders/{feeder_id}/branches/{branch_id}", role="operator")
 async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) -> Done:
-    """Stop holding a branch's cap. Its farms stay on the feeder."""
+    """Stop holding a branch's cap, and cancel its temporary caps. Its farms stay on the feeder."""
     register = await register_of(call, feeder_id)
     was = register.feeder
     if (others := tuple(each for each in was.branches if each.branch_id != branch_id)) == was.branches:
         raise NotFound(f"feeder {feeder_id} has no branch {branch_id}")
     sites = tuple(replace(site, branch_id="") if site.branch_id == branch_id else site for site in was.sites)
     must_be_held(call, register, feeder := replace(was, sites=sites, branches=others))
-    event = AuditEvent(f"removed branch {branch_id} of feeder {feeder_id}", AuditKind.FEEDER, feeder_id)
-    await call.commit(event, put_roster(feeder))
-    return Done(f"Branch {branch_id} is removed, and its cap is no longer held.")
+    (stored,) = await call.read(key := FeederKeys(feeder_id).caps)
+    kept = [cap for cap in caps_in(stored, 0) if cap.branch_id != branch_id]
+    what, now = f"removed branch {branch_id} of feeder {feeder_id}", int(call.clock.now_s() // INTERVAL_S)
+    if cancelled := [cap for cap in caps_in(stored, now) if cap.branch_id == branch_id]:
+        what += f", and cancelled {caps_in_words(cancelled)}"
+    await call.commit(
+        AuditEvent(what, AuditKind.FEEDER, feeder_id), put_roster(feeder), Put(key, encode(kept))
+    )
+    done = f"Branch {branch_id} is removed, and its cap is no longer held."
+    return Done(done + " Its temporary caps are cancelled." * bool(cancelled) + unsummed_warning(was, feeder))
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/export-cap", role="operator")
