@@ -33,6 +33,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Measurements and checks
 
+- [An independent check of relays and branches](an-independent-check-of-relays-and-branches.md)
 - [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
 - [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)

@@ -39,3 +39,13 @@ Only farms with a backup and no reserve pay. The cost in money was not measured.
 
 Counting commands for inverters with a reserve too reported every stall as a stuck gauge. And testing a full battery raised "ignores
 its commands", since the controller is shown an empty one. Both are now told apart.
+
+## It was taken out again
+
+On the real programs and the wall clock, ten farms with no reserve had charged for five minutes since their start, and no gauge had yet moved by 1.5%.
+A step in load then needed discharge, and none gave any: the feeder stayed at 135% of its cap for the whole 90 s. A halved cap was not met in five minutes.
+Both had passed before. A farm that restarted while cut off also could not keep to its share, against P4, which outranks P8.
+
+Starts are common, and after a power cut all farms start together. A frozen gauge is rare, and the inverter's reserve ends that case. So the earlier rule
+and its tests are back, with both bugs open. Commit b7a45ea8 has the lease. Accepting a few small rises as proof would not have done: two of the ten gauges had risen
+by one step. Not yet built: believing the figure at a start, and counting commands from then on. It would end the first bug, at the cost of idling a stalled battery.

@@ -9,3 +9,5 @@ All are in `tests/farm/test_backup.py`. No case with a reserve changed, and no b
 | `test_a_battery_that_stalled_close_to_its_backup_discharges_once_it_can`, with no reserve | It gets a cheap quarter-hour first | The same |
 | `test_a_late_or_coarse_gauge_does_not_spend_the_backup`, with no reserve | After the restarts it gets room to charge, and time to discharge. Both bounds are the same | The lease is zero at boot |
 | `test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves` | At 48 and 55 kWh the fault is looked for after a cheap hour. Idle is within 1e-6 kW | So short a lease ends before a sound gauge must move, and it tapers |
+
+The lease was later taken out, and all of these tests are as they were.

@@ -10,13 +10,12 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.cli.farm_text import _now
-from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.messages import SiteConfig
-from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
+from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
+from tests.open_bugs import still_open
 
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
-DEAR_FIRST = 0.4 - CHEAP_FIRST
 RESTARTS = ["none", "stop", "crash", "lost disk"]
 either_inverter = pytest.mark.parametrize("has_reserve", [True, False], ids=["reserve", "no reserve"])
 
@@ -31,32 +30,9 @@ def farm(tmp_path, monkeypatch):
         rig.load_kw, rig.stored_kwh, rig.has_reserve = load_kw, stored_kwh, has_reserve
         show(rig)
         await rig.boot()
-        if not has_reserve:
-            await move_the_gauge(rig)
         return rig
 
     return boot
-
-
-async def move_the_gauge(rig):
-    """The controller sees the charge arrive at its present figure, and so holds the longest lease."""
-    for change_kwh in (-4.0, 4.0):
-        rig.stored_kwh += change_kwh
-        await rig.program.loop.turn()
-        await rig.program.loop._send(BatteryCommand({}))
-
-
-async def give_room(rig, seconds, prices=DEAR_FIRST):
-    """A round is published, and the load is low for so long. At a dear price, no plan would charge."""
-    rig.publish(1 + int(rig.time_s / 900 - NOW) // 4, prices=prices)
-    await rig.run(seconds, load_kw=USUAL_KW)
-
-
-def stop_when_full(rig):
-    async def command(battery_kw, hold_s):
-        rig.battery_kw = min(battery_kw, 0.0) if rig.stored_kwh >= SITE.battery.kwh else battery_kw
-
-    rig.command = command
 
 
 def show(rig, **figures):
@@ -131,9 +107,6 @@ async def test_a_late_or_coarse_gauge_does_not_spend_the_backup(farm, has_reserv
         await rig.run(run_s)
         assert has_reserve or "battery" not in rig.program.loop.troubles
         await restart(rig, how)
-    if not has_reserve:  # After a start, it needs room to test its gauge.
-        await give_room(rig, 1200)
-        await rig.run(2 * 3600, load_kw=120.0)
     assert BACKUP_KWH <= rig.stored_kwh < BACKUP_KWH + 0.2 + (0 if has_reserve else MARGIN_KWH)
 
 
@@ -142,11 +115,7 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
     rig = await farm(stored_kwh, has_reserve=False)
     show(rig, stored_kwh=stored_kwh)
     await rig.run(4 * 3600 if stored_kwh > 100 else 3600)
-    assert rig.stored_kwh >= BACKUP_KWH and rig.battery_kw == approx(0, abs=1e-6)
-    if stored_kwh < 60:  # So short a lease ends before a sound gauge must move. Charging shows the fault.
-        await give_room(rig, 3600, CHEAP_FIRST)
-        rig.time_s += 3 * 3600
-        await rig.run(60, load_kw=120.0)
+    assert rig.stored_kwh >= BACKUP_KWH and rig.battery_kw == 0
     assert "its charge is stuck" in rig.program.loop.troubles["battery"]
     rig.stored_kwh = 80.0
     show(rig)
@@ -154,7 +123,9 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
     assert rig.battery_kw < -40 and not rig.program.loop.troubles
 
 
-@pytest.mark.parametrize("how", RESTARTS)
+@pytest.mark.parametrize(
+    "how", ["stop", pytest.param("lost disk", marks=still_open("only the logbook knew of it"))]
+)
 async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     show(rig, stored_kwh=55.0)
@@ -164,6 +135,7 @@ async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(far
     assert rig.stored_kwh >= BACKUP_KWH
 
 
+@still_open("a frozen inverter that obeys gives the same samples as one that has stalled")
 async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
@@ -171,68 +143,10 @@ async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_b
     assert rig.stored_kwh >= BACKUP_KWH
 
 
-@pytest.mark.parametrize("figure_kwh", [55.0, 200.0])
-@pytest.mark.parametrize("flicker_kwh", [0.0, 2.0])
-@pytest.mark.parametrize("power", [{}, {"battery_kw": 0.0}], ids=["live power", "frozen power"])
-async def test_tests_of_a_stuck_gauge_never_add_up_to_a_discharge(farm, figure_kwh, flicker_kwh, power):
-    rig = await farm(BACKUP_KWH, has_reserve=False)
-    show(rig, **power)
-    frozen = rig.spoil
-    rig.spoil = lambda sample: frozen(sample)._replace(stored_kwh=figure_kwh - rig.time_s % 2 * flicker_kwh)
-    for room_s in (3000, 2400, 60):
-        await restart(rig, "lost disk")
-        before_kwh = rig.stored_kwh
-        await give_room(rig, room_s)
-        await rig.run(1200, load_kw=120.0)
-        assert rig.stored_kwh >= before_kwh
-
-
-async def test_commands_that_seem_to_fail_use_up_the_lease_too(farm):
-    rig = await farm(55.0, has_reserve=False)
-    show(rig, battery_kw=0.0, stored_kwh=55.0)
-
-    async def obey_in_silence(battery_kw, hold_s):
-        rig.battery_kw = battery_kw
-        raise OSError("does not answer")
-
-    rig.command = obey_in_silence
-    await rig.run(2700)
-    assert BACKUP_KWH <= rig.stored_kwh < 50
-
-
-@pytest.mark.parametrize(("stored_kwh", "room_s"), [(100.0, 600), (200.0, 2400)])
-async def test_after_a_start_charging_proves_a_sound_gauge_within_the_allowance(farm, stored_kwh, room_s):
-    rig = await farm(stored_kwh, has_reserve=False, load_kw=USUAL_KW)
-    stop_when_full(rig)
-    await restart(rig, "lost disk")
-    await give_room(rig, 0)
-    for _ in range(room_s // 30):
-        await rig.run(30)
-        assert not rig.program.loop.troubles
-    assert np.mean(rig.draws_kw) <= CEILING_KW
-    await rig.run(3600, load_kw=120.0)
-    assert rig.stored_kwh < stored_kwh - 25 and not rig.program.loop.troubles
-
-
-@pytest.mark.parametrize(("stored_kwh", "stall_h"), [(70.0, 1), (200.0, 4)])
-async def test_a_stall_that_outlasts_the_lease_is_reported_and_ends_at_the_next_charge(
-    farm, stored_kwh, stall_h
-):
-    rig = await farm(stored_kwh, has_reserve=False)
-    for _ in range(12 * stall_h):
-        await stall(rig, 300)
-        assert set(rig.program.loop.troubles) in ({"setpoint"}, {"battery"})
-    stop_when_full(rig)
-    rig.publish(1 + stall_h)
-    await rig.run(3600, load_kw=USUAL_KW)
-    rig.publish(2 + stall_h, prices=0.4 - CHEAP_FIRST)
-    await rig.run(900, load_kw=120.0)
-    assert rig.battery_kw == approx(-SITE.battery.kw) and not rig.program.loop.troubles
-
-
+@either_inverter
 @pytest.mark.parametrize("how", RESTARTS)
-async def test_a_stall_is_reported_and_the_battery_runs_as_soon_as_it_ends(farm, how):
-    rig = await farm(70.0)
+async def test_a_stall_is_reported_and_the_battery_runs_as_soon_as_it_ends(farm, has_reserve, how):
+    rig = await farm(70.0, has_reserve)
     await stall(rig, 3600)
     await restart(rig, how)
     await stall(rig, 60)
@@ -247,10 +161,7 @@ async def test_a_stall_is_reported_and_the_battery_runs_as_soon_as_it_ends(farm,
 async def test_a_battery_that_stalled_close_to_its_backup_discharges_once_it_can(farm, has_reserve):
     rig = await farm(stored_kwh := BACKUP_KWH + 1 + (0 if has_reserve else MARGIN_KWH), has_reserve)
     await stall(rig, 2700)
-    if not has_reserve:  # Its lease is spent, until charging moves the gauge.
-        await give_room(rig, 900, CHEAP_FIRST)
-        rig.time_s += 3 * 3600
-    await rig.run(1800, load_kw=120.0)
+    await rig.run(1800)
     assert rig.stored_kwh < stored_kwh - 0.1
 
 

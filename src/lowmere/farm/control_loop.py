@@ -8,7 +8,7 @@ import math
 from lowmere.core.control import tracking
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
-from lowmere.devices.batteries import PATIENCE_S, DeviceSample, ReservingDriver
+from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.database import IntervalRecord
@@ -52,6 +52,7 @@ class ControlLoop:
         state = self.battery.control_state
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if records := await self._writer.last_entries(int(interval)):
+            self.backup.resume(records, self.battery.site)
             last = records[0]
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
@@ -109,11 +110,10 @@ class ControlLoop:
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
-        is_ignored = self.battery.response.trouble and not self.backup.hides_a_full_battery(self.battery.site)
-        if is_ignored and "battery" not in troubles:
-            troubles["setpoint"] = self.battery.response.trouble
-        elif self.backup.trouble:
+        if self.backup.trouble:
             troubles.setdefault("battery", self.backup.trouble)
+        if self.battery.response.trouble and "battery" not in troubles:
+            troubles["setpoint"] = self.battery.response.trouble
         if interval != self._interval:  # A quarter-hour that has ended can't be measured again.
             self._interval = interval
             await self._writer.write(SEND_WAIT_S)
@@ -150,13 +150,10 @@ class ControlLoop:
         if self._is_commanding:
             now_s = self._clock.uptime_s()
             hold_s = _hold_s(command, now_s)
-            site = self.battery.site
-            self.backup.commanded(now_s, command.setpoint_kw, hold_s + PATIENCE_S, site, is_taken=False)
             try:
                 await self._driver.command(command.setpoint_kw, hold_s)
             except Exception as error:
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
-            self.backup.commanded(self._clock.uptime_s(), command.setpoint_kw, hold_s, site, is_taken=True)
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
         return {}
 
