@@ -35,6 +35,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 - [An independent check of relays and branches](an-independent-check-of-relays-and-branches.md)
 - [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
+- [An independent check of the roll-out](an-independent-check-of-the-roll-out.md)
 - [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)
 - [The baseline](baseline.md)
