@@ -8,6 +8,7 @@ The draw is the traces' and the batteries' own, so a fault in a reading that the
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -26,6 +27,19 @@ DEVIATIONS = 5.0  # of a reading's noise
 SILENT_S = 30.0  # A meter with no reading for this long does not report.
 
 
+def _of_the_latest_owner(signals: Iterable[Signal]) -> list[Signal]:
+    """The signals in order, without an owner's from when its successor has begun to send.
+
+    An owner's lease lasts 3 real seconds, in which simulated time can run on for much longer than a successor
+    allows for. `Broadcasts` holds those signals to the lease.
+    """
+    kept: list[Signal] = []
+    for signal in sorted(signals, key=lambda each: (issued_s(each), -each.fence)):
+        if not kept or signal.fence >= kept[-1].fence:
+            kept.append(signal)
+    return kept
+
+
 class Increments:
     """Judges the signals that reached one feeder's farms."""
 
@@ -33,7 +47,9 @@ class Increments:
         self, data: RunData, feeder: Feeder, load: FeederLoad, observed: Observations, report: CheckReport
     ) -> None:
         self._data, self._feeder, self._load, self._report = data, feeder, load, report
-        self._signals = sorted(observed.signalled_kw, key=issued_s)
+        self._signals = _of_the_latest_owner(observed.signalled_kw)
+        if overlapping := len(observed.signalled_kw) - len(self._signals):
+            report.notes["increments not judged, since their owner had been replaced"] += overlapping
         self._times_s = [issued_s(each) for each in self._signals]
         added_kw = [each.increment / WHOLE * observed.signalled_kw[each] for each in self._signals]
         self._added_kw = np.append(0, np.cumsum(added_kw)).tolist()  # by all before each
