@@ -72,6 +72,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Making the code smaller](size.md)
 - [The demo with no meter](the-demo-with-no-meter.md)
 - [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
+- [The saving with the new planner](the-saving-with-the-new-planner.md)
 - [What the fixes since 2ad6c1b cost](what-the-fixes-cost.md)
 
 ## Fixes and smaller decisions
