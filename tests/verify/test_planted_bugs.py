@@ -84,7 +84,7 @@ class Bug(NamedTuple):
     also: "Bug | None" = None  # a second line, for a guard that has two parts
 
 
-ADDING_SHARES = "total += np.sum([farm.values"
+ADDING_SHARES = "total: Integers = noise +"
 CONSTRAINT = "core/limits/constraint.py"
 BUGS = {
     "no fence": Bug(
@@ -160,8 +160,8 @@ BUGS = {
     "the allowance is raised, but not its terms": Bug(
         "none",
         "core/limits/check.py",
-        "allowances = [allowance,",
-        "allowance = allowance + 0.2",
+        "allowances = [own for",
+        "fallbacks[0] = (allowance := allowance + 0.2, *fallbacks[0][1:])",
         {Invariant.EACH_DAY, Invariant.SUM},
     ),
     "a version's allowance is not cut to the check's": Bug(
@@ -223,7 +223,7 @@ BUGS = {
         "none", "core/secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}
     ),
     "no noise": Bug(
-        "none", "core/secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
+        "none", "core/secagg/keeper.py", ADDING_SHARES, "noise *= 0", {Invariant.NOISE, Invariant.SUM}
     ),
     "values are rounded down": Bug(
         "none",
