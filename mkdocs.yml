@@ -26,13 +26,13 @@ markdown_extensions:
 
 nav:
   - Home: README.md
-  - Tutorials: [installing.md, tutorial.md, trial.md, research.md]
+  - Tutorials: [installing.md, tutorial.md, how-to/trial.md, how-to/research.md]
   - How-to guides:
-      - Set up a co-op: [deployment.md, enrolment.md, rolling-out.md, tariffs.md, openadr.md, monitoring.md]
-      - Operate it: [operating.md, page.md, runbook.md, replicas.md, backup.md, updating-farms.md, proof.md]
-      - Install at a farm or substation: [farm.md, farmer.md, drivers.md, home-assistant.md, feeder-meter.md]
-      - Extend and test: [adding-a-modbus-device.md, writing-a-driver.md, writing-a-rule.md, separate-machines.md]
-  - Concepts: [architecture.md, relays.md, cap-check.md, bids.md, live-loop.md, live-sum.md, branches-and-export.md, fallback.md, planner.md, merge.md, security.md, range-proofs.md]
-  - Reference: [commands.md, settings.md, api.md, alarms.md, files.md, folders.md, faults.md, protocol.md, promises.md]
-  - Results and limits: [performance.md, guarantees.md, limits.md, known-issues.md]
+      - Set up a co-op: [deployment.md, how-to/enrolment.md, how-to/rolling-out.md, how-to/tariffs.md, how-to/openadr.md, how-to/monitoring.md]
+      - Operate it: [how-to/operating.md, how-to/page.md, runbook.md, how-to/replicas.md, how-to/backup.md, how-to/updating-farms.md, how-to/proof.md]
+      - Install at a farm or substation: [how-to/farm.md, how-to/farmer.md, how-to/drivers.md, how-to/home-assistant.md, how-to/feeder-meter.md]
+      - Extend and test: [how-to/adding-a-modbus-device.md, how-to/writing-a-driver.md, how-to/writing-a-rule.md, how-to/separate-machines.md]
+  - Concepts: [concepts/architecture.md, concepts/relays.md, concepts/cap-check.md, concepts/bids.md, concepts/live-loop.md, concepts/live-sum.md, how-to/branches-and-export.md, concepts/fallback.md, concepts/planner.md, concepts/merge.md, concepts/security.md, range-proofs.md]
+  - Reference: [reference/commands.md, reference/settings.md, reference/api.md, reference/alarms.md, reference/files.md, reference/folders.md, reference/faults.md, reference/protocol.md, promises.md]
+  - Results and limits: [performance.md, concepts/guarantees.md, limits.md, known-issues.md]
   - Project: [CHANGELOG.md, CONTRIBUTING.md, Journal: journal/README.md]

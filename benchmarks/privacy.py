@@ -1,4 +1,4 @@
-"""Try to rebuild farms' readings from all that the replicas see. docs/security.md explains the figures."""
+"""Try to rebuild farms' readings from all that the replicas see. docs/results.md has the figures."""
 
 import argparse
 import tempfile

@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 import typer
 
-from lowmere.alarms import AlarmKind
 from lowmere.cli.main import app
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.protocol.settings import Settings, Timings
@@ -133,18 +132,9 @@ def _default(field: msgspec.inspect.Field) -> str:
 
 
 def alarms() -> str:
-    """Every kind of alarm and notice, with its meaning from the runbook and the files that raise it."""
-    runbook = (ROOT / "docs/runbook.md").read_text()
-    meanings = dict(re.findall(r"^\| `(\w+)` \| (?:alarm|notice) \| (.*?) \|", runbook, re.MULTILINE))
-    code = {path: path.read_text() for path in sorted((ROOT / "src/lowmere").rglob("*.py"))}
-    rows = []
-    for kind in map(AlarmKind, meanings):
-        raised = re.compile(rf"(?<!is )(?<!is not )(?<![=!]= )AlarmKind\.{kind.name}\b")
-        files = [str(path.relative_to(ROOT / "src/lowmere")) for path in code if raised.search(code[path])]
-        meaning = re.sub(r"\[(.*?)\]\(.*?\)", r"\1", meanings[kind.value])
-        where = " ".join(f"`{each}`" for each in files)
-        rows.append([f"`{kind.value}`", "alarm" if kind.pages else "notice", meaning, where])
-    return _table(["kind", "is", "meaning", "raised in"], rows)
+    """The advice on every alarm and notice. It is kept in the package, since the operator's page shows it."""
+    advice = (ROOT / "src/lowmere/replica/page/alarms.md").read_text()
+    return advice.replace("](../../../../docs/", "](../")
 
 
 def api() -> str:

@@ -15,7 +15,8 @@ CURRENT = [kind for kind in AlarmKind if kind.name not in RETIRED]
 
 def runbook_entries() -> list[list[str]]:
     """The rows of the runbook's table: kind, alarm or notice, what it means, and what to do."""
-    section = (ROOT / "docs/runbook.md").read_text().split("## Every alarm and notice")[1].split("\n## ")[0]
+    advice = (ROOT / "src/lowmere/replica/page/alarms.md").read_text()
+    section = advice.split("## Every alarm and notice")[1].split("\n## ")[0]
     rows = [line for line in section.splitlines() if line.startswith("| `")]
     return [[cell.strip(" `") for cell in row.strip("|").split("|")] for row in rows]
 

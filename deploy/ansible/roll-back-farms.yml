@@ -1,4 +1,4 @@
-# Puts the farms that run `version` back on the release that they had before. See docs/updating-farms.md.
+# Puts the farms that run `version` back on the release that they had before. See docs/how-to/updating-farms.md.
 #
 #     ansible-playbook -i farms.ini roll-back-farms.yml -e version=VERSION
 

@@ -1,5 +1,5 @@
 # Updates farm controllers in waves. A farm that is not healthy afterwards goes back to the release that it had,
-# and no further wave starts. See docs/updating-farms.md.
+# and no further wave starts. See docs/how-to/updating-farms.md.
 #
 #     ansible-playbook -i farms.ini update-farms.yml -e wheel=$PWD/dist/lowmere-VERSION-py3-none-any.whl
 

@@ -9,7 +9,7 @@ alerting:
 rule_files:
   - alerts.yml
 
-# One job for each replica, so that each is sent a token that no other takes: see docs/monitoring.md.
+# One job for each replica, so that each is sent a token that no other takes: see docs/how-to/monitoring.md.
 # Each tells of the whole cluster, so any one is enough for the alerts.
 scrape_configs:
   - job_name: lowmere-a

@@ -1,6 +1,6 @@
 """What the operator is told: alarms, which page someone, and notices, which can wait for office hours.
 
-Each kind is one line here, and has an entry under the same name in docs/runbook.md.
+Each kind is one line here, and has an entry under the same name in replica/page/alarms.md.
 """
 
 from collections.abc import Iterable

@@ -5,7 +5,7 @@
     result = research.study(research.generate_fleet(sites=30, days=9))
     print(result.score, result.farms)
 
-It needs the `research` extra. Bad input raises `UserError`. docs/research.md is the guide.
+It needs the `research` extra. Bad input raises `UserError`. docs/how-to/research.md is the guide.
 """
 
 import contextlib

@@ -35,7 +35,7 @@ def test_every_alert_is_seen_to_fire_and_is_documented():
     alerts = set(re.findall(r"alert: (\w+)", (FOLDER / "alerts.yml").read_text()))
     assert alerts == set(re.findall(r'alertname="(\w+)"', (FOLDER / "alerts_test.yml").read_text()))
     assert alerts == set(
-        re.findall(r"`(Lowmere\w+)`", (FOLDER.parents[1] / "docs/monitoring.md").read_text())
+        re.findall(r"`(Lowmere\w+)`", (FOLDER.parents[1] / "docs/how-to/monitoring.md").read_text())
     )
 
 

@@ -1,4 +1,4 @@
-"""The steps of docs/replicas.md, on real replicas, while farms take part in rounds."""
+"""The steps of docs/how-to/replicas.md, on real replicas, while farms take part in rounds."""
 
 import asyncio
 import contextlib

@@ -20,9 +20,8 @@ SITE = Site("farm-7", 50.0, Battery(kwh=200.0, kw=100.0, efficiency=0.95, wear_p
 
 def blocks(page, language):
     """The examples in one language on a page of the docs."""
-    return re.findall(
-        rf"```{language}\n(.*?)```", (Path(__file__).parents[2] / "docs" / page).read_text(), re.DOTALL
-    )
+    text = (Path(__file__).parents[2] / "docs/how-to" / page).read_text()
+    return re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
 
 
 def driver_for(table, folder=Path(), shadow=False, clock=None):

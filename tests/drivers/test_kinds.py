@@ -75,7 +75,7 @@ def test_a_missing_extra_is_named(monkeypatch):
 
 @pytest.fixture
 def installed(tmp_path, monkeypatch):
-    """The example in docs/writing-a-driver.md, in a package that also tries to take a built-in name."""
+    """The example in docs/how-to/writing-a-driver.md, in a package that tries to take a built-in name."""
     (tmp_path / "my_driver.py").write_text(*blocks("writing-a-driver.md", "python"))
     (info := tmp_path / "my_driver-1.dist-info").mkdir()
     (info / "METADATA").write_text("Name: my-driver\nVersion: 1\n")

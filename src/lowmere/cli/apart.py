@@ -47,7 +47,7 @@ def direct(
     beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's heartbeats.")] = 0.25,
     # Above 0, it slows a run down; no gain was measured. Off by default, so that a run takes no longer than
     # its rounds need. Set it to watch a run, or to cause faults by hand. No journal entry covers it: see
-    # docs/separate-machines.md.
+    # docs/how-to/separate-machines.md.
     shortest_round: Annotated[float, typer.Option(min=0, help="Real seconds that an hour lasts.")] = 0.0,
     longest_round: Annotated[float, typer.Option(min=0.01, help="Then move on with no outcome.")] = 60.0,
     insist: Insist = False,

@@ -1,4 +1,4 @@
-"""`lowmere replica`, which runs one, and `lowmere replicas`, which changes the set: see docs/replicas.md."""
+"""The commands that run a replica and change the set of replicas. See docs/how-to/replicas.md."""
 
 import json
 import time

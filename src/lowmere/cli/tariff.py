@@ -41,7 +41,9 @@ UsualPrice = Annotated[
 def set_terms(
     api: ApiClient,
     tariff_id: TariffId,
-    file: Annotated[Path, typer.Argument(help="TOML: see docs/tariffs.md.", exists=True, dir_okay=False)],
+    file: Annotated[
+        Path, typer.Argument(help="TOML: see docs/how-to/tariffs.md.", exists=True, dir_okay=False)
+    ],
     usual_price: UsualPrice = USUAL_PRICE,
     insist: Insist = False,
 ) -> None:

@@ -72,7 +72,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
     # On, the installer can check readings and signs before the battery moves; that gain was not measured. Off
     # by default, since the farm then saves nothing, but a join writes it as true. Turn it on again after
-    # changing the driver or the wiring. No journal entry covers it: see docs/drivers.md, "Before going live".
+    # changing the driver or the wiring. No journal entry covers it: see docs/how-to/drivers.md.
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see devices/batteries/
     # Given, the farmer has a page for a phone. Off by default, since it is the only port that a farm opens.

@@ -2,7 +2,7 @@
 
 Each past day is put on today's local clock, moved to the coming day's kind, moved towards yesterday, and made
 to meet the present reading. Arrays are in kW, day x interval from now, oldest day first.
-docs/planner.md has the equations.
+docs/concepts/planner.md has the equations.
 """
 
 from datetime import timedelta

@@ -9,7 +9,7 @@ its planner asks for, each is cut to a ceiling that falls as the price rises, wh
 `headroom` is the last outcome's room for each kWh of battery, and `usual` is the farm's mean load at that
 time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie between two,
 and a farm's award is that mix of their rooms. So the draw is the same mix of two checked sums. After the last
-step comes NO_SALE, at which nothing is charged. docs/bids.md has the whole, and journal/bids.md the runs.
+step comes NO_SALE, at which nothing is charged. See docs/concepts/bids.md and journal/bids.md.
 """
 
 import numpy as np

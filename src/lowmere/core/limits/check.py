@@ -1,7 +1,7 @@
 """The cap check of one round (P3): from farms' declarations and their sum to the limits and the evidence.
 
 The feeder and each of its branches are checked by the same code, each on its own farms' total.
-`constraint.py` has the arithmetic, and docs/cap-check.md the whole. Arrays are by slot.
+`constraint.py` has the arithmetic, and docs/concepts/cap-check.md the whole. Arrays are by slot.
 """
 
 import math

@@ -1,6 +1,6 @@
 """Any battery on Modbus TCP, from a profile: a TOML file that lists its registers.
 
-docs/adding-a-modbus-device.md describes the file. Lowmere's own profiles are in profiles/.
+docs/how-to/adding-a-modbus-device.md describes the file. Lowmere's own profiles are in profiles/.
 """
 
 import asyncio

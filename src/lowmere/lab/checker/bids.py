@@ -1,4 +1,4 @@
-"""The most that one farm can have bid, from its opened share and the equations in docs/bids.md.
+"""The most that one farm can have bid, from its opened share and the equations in docs/concepts/bids.md.
 
 Bids follow from a farm's plan, which is its own affair. What P3 checked is the draw that the share holds at
 each price, so the bids are worked back from that.

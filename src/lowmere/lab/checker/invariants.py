@@ -135,7 +135,7 @@ class Invariant(Enum):
 
     NO_BREACH = "Cap", FLEET | ROSTER, "feeder intervals have no breach"
 
-    # What docs/operating.md, docs/enrolment.md and docs/backup.md promise an operator.
+    # What docs/how-to/operating.md, docs/how-to/enrolment.md and docs/how-to/backup.md promise an operator.
     PAUSE = "Ops", CALLS, "rounds under a pause publish nothing"
     TO_SHARE = "Ops", CALLS, "farms sent to their shares are there within 5 s, until the resume"
     GO_BACK = "Ops", CALLS, "orders to go back are carried out by the next version"

@@ -1,4 +1,4 @@
-"""One farm's limits and its part of the hourly sum, from its traces and the equations in docs/cap-check.md.
+"""One farm's limits and its part of the hourly sum, by the equations in docs/concepts/cap-check.md.
 
 The one thing borrowed from the farm's own code is `MeterHistory`, which mends a faulty meter's week.
 """

@@ -1,4 +1,4 @@
-"""The check of one feeder's updates (P2): who was counted, and each merge again by docs/merge.md."""
+"""The check of one feeder's updates (P2): who was counted, and each merge again by docs/concepts/merge.md."""
 
 import itertools
 from collections.abc import Sequence
@@ -137,7 +137,7 @@ def is_merge(
 
 
 def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -> tuple[Floats, Floats]:
-    """The weight of each update, and the new parameters, by the equations in docs/merge.md."""
+    """The weight of each update, and the new parameters, by the equations in docs/concepts/merge.md."""
     if not (count := len(contributions)):
         return np.zeros(0), parameters
     weigh, learn = RULES[rule]

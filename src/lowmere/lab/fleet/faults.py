@@ -47,7 +47,7 @@ class Chances(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Above 0, each tests how rounds bear that misbehaviour; no gain was measured. Off by default, so that a
     # run has only the faults that its file asks for. Set them to study unreliable links. No journal entry
-    # covers these defaults: see docs/faults.md.
+    # covers these defaults: see docs/reference/faults.md.
     late: Fraction = 0.0
     reconnect: Fraction = 0.0
     duplicate: Fraction = 0.0

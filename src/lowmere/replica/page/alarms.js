@@ -10,7 +10,7 @@ let showsAll = false;
 
 /** Reads the last column of the runbook's table of alarms, so that the advice is written once. */
 export async function readAdvice() {
-  const rows = (await (await fetch("/page/runbook.md")).text()).matchAll(/^\| `(\w+)` \|.*\| (.+) \|$/gm);
+  const rows = (await (await fetch("/page/alarms.md")).text()).matchAll(/^\| `(\w+)` \|.*\| (.+) \|$/gm);
   advice = new Map([...rows].map(([, kind, words]) => [kind, words.replace(/\[(.+?)\]\(.+?\)/g, "“$1”")]));
 }
 
@@ -36,7 +36,9 @@ export function showAlarms({ quorum, alarms, notices, since_s, now_s }) {
         "p.note",
         began_s ? `Since ${since(began_s, now_s)}. ` : "New. ",
         advice.has(alarm.kind) && [withCode(advice.get(alarm.kind)), ". "],
-        h("a.link", { href: "/page/runbook.md", target: "_blank" }, `Runbook: ${alarm.kind}`),
+        h("a.link", { href: "/page/alarms.md", target: "_blank" }, `More on ${alarm.kind}`),
+        " · ",
+        h("a.link", { href: "/page/runbook.md", target: "_blank" }, "Runbook"),
       ),
     );
   };

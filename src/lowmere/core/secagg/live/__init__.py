@@ -1,1 +1,1 @@
-"""The live sum: one masked value from each farm every 10 s. docs/live-sum.md describes it."""
+"""The live sum: one masked value from each farm every 10 s. docs/concepts/live-sum.md describes it."""
