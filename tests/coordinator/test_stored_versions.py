@@ -78,10 +78,12 @@ class Cluster(Scene):
         if task := self.signers.pop(own.public_key, None):
             task.cancel()
 
-    async def take_over(self, own=A):
+    async def take_over(self, own=A, fault_hook=None):
         if self.owning:
             self.owning.cancel()
-        self.owner = Owner("feeder", self.put(KEYS.owner, b""), self, self.under_the_list(own), self, None)
+        self.owner = Owner(
+            "feeder", self.put(KEYS.owner, b""), self, self.under_the_list(own), self, fault_hook
+        )
         self.owning = asyncio.create_task(self.owner.run())
         await asyncio.wait_for(self.owner.loaded.wait(), 10)
         for site_id in self.world.sites:

@@ -43,7 +43,11 @@ UNPRUNED_ROUNDS = 24
 
 
 class Fenced(Exception):
-    """This owner can store nothing more: another has taken the feeder, or orders or replicas have changed."""
+    """This owner can store nothing more: another has taken the feeder, or the replicas have changed."""
+
+
+class OrdersChanged(Fenced):
+    """An outcome was not stored, and never will be. The owner may read the new orders, and decide again."""
 
 
 class Tip(Struct, frozen=True, array_like=True):
@@ -157,7 +161,11 @@ class FeederLog:
         elif result.items[0] and result.items[0][0].value == encode(tip):  # A try that timed out committed.
             self._tip, self._tip_revision = tip, result.items[0][0].revision
         else:
-            raise Fenced
+            tips, orders = await self.read(Get(keys.tip), Get(keys.orders))
+            is_overtaken = (
+                revision_of(tips) == self._tip_revision and revision_of(orders) > self._orders_revision
+            )
+            raise OrdersChanged if is_overtaken and isinstance(entry, Decided) else Fenced
 
     def _writes(self, entry: Entry, tip: Tip, settings: Settings) -> list[Operation]:
         keys, round = self._keys, entry.round

@@ -47,7 +47,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.catalogue import FeederConfig, read_feeder_config, read_prices_and_caps
 from lowmere.store.client import Client
 from lowmere.store.credentials import Meters, read_meters
-from lowmere.store.feeder_log import FeederLog, Fenced, persist, withdraw_future_rounds
+from lowmere.store.feeder_log import FeederLog, Fenced, OrdersChanged, persist, withdraw_future_rounds
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import first_unused_round
 from lowmere.store.votes import Count, count_votes
@@ -168,7 +168,7 @@ class Owner:
         except* ClockWasSet:
             log.warning("a clock was set, so feeder %s is loaded again", self.feeder_id, extra=self.fields)
         except* Fenced:
-            log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
+            log.info("feeder %s has another owner, or other replicas", self.feeder_id, extra=self.fields)
         finally:
             self.machine = self.signals = self.live_sum.signals = None
             self.loaded.set()
@@ -392,7 +392,11 @@ class Owner:
                 continue
             if self._fault_hook:
                 await self._fault_hook(self.feeder_id, entry, False)
-            await self._log.append(entry, machine.config.settings)
+            try:
+                await self._log.append(entry, machine.config.settings)
+            except OrdersChanged:
+                self.notice()
+                continue
             if self._fault_hook:
                 await self._fault_hook(self.feeder_id, entry, True)
             if isinstance(entry, Decided):  # Each replica now signs it from the store: see signing.py.

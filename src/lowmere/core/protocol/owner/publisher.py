@@ -38,6 +38,10 @@ class RejectionLog:
         if reason in NAMED_FOR:
             self.named.setdefault(site_id, NAMED_FOR[reason])
 
+    def then(self, later: "RejectionLog") -> "RejectionLog":
+        """This log and a later one, as one."""
+        return RejectionLog(self.rejected + later.rejected, later.named | self.named)
+
 
 class Publisher:
     """Keeps a feeder's active version, and makes each round's candidates and outcome.
@@ -51,6 +55,7 @@ class Publisher:
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
         self.orders, self.rejections = Overrides(), RejectionLog()
+        self._unstored = RejectionLog()  # in a decision that may yet have to be made again
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
         self._basis: SignedOutcome | None = None  # that proves `lost`, or else the active version
         self.first_round, self._own, self._timetable = first_round, own, timetable
@@ -79,7 +84,7 @@ class Publisher:
         """Take a head that is stored and voted on. A version that no majority signed is given up."""
         outcome = decode(head.outcome.body, Outcome)
         active = self._verified(head.basis, outcome.feeder_id)
-        self.head, self.round = head, outcome.round
+        self.head, self.round, self._unstored = head, outcome.round, RejectionLog()
         if head.withdrawn_from:
             self.round, self.first_round = outcome.version, max(self.first_round, head.withdrawn_from)
         self.version, self._policy = (active.version, active.policy) if active else (0, STARTING_POLICY)
@@ -170,7 +175,8 @@ class Publisher:
             decision.limit,
             lost_before=self._gap_end,
         )
-        rejections, self.rejections = self.rejections, RejectionLog()
+        self._unstored = rejections = self._unstored.then(self.rejections)
+        self.rejections = RejectionLog()
         raised = verdict.alarms + measured.alarms + _naming_alarms(config, log, rejections)
         verdict = replace(verdict, alarms=raised)
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)

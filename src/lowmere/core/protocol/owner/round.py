@@ -257,7 +257,8 @@ class RoundMachine:
         log, feeder_id = self._log, self.config.feeder.feeder_id
         return None if log and self._publisher.take_back(held.outcome, feeder_id, log.opened) else "stale"
 
-    # What to store next. Call `stored` with it before calling `advance` again.
+    # What to store next. Call `stored` with it before calling `advance` again. Only a `Decided` may be
+    # dropped instead, and is then made afresh.
 
     def advance(self, now: float) -> Entry | None:
         """The next entry to store; or None, to be called again by `wake_s` or after any input."""
