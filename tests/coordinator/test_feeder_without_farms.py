@@ -55,16 +55,16 @@ async def told(held):
 
 async def test_it_stops_nothing_but_opens_no_round_until_its_own_farms_agree(held):
     assert await told(held) == (True, [])
-    assert held.owner.clock_doubt and held.owner.machine.round == 1
+    assert held.owner.clock_check.doubt and held.owner.machine.round == 1
     for site_id in FARMS:
-        held.owner.heard_clock(site_id, time.time())
+        held.owner.clock_check.heard(site_id, time.time())
     await held.decide(10)
     assert await told(held) == (True, [])
 
 
 async def test_farms_that_come_and_disagree_raise_the_alarm(held):
     for site_id in FARMS[:MIN_SUM]:
-        held.owner.heard_clock(site_id, time.time() - MONTH_S)
+        held.owner.clock_check.heard(site_id, time.time() - MONTH_S)
     assert await told(held) == (False, ["clock_wrong"])
 
 
@@ -85,8 +85,8 @@ async def test_a_feeder_that_is_added_long_after_a_restore_is_not_held(held):
     held.store.put(layout.GAP, encode(gap := RecoveryMarker(first_round=3)))
     held.store.put(layout.FeederKeys("south").roster, encode(replace(ROSTER, feeder_id="south", sites=())))
     old, new = await guarded_owner(held, ROSTER.feeder_id), await guarded_owner(held, "south")
-    assert (old.machine.round, bool(old.clock_doubt)) == (2, True)
-    assert (new.machine.round, new.clock_doubt) == (10, "")
+    assert (old.machine.round, bool(old.clock_check.doubt)) == (2, True)
+    assert (new.machine.round, new.clock_check.doubt) == (10, "")
     now_s, nothing = QUICK.start_of(10), FeederProgress(None, 0, 0, {})
     assert clock_problem(QUICK, now_s, 1, 0, gap, nothing)
     assert not clock_problem(QUICK, now_s, 0, 0, gap, nothing)

@@ -52,9 +52,9 @@ async def test_the_next_owner_does_not_decide_it_but_withdraws_it_once_farms_agr
     await open_early(cluster)
     await take_over(cluster)
     await asyncio.sleep(600)
-    assert tip(cluster).decided_round == 1 and "30 days before" in cluster.owner.clock_doubt
+    assert tip(cluster).decided_round == 1 and "30 days before" in cluster.owner.clock_check.doubt
     for site_id in cluster.world.sites:
-        cluster.owner.heard_clock(site_id, cluster.now_s())
+        cluster.owner.clock_check.heard(site_id, cluster.now_s())
     await asyncio.sleep(1)
     assert tip(cluster).round == 2
 
@@ -75,4 +75,4 @@ async def test_a_restore_holds_the_rounds_without_blaming_the_clock(cluster, cap
     await take_over(cluster)
     await asyncio.sleep(2 * SETTINGS.round_s)
     assert tip(cluster).round == 1 and not cluster.owning.done()
-    assert not cluster.owner.clock_doubt and "clock" not in caplog.text
+    assert not cluster.owner.clock_check.doubt and "clock" not in caplog.text

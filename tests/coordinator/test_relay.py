@@ -16,6 +16,7 @@ from lowmere.core.protocol.messages import (
     TryAnother,
     Welcome,
 )
+from lowmere.replica.coordinator.clock_check import ClockCheck
 from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
 from lowmere.replica.coordinator.link_messages import LinkMessage, Write
 from lowmere.replica.coordinator.owner import Owner
@@ -135,7 +136,7 @@ async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
 
 
 async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
-    monkeypatch.setattr(Owner, "heard_clock", lambda *_: 1 / 0)
+    monkeypatch.setattr(ClockCheck, "heard", lambda *_: 1 / 0)
     scene.farms[0].say(Ping(1.0))
     await settle()
     assert [farm for farm in scene.farms if not farm.is_in] == scene.farms[:1]

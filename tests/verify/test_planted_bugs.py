@@ -103,9 +103,10 @@ BUGS = {
     ),
     "push before commit": Bug(
         "killed owner",
-        "replica/coordinator/owner.py",
+        "replica/coordinator/round_driver.py",
         "if self._fault_hook:",
-        "[c.write(frame(entry.head.outcome)) for c in self.connections.values() if type(entry) is Decided]",
+        "from lowmere.replica.coordinator.gateway import frame; "
+        "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
         {Invariant.ONE_OUTCOME},
         stalls=True,
     ),

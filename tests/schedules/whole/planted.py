@@ -11,8 +11,8 @@ from lowmere.core.protocol.farm import active_limits
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.farm import control_loop, round_client
 from lowmere.replica.api import caps
-from lowmere.replica.coordinator import heartbeat, owner, ownership, resignations
-from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.coordinator import heartbeat, operator_changes, ownership, resignations
+from lowmere.replica.coordinator.round_driver import RoundDriver
 
 
 class Bug(NamedTuple):
@@ -25,7 +25,7 @@ async def _nothing(*arguments: object) -> None:
     pass
 
 
-async def _read_no_caps(*arguments, read=owner.read_prices_and_caps) -> tuple:
+async def _read_no_caps(*arguments, read=operator_changes.read_prices_and_caps) -> tuple:
     return (await read(*arguments))[0], ()
 
 
@@ -64,7 +64,9 @@ PLANTED = {
         "a_farm_is_revoked", "SHUT_OUT", (Session, "_take_refusal", _take_refusal_lightly)
     ),
     "a_new_cap_waits_for_the_next_round": Bug(
-        "a_cap_is_lowered_between_rounds", "CAP_IN_FORCE", (owner, "read_prices_and_caps", _read_no_caps)
+        "a_cap_is_lowered_between_rounds",
+        "CAP_IN_FORCE",
+        (operator_changes, "read_prices_and_caps", _read_no_caps),
     ),
     "a_paused_farm_takes_its_clock_for_wrong": Bug(
         "a_farm_is_paused_across_an_opening", "RECOVERY", (round_client, "FRESH_S", math.inf)
@@ -78,6 +80,6 @@ PLANTED = {
     "orders_wait_while_a_round_is_unsigned": Bug(
         "an_order_comes_while_a_round_is_unsigned",
         "TO_SHARE",
-        (Owner, "_take_news_until", lambda self, counting, machine: counting),
+        (RoundDriver, "_take_news_until", lambda self, counting, machine: counting),
     ),
 }

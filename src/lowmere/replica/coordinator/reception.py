@@ -24,8 +24,8 @@ def answer_hello(owner: Owner, connection: Peer, hello: Hello, relay: ShareHolde
     if reason := refusal(register, connection, card):
         connection.reject(Rejected(0, "unknown", reason, is_shut_out(register, card.site_id)))
         return False
-    owner.heard_clock(card.site_id, hello.wall_s)  # A round may be waiting for farms' clocks.
-    if owner.is_outvoted:
+    owner.clock_check.heard(card.site_id, hello.wall_s)  # A round may be waiting for farms' clocks.
+    if owner.clock_check.is_outvoted:
         reason = "the replicas' clocks differ"
     elif card.site_id not in machine.config.site_ids:
         if outlook := machine.outlook:

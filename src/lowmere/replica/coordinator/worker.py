@@ -18,7 +18,7 @@ from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, HeartbeatSender, assign
 from lowmere.replica.coordinator.meters import MeterServer
-from lowmere.replica.coordinator.owner import FaultHook, Owner, read_clocks
+from lowmere.replica.coordinator.owner import Owner, read_clocks
 from lowmere.replica.coordinator.ownership import (
     PATIENCE_BEATS,
     Assign,
@@ -40,6 +40,7 @@ from lowmere.replica.coordinator.relay_links import RelayConnector, RelayLinks, 
 from lowmere.replica.coordinator.relayed_session import RelayedSession
 from lowmere.replica.coordinator.resignations import Resignations
 from lowmere.replica.coordinator.roster_sync import key_refusal, refusal
+from lowmere.replica.coordinator.round_driver import FaultHook
 from lowmere.replica.coordinator.signing import read_credentials, with_newest_list
 from lowmere.replica.coordinator.status_records.live_draw import record_draws
 from lowmere.replica.coordinator.status_records.progress import record_progress
@@ -162,7 +163,7 @@ class Worker:
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
             for owner in self.owners():
                 _inform(owner, view)
-            verdicts = {owner.farms_verdict() for owner in self.owners()}
+            verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._resignations.review(view, self.owners())
             await self._take_and_leave(view, tasks)

@@ -89,7 +89,7 @@ class ProgressRecorder:
         """Store whatever has changed since the last call."""
         await self._reports.record()
         machine = self._owner.machine
-        state = machine.round if machine else 0, self._owner.clock_doubt
+        state = machine.round if machine else 0, self._owner.clock_check.doubt
         if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
             return
         if self._inherited is None:
@@ -99,7 +99,11 @@ class ProgressRecorder:
         acknowledged[missing.round] += len(machine.config.site_ids) - len(missing.behind)
         round = _round_progress(machine) if machine.logs else None
         counts = len(missing.late), len(missing.silent), dict(acknowledged)
-        holds = self._owner.clock_doubt, machine.waiting_round, self._owner.is_held_with_too_few_farms()
+        holds = (
+            self._owner.clock_check.doubt,
+            machine.waiting_round,
+            self._owner.clock_check.is_held_with_too_few_farms(),
+        )
         progress = FeederProgress(round, *counts, *holds)
 
         records = {self._keys.roll: missing, self._keys.progress: progress}
