@@ -8,7 +8,7 @@ from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.scales import CLOSED
-from tests.limits.coop import CAP_KW, FEEDER, Coop
+from tests.limits.coop import CAP_KW, FEEDER, Coop, changed
 
 RUNS = pytest.mark.parametrize(
     "run", [{}, {"left_out": [0]}, {"has_sum": False}], ids=["in the sum", "absent", "no sum"]
@@ -35,10 +35,32 @@ def test_the_allowance_and_the_awards_fit_beside_the_excess(run):
 
 
 @RUNS
-def test_an_excess_over_the_cap_refuses_the_round_but_makes_no_battery_discharge(run):
+def test_an_excess_over_the_cap_stops_all_charging_but_refuses_no_round_and_asks_for_no_discharge(run):
     coop = declaring(10 * CAP_KW, **run)
-    assert not coop.published and (coop.allowance == CLOSED).all() and coop.charging_kw(1) == (0, 0)
+    assert bool(coop.published) == run.get("has_sum", True)
+    assert (coop.allowance == CLOSED).all() and coop.charging_kw(1) == (0, 0)
     assert not unpack(coop.limit.required_discharge).any()
+
+
+def absent_with_peaks(peak_kw, rows, is_summed_with_them=False, metered=False):
+    """These farms, whose connections could fill the feeder, declare this peak and then miss the sums."""
+    coop = Coop(changed(rows, replace(FEEDER, metered=metered), import_kw=CAP_KW)).run()
+    honest, lie = coop.update, {"peaks": pack(np.full(6, peak_kw)), "highest_kw": peak_kw}
+    coop.update = lambda farm: replace(honest(farm), **lie if int(farm.site.site_id) in rows else {})
+    return coop.run(hours=is_summed_with_them).run(hours=2, left_out=rows)
+
+
+@pytest.mark.parametrize("metered", [False, True])
+@pytest.mark.parametrize("peak_kw", [0.8 * CAP_KW, CAP_KW, 10 * CAP_KW])
+def test_one_absent_farms_new_peaks_stop_charging_but_refuse_no_round(peak_kw, metered):
+    coop = absent_with_peaks(peak_kw, [0], metered=metered)
+    assert coop.published and coop.charging_kw(1) == (0, 0)
+    assert coop.terms.absent_load_kw.min() >= 30  # what it declared when it was last in a sum
+
+
+def test_peaks_that_were_declared_in_a_sum_or_by_two_farms_still_refuse_the_round():
+    assert not absent_with_peaks(CAP_KW, [0], is_summed_with_them=True).published
+    assert not absent_with_peaks(CAP_KW, [0, 1]).published
 
 
 def test_an_overruled_farm_counts_as_its_connection():

@@ -13,7 +13,7 @@ from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits.bids import NO_SALE, at_step, lowest_step
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds
-from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
+from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS, OPEN
 from lowmere.core.limits.summed import Summed
 
 USED = 1 - 1e-4  # of a cap. The rest is left spare, since allowances and terms are stored in 32 bits.
@@ -56,8 +56,9 @@ class ConstraintCheck:
             summed.load_kw,
             farms.usual_kw[self._absent].sum(0),
             farms.charging_kw(self._absent, held),
-            farms.usual_beyond_kw,
+            farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
+        self._closed = self._less_one_farms_word(self.load_alone)
 
     def fallback(self, has_grown: bool, at_most: Floats | float = OPEN) -> tuple[Floats, Floats, Terms]:
         """The fallback allowance, its slope and its terms. It fits each of the last seven days.
@@ -90,7 +91,7 @@ class ConstraintCheck:
         return (
             allowance,
             slope.clip(0),
-            terms.where(allowance > 0, surplus.where(allowance == 0, self.load_alone)),
+            terms.where(allowance > 0, surplus.where(allowance == 0, self._closed)),
         )
 
     def headroom(self, allowance: Floats) -> tuple[Floats, Terms]:
@@ -100,7 +101,7 @@ class ConstraintCheck:
         if not self._feeder.has_two_meters:  # Plans go by this, and must not count on the live loop's guard.
             unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
         headroom = self._per_kwh(unsold, losses, held)
-        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
+        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self._closed)
 
     def sale(
         self, allowance: Floats, now: int, bid_kw: Floats, given_step: Floats | None = None
@@ -123,7 +124,20 @@ class ConstraintCheck:
         step = unpack(pack(step))
         draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
         sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
-        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)
+        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
+
+    def _less_one_farms_word(self, terms: Terms) -> Terms:
+        """The terms less the most that one farm declares and no sum has held, so it refuses no round (P7)."""
+        farms, parts = self._farms, np.arange(DAY_PARTS)
+        if not farms.site_ids:
+            return terms
+        rise_kw = self._absent[:, None] * farms.unsummed_rise_kw
+        beyond_kw = self._limit.members[:, None] * farms.usual_beyond_kw
+        most = (rise_kw + beyond_kw).argmax(0), parts
+        return terms._replace(
+            absent_load_kw=terms.absent_load_kw - rise_kw[most].repeat(DAY // DAY_PARTS),
+            over_listing_kw=terms.over_listing_kw - beyond_kw[most].repeat(DAY // DAY_PARTS),
+        )
 
     def _unsold(self) -> tuple[Terms, float]:
         """The awards' terms with no charging, and the losses. Two meters see all that no farm reports."""
