@@ -12,7 +12,6 @@ from pytest import approx
 from lowmere.cli.farm_text import _now
 from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
-from tests.open_bugs import still_open
 
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
@@ -123,9 +122,7 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
     assert rig.battery_kw < -40 and not rig.program.loop.troubles
 
 
-@pytest.mark.parametrize(
-    "how", ["stop", pytest.param("lost disk", marks=still_open("only the logbook knew of it"))]
-)
+@pytest.mark.parametrize("how", RESTARTS)
 async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     show(rig, stored_kwh=55.0)
@@ -135,12 +132,69 @@ async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(far
     assert rig.stored_kwh >= BACKUP_KWH
 
 
-@still_open("a frozen inverter that obeys gives the same samples as one that has stalled")
 async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
     await rig.run(2700)
     assert rig.stored_kwh >= BACKUP_KWH
+
+
+@pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 200.0])
+@pytest.mark.parametrize("power", [{}, {"battery_kw": 0.0}], ids=["live power", "frozen power"])
+async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power):
+    rig = await farm(stored_kwh, has_reserve=False)
+    await rig.run(30)
+    show(rig, stored_kwh=rig.stored_kwh, **power)
+    await rig.run(3600)
+    await restart(rig, "lost disk")
+    await rig.run(1800)
+    assert rig.stored_kwh >= BACKUP_KWH and rig.battery_kw == 0
+    assert "its charge is stuck" in rig.program.loop.troubles["battery"]
+
+
+async def test_many_crashes_behind_frozen_figures_share_one_trial(farm):
+    rig = await farm(70.0, has_reserve=False)
+    show(rig, battery_kw=0.0, stored_kwh=70.0)
+    for _ in range(40):
+        await rig.run(30)
+        await restart(rig, "crash")
+    assert 66.5 < rig.stored_kwh < 69
+
+
+async def test_commands_that_seem_to_fail_count_against_a_frozen_gauge(farm):
+    rig = await farm(55.0, has_reserve=False)
+    show(rig, battery_kw=0.0, stored_kwh=55.0)
+
+    async def obey_in_silence(battery_kw, hold_s):
+        rig.battery_kw = battery_kw
+        raise OSError("does not answer")
+
+    rig.command = obey_in_silence
+    await rig.run(2700)
+    assert 50 < rig.stored_kwh < 55
+
+
+async def test_a_stall_that_ends_behind_frozen_figures_does_not_spend_the_backup(farm):
+    rig = await farm(55.0, has_reserve=False)
+    show(rig, battery_kw=0.0, stored_kwh=55.0)
+    await stall(rig, 900)
+    await rig.run(2700)
+    assert 50 < rig.stored_kwh < 55
+
+
+async def test_a_full_battery_whose_stall_was_taken_for_a_frozen_gauge_runs_after_the_next_charge(farm):
+    rig = await farm(SITE.battery.kwh, has_reserve=False)
+    while not rig.program.loop.backup.lease.is_pausing(rig.time_s):
+        await stall(rig, 3)
+    rig.load_kw += 40  # just as if the battery had stopped
+    await stall(rig, 3600 - rig.time_s % 3600)
+    assert "its charge is stuck" in rig.program.loop.troubles["battery"]
+    rig.load_kw = USUAL_KW
+    rig.publish(2)
+    await stall(rig, 3600)
+    rig.publish(3, prices=0.4 - CHEAP_FIRST)
+    await rig.run(300, load_kw=120.0)
+    assert rig.battery_kw < -40 and not rig.program.loop.troubles
 
 
 @either_inverter

@@ -124,6 +124,24 @@ async def test_a_fault_is_found_and_named(changes, advice):
         await checked(Installation(**changes))
 
 
+@pytest.mark.parametrize("stored_kwh", [0.1, 1.0, 10.0, 50.0, 180.0])
+async def test_a_charge_in_the_wrong_unit_fails_against_the_display(stored_kwh):
+    with pytest.raises(Failed, match="check the charge's unit"):
+        await checked(Installation(stored_kwh=stored_kwh), display_percent=50)
+
+
+@pytest.mark.parametrize(
+    ("changes", "percent", "why"),
+    [
+        ({"stored_kwh": 2}, 2, "alike in any unit"),
+        ({"grid": -1, "battery": -1, "setpoint": -1, "solar_kw": 30}, 50, "every sign reversed"),
+    ],
+)
+async def test_readings_that_could_hide_a_fault_do_not_pass_unwatched(changes, percent, why):
+    with pytest.raises(Undecided, match=why):
+        await checked(Installation(**changes), display_percent=percent)
+
+
 @pytest.mark.parametrize("signs", list(itertools.product((1, -1), repeat=3))[1:])
 async def test_no_wrong_signs_pass_while_the_load_switches(signs):
     for seed in range(20):
@@ -176,10 +194,13 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
     config.write_text(live)
     assert run("run").exit_code == 0, "a config file alone puts a farm live"
 
-    assert "display    NOT TRIED" in run("check").stdout
-    with monkeypatch.context() as at_a_terminal:
-        at_a_terminal.setattr("lowmere.cli.farm.sys", Mock(**{"stdin.isatty.return_value": True}))
-        assert "FAILED: the battery's display disagreed" in run("check", answer="n\n").stdout
+    for words in (), ("--go-live",):
+        scripted = run("check", *words, answer="y\n", stored_kwh=50)
+        assert scripted.exit_code == 1 and "NOT CHECKED: with no terminal, give --percent" in scripted.stdout
+    assert "FAILED: the charge reads 25.0%" in run("check", "--percent", "50", stored_kwh=50).stdout
+    assert run("check", "--percent", "50").exit_code == 0
+    monkeypatch.setattr("lowmere.cli.farm.sys", Mock(**{"stdin.isatty.return_value": True}))
+    assert "FAILED: the battery's display disagreed" in run("check", answer="n\n").stdout
     failed = run("check", timeout_s=math.inf)
     assert failed.exit_code == 1 and "FAILED: the battery still charged" in failed.stdout
     assert "NOT CHECKED" in run("check", stored_kwh=200).stdout and run("check", "--read-only").exit_code == 0
@@ -188,9 +209,9 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
 
     config.write_text(live.replace("shadow = false", "shadow = true"))
     assert run("run").exit_code == 0
-    assert run("check", "--go-live", "--yes", timeout_s=math.inf).exit_code == 1
+    assert run("check", "--go-live", "--percent", "50", timeout_s=math.inf).exit_code == 1
     assert run("check", "--go-live", answer="n\n").exit_code == 1
-    assert run("check").exit_code == 0 and read_farm_config(config).shadow
+    assert run("check", answer="y\n").exit_code == 0 and read_farm_config(config).shadow
     assert run("check", "--go-live", answer="y\n").exit_code == 0
     assert config.read_text() == live and run("run").exit_code == 0
 

@@ -73,7 +73,10 @@ def run(config: FarmToml) -> None:
 def check(
     config: FarmToml,
     go_live: Annotated[bool, typer.Option("--go-live", help="If it passes, set `shadow = false`.")] = False,
-    yes: Annotated[bool, typer.Option("--yes", help="Don't ask what the battery's display showed.")] = False,
+    percent: Annotated[
+        float | None,
+        typer.Option(min=0, max=100, help="The charge on the battery's own display. Nothing is then asked."),
+    ] = None,
     read_only: Annotated[
         bool, typer.Option("--read-only", help="Show the readings, and command nothing.")
     ] = False,
@@ -103,16 +106,16 @@ def check(
             raise UserError("the controller is running: stop it first (sudo systemctl stop lowmere-farm)")
         claim(data_dir)
     try:
-        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only))
+        # The charge moves too little in two minutes to show a wrong unit, so only the display can.
+        must_ask = bool(settings.site.battery.kwh) and percent is None and not read_only
+        if must_ask and not sys.stdin.isatty():
+            raise Undecided("with no terminal, give --percent: the charge on the battery's own display")
+        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, percent))
         if read_only:
             return
         question = "Did the battery's own display agree: the same percentage, and charging when told to?"
-        # The charge moves too little in two minutes to show a wrong unit, so only the display can.
-        if settings.site.battery.kwh and not yes:
-            if not (go_live or sys.stdin.isatty()):
-                typer.echo("display    NOT TRIED: compare its percentage with the one above")
-            elif not typer.confirm(question):
-                raise Failed("the battery's display disagreed: check signs, the charge's unit, and `kwh`")
+        if must_ask and not typer.confirm(question):
+            raise Failed("the battery's display disagreed: check signs, the charge's unit, and `kwh`")
     except (Failed, Undecided) as fault:
         if isinstance(fault, Failed):
             record_verdict(data_dir, str(fault))

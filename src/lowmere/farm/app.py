@@ -56,7 +56,9 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow)
+        self.loop = ControlLoop(
+            self.round_client, driver, self._writer, clock, config.shadow, Path(config.data_dir)
+        )
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
         self._viewing = asyncio.Lock()  # Visitors get one thread between them.
@@ -180,12 +182,8 @@ class FarmApp:
             return "The battery has a fault, and may not be doing what it is told."
         if not command.bounds or ceiling_kw is None:
             return "Idle, until it has readings and a clock that it can trust."
-        if (
-            battery.stored_kwh
-            <= battery.site.backup_kwh
-            < sample.stored_kwh - self.loop.backup.margin_kwh(battery.site)
-        ):
-            return "Waiting to see the battery's gauge move as it charges, to be sure of the backup."
+        if self.loop.backup.lease.is_spent and command.setpoint_kw == 0:
+            return "Waiting for the battery's gauge to move, to be sure of the backup."
         targets, price = battery.inputs.targets, ""
         if outlook and prices(outlook, self._interval(), 1):
             price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"

@@ -21,6 +21,9 @@ TEST_POWER, LEAST_POWER = 0.25, 0.05
 TOLERANCE = 0.25  # of the power that it is tried at
 ROOM = 0.05  # of the battery's kWh, that it needs to be able to charge or discharge
 IMPLAUSIBLE = 2.0  # times a rating
+# In percent: the most by which a late or rounded gauge differs from the display, and the least charge at
+# which a wrong unit differs by more.
+DISPLAY_TOLERANCE, LEAST_PERCENT = 2.0, 10.0
 
 
 class Failed(Exception):
@@ -38,13 +41,15 @@ async def check_installation(
     say: Callable[[str], None],
     power_kw: float | None = None,
     read_only: bool = False,
+    display_percent: float | None = None,
 ) -> None:
     """Run the check, and close the driver. Raises Failed or Undecided, unless it passes.
 
     `say` is given a line for the installer at each step. By default the battery is tried at a power that
-    keeps the farm within its share, since no round has checked this charging.
+    keeps the farm within its share, since no round has checked this charging. `display_percent` is the charge
+    on the battery's own display; without it, the caller must have someone watch that display.
     """
-    check = _Check(driver, site, clock, say)
+    check = _Check(driver, site, clock, say, display_percent)
     try:
         await (check.readings() if read_only else check.run(power_kw))
     finally:
@@ -57,7 +62,15 @@ async def check_installation(
 class _Check:
     """The steps of one check, and what they have measured so far."""
 
-    def __init__(self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        driver: Driver,
+        site: Site,
+        clock: Clock,
+        say: Callable[[str], None],
+        display_percent: float | None,
+    ) -> None:
+        self._display_percent = display_percent
         self._driver, self._site, self._clock, self._say = driver, site, clock, say
         self._power_kw = self._response_s = 0.0
         self._idle: DeviceSample | None = None  # the last readings with the battery idle
@@ -80,6 +93,12 @@ class _Check:
         ):
             if abs(kw) > IMPLAUSIBLE * rated_kw:
                 raise Failed(f"{name} reads {kw:,.0f} kW, and is rated at {rated_kw:g}: check its unit")
+        shown = self._display_percent
+        if site.battery.kwh and shown is not None and not abs(100 * part - shown) <= DISPLAY_TOLERANCE:
+            raise Failed(
+                f"the charge reads {part:.1%}, and the battery's display {shown:g}%: "
+                "check the charge's unit, and the battery's `kwh`"
+            )
         return sample
 
     async def run(self, power_kw: float | None = None) -> None:
@@ -102,6 +121,21 @@ class _Check:
         await self._timeout()
         await self._discharge()
         self._say(f"response   it answers a command within {math.ceil(self._response_s)} s")
+        self._rule_out_hidden_faults(idle)
+
+    def _rule_out_hidden_faults(self, idle: DeviceSample) -> None:
+        """Raise Undecided if a wrong installation would have given the same readings."""
+        shown = self._display_percent
+        if (100 * idle.stored_kwh / self._site.battery.kwh if shown is None else shown) < LEAST_PERCENT:
+            raise Undecided(
+                f"a charge under {LEAST_PERCENT:g}% looks alike in any unit: check the charge's unit, or if "
+                "the battery is that empty, charge it and try again"
+            )
+        if shown is not None and idle.solar_kw > 0 and idle.solar_kw + self._tolerance_kw > idle.grid_kw:
+            raise Undecided(
+                "in this much sun, the readings would be the same with every sign reversed: try again after "
+                "dark, or at a terminal without --percent"
+            )
 
     def _charging_power(self, idle: DeviceSample, asked_kw: float | None) -> float:
         site = self._site

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from pathlib import Path
 
 from lowmere.core.control import tracking
 from lowmere.core.grid.site import stored_after
@@ -19,7 +20,6 @@ log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
-WRITE_WAIT_S = 1.0  # A slower write goes on by itself, as the battery can't wait.
 
 
 class ControlLoop:
@@ -32,6 +32,7 @@ class ControlLoop:
         writer: BufferedWriter,
         clock: Clock,
         shadow: bool,
+        data_dir: Path,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -39,7 +40,7 @@ class ControlLoop:
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
-        self.backup = BackupGuard(driver)
+        self.backup = BackupGuard(driver, data_dir)
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
@@ -51,9 +52,7 @@ class ControlLoop:
         """Take up the readings and the interval in progress, from before a restart."""
         state = self.battery.control_state
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
-        if records := await self._writer.last_entries(int(interval)):
-            self.backup.resume(records, self.battery.site)
-            last = records[0]
+        if last := await self._writer.last_entry(int(interval)):
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
                 tracking.resume(state, last.means if last.shadow == self._shadow else idle)
@@ -110,6 +109,8 @@ class ControlLoop:
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
+        if self._is_commanding:
+            await self.backup.save(self.battery.site)
         if self.backup.trouble:
             troubles.setdefault("battery", self.backup.trouble)
         if self.battery.response.trouble and "battery" not in troubles:
@@ -151,7 +152,7 @@ class ControlLoop:
             now_s = self._clock.uptime_s()
             hold_s = _hold_s(command, now_s)
             try:
-                await self._driver.command(command.setpoint_kw, hold_s)
+                await self._driver.command(self.backup.allowed_kw(now_s, command.setpoint_kw), hold_s)
             except Exception as error:
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)

@@ -147,7 +147,8 @@ class ModbusDriver:
             raise BadConfig(
                 f"`driver.profile`: {config.profile} can only be read or run in shadow mode, since its "
                 "battery would charge on for too long if the controller died (going live needs a timeout "
-                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less)"
+                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less); "
+                'run it live with `kind = "home_assistant"`, whose watchdog stops it in time'
             )
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded = False
