@@ -10,6 +10,7 @@ from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Qua
 GRANT_LIFE_S = 30.0  # from a signal's issue, until no command rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
 SAMPLE_AGE_S = 3.0  # of the sample with which a farm answers a poll
+MOST_RISE = 2.0  # times its kW: a battery can go from full discharge to full charge
 _KEPT = int((MAX_RESPONSE_S + GRANT_LIFE_S) / 2)  # increments: signals that give one are over 2 s apart
 
 
@@ -25,7 +26,7 @@ class Ledger:
         """`battery_kw` is by farm."""
         self._battery_kw, self._total_kw = np.ascontiguousarray(battery_kw), float(battery_kw.sum())
         self._increments = np.full((_KEPT, 2), -np.inf)  # a ring: when each was issued, and its size
-        self._increments[0], self._count = (now_s + OVERLAP_S, 1.0), 1
+        self._increments[0], self._count = (now_s + OVERLAP_S, MOST_RISE), 1
         self._signalled_s = np.full(len(battery_kw), now_s + OVERLAP_S)
 
     def note(self, now_s: float, increment: float, recipients: Bools) -> None:
@@ -57,7 +58,7 @@ def _issued_after(increments, time_s):  # type: ignore[no-untyped-def]
     for row in range(len(increments)):
         if increments[row, 0] > time_s:
             total += increments[row, 1]
-    return min(total, 2.0)  # No battery can rise by more than from full discharge to full charge.
+    return min(total, MOST_RISE)
 
 
 @numba.njit(cache=True)

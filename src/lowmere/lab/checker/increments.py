@@ -8,7 +8,6 @@ The draw is the traces' and the batteries' own, so a fault in a reading that the
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable
 
 import numpy as np
 
@@ -20,25 +19,11 @@ from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.live_reports import TOP_LEVEL
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
-from lowmere.lab.checker.signals import LEASE_S, issued_s
+from lowmere.lab.checker.signals import issued_s
 from lowmere.lab.plant.feeder_load import STEP_S, FeederLoad
 
 DEVIATIONS = 5.0  # of a reading's noise
 SILENT_S = 30.0  # A meter with no reading for this long does not report.
-
-
-def _of_the_latest_owner(signals: Iterable[Signal]) -> list[Signal]:
-    """The signals in order, without an owner's from over LEASE_S after its successor's first.
-
-    An owner's lease lasts 3 real seconds, in which simulated time can run on for much longer than a successor
-    allows for. `Broadcasts` holds those signals to the lease.
-    """
-    kept, first_s = [], dict[int, float]()  # by fence
-    for signal in sorted(signals, key=issued_s):
-        first_s.setdefault(signal.fence, now_s := issued_s(signal))
-        if all(now_s <= at_s + LEASE_S for fence, at_s in first_s.items() if fence > signal.fence):
-            kept.append(signal)
-    return kept
 
 
 class Increments:
@@ -48,10 +33,7 @@ class Increments:
         self, data: RunData, feeder: Feeder, load: FeederLoad, observed: Observations, report: CheckReport
     ) -> None:
         self._data, self._feeder, self._load, self._report = data, feeder, load, report
-        self._all_signals = sorted(observed.signalled_kw, key=issued_s)
-        self._signals = _of_the_latest_owner(observed.signalled_kw)
-        if overlapping := len(observed.signalled_kw) - len(self._signals):
-            report.notes["increments not judged, since their owner had been replaced"] += overlapping
+        self._signals = sorted(observed.signalled_kw, key=issued_s)
         self._times_s = [issued_s(each) for each in self._signals]
         added_kw = [each.increment / WHOLE * observed.signalled_kw[each] for each in self._signals]
         self._added_kw = np.append(0, np.cumsum(added_kw)).tolist()  # by all before each
@@ -69,13 +51,12 @@ class Increments:
 
     def judge(self) -> None:
         """Judges every signal."""
-        places = {signal: index for index, signal in enumerate(self._signals)}
-        for signal in self._all_signals:
+        for index, signal in enumerate(self._signals):
             round = self._data.round_at(int(issued_s(signal) // INTERVAL_S))
             if signal.releases_awards and self._feeder.has_two_meters:
                 self._judge_release(signal, round)
-            if signal.increment and signal in places and 1 <= round <= self._data.rounds:
-                self._judge_increment(places[signal], signal, round)
+            if signal.increment and 1 <= round <= self._data.rounds:
+                self._judge_increment(index, signal, round)
 
     def _judge_release(self, signal: Signal, round: int) -> None:
         now_s = issued_s(signal)

@@ -10,7 +10,8 @@ Only the time and counts of messages go through the runner. The messages use the
 
 While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
 sound owner, simulated time is slowed, so that a takeover can outlast a grant. While farms look for the new
-owner it goes at the real speed, as their timeouts do. Every wait has a limit, so no fault can stop time.
+owner it goes at the real speed, as their timeouts do. It stands still while a replaced owner's lease runs out,
+since that is in real seconds. Every wait has a limit, so no fault can stop time.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ from typing import NamedTuple
 from lowmere.client.meter_session import MeterSession
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.settings import Timings
 from lowmere.lab.cluster import control_messages as control
@@ -69,6 +71,7 @@ class _Feeder:
     owner: Replica | None = None  # that worker's
     ownership: control.Ownership = _NOT_OWNED
     fence: int | None = None  # of the last such owner
+    overlap_ends_s: float = 0.0  # real time; until when a replaced owner may still hold its lease
     troubled_s: float | None = None  # real time; since when its live loop has not worked
     statuses: list[LiveStatus] = field(default_factory=list)  # in the interval so far
     readings: list[tuple[str, float, float]] = field(default_factory=list)  # likewise
@@ -149,6 +152,8 @@ class Lockstep:
         for into_s in range(0, INTERVALS_PER_HOUR * INTERVAL_S, STEP_S):
             if into_s % INTERVAL_S == 0:
                 await before((start_s + into_s) // INTERVAL_S)
+            if (overlap_s := max(feeder.overlap_ends_s for feeder in feeders) - time.monotonic()) > 0:
+                await asyncio.sleep(overlap_s)
             began_s = time.monotonic()
             await self._inject(round, into_s)
             if self._injector.undo_live(round, into_s):
@@ -321,6 +326,8 @@ class Lockstep:
             feeder.ownership = newest
             if newest.fence != feeder.fence:
                 feeder.fence = newest.fence
+                if any(owned.has_lease and owned.fence < newest.fence for owned, _ in claims):
+                    feeder.overlap_ends_s = time.monotonic() + OVERLAP_S
                 self._history.add(OwnerSeen("", time.time(), feeder.feeder_id, newest.fence))
 
     def _doubt_faulty_owners(self) -> None:
