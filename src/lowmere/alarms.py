@@ -50,6 +50,7 @@ class AlarmKind(StrEnum):
     OVERLOAD_FORECAST = "overload_forecast", ALARM
     TEMPORARY_CAP_UNCHECKED = "temporary_cap_unchecked", ALARM
     PEAKS_OVER_CAP = "peaks_over_cap", NOTICE
+    BRANCH_NEEDS_SOLAR = "branch_needs_solar", NOTICE
     NO_ROOM_TO_CHARGE = "no_room_to_charge", NOTICE
     VERSION_TIGHTENED = "version_tightened", NOTICE
     PEAKS_OVERSTATED = "peaks_overstated", NOTICE

@@ -18,7 +18,6 @@ from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.runtime.tables.cells import BadInput
 from tests.cluster.runs import Run, simulate
-from tests.open_bugs import still_open
 
 FARMS, ON_BRANCH, BRANCH_KW, EXPORT_KW = 24, 12, 500.0, 700.0
 
@@ -152,10 +151,18 @@ def test_curtailment_takes_no_branch_over_its_import_cap(tmp_path):
     assert peak(study(pumping_on_their_neighbours_sun(), tmp_path)) < 1
 
 
-@still_open("with no signal, export shares hold whatever a branch needs")
 def test_curtailment_takes_no_branch_over_its_import_cap_while_its_farms_are_cut_off(tmp_path):
     fleet = pumping_on_their_neighbours_sun()
     assert peak(study(fleet, tmp_path, events(fleet, "cut_off", ON_BRANCH))) < 1
+
+
+@pytest.mark.parametrize(("pumps", "farms"), [(True, 3), (True, 8), (True, FARMS), (False, FARMS)])
+def test_the_same_shares_hold_both_caps_whoever_is_cut_off_and_whether_or_not_pumps_run(
+    tmp_path, pumps, farms
+):
+    fleet = pumping_on_their_neighbours_sun()
+    fleet.demand_kw[:8, HISTORY + 6 :] *= 1.0 if pumps else 0.01
+    assert peak(study(fleet, tmp_path, events(fleet, "cut_off", farms))) < 1
 
 
 def test_verify_finds_the_breach_of_a_branch_and_of_an_export_cap():

@@ -22,8 +22,8 @@ from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
-from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tag
-from lowmere.core.limits.export import export_room, export_share, with_export_share
+from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tags
+from lowmere.core.limits.export import export_room, short_branches, with_export_shares, with_issued_shares
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
@@ -125,15 +125,23 @@ def check_round(
     limit = SafetyLimits(
         **asdict(whole.limit),
         branches=tuple((each, own.limit) for each, own in branches.items()),
-        export_share=export_share(feeder),
     )
     if inside.any():
-        left_out = [site_tag(farms.site_ids[i]) for i in np.flatnonzero(~inside & (farms.battery_kwh > 0))]
-        limit = replace(limit, left_out=np.array(left_out, "<u4").tobytes())
+        limit = replace(
+            limit, left_out=site_tags(compress(farms.site_ids, ~inside & (farms.battery_kwh > 0)))
+        )
         if feeder.export_cap_kw is not None:
             limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
+    over_kw = {
+        each: part.check.demand_over_cap_kw()
+        for each, part in zip(ids, parts[1:], strict=True)
+        if part.inside.any()
+    }
+    state, short = with_export_shares(state, feeder, farms, inside, over_kw), tuple[Alarm, ...]()
+    if feeder.export_cap_kw is not None:
+        limit, short = with_issued_shares(limit, feeder, state), short_branches(feeder, state)
     state = replace(
-        with_export_share(state.issuing(outlook.now, allowance), limit.export_share, farms, inside),
+        state.issuing(outlook.now, allowance),
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
@@ -150,7 +158,8 @@ def check_round(
         + tuple(
             on_branch(each, alarm) for each, own in results.items() for alarm in own.alarms if alarm != doubt
         )
-        + alarms.beyond_connections(farms),
+        + alarms.beyond_connections(farms)
+        + short,
         over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.beyond_kw)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
     )
@@ -269,9 +278,9 @@ def _sells_less(branch: CapLimits, feeder: SafetyLimits) -> bool:
 
 
 def after_gap(feeder: Feeder, state: CheckState, now: int) -> CheckState:
-    """The state once the store has lost outcomes: absent farms may then hold any fallback allowance."""
+    """The state once the store has lost outcomes: absent farms may then hold any allowance or share."""
     kwh = sum(site.battery.kwh for site in feeder.installed_sites)
-    return state.issuing(now, np.full(DAY, feeder.lowest_cap_kw / max(kwh, 1.0)))
+    return replace(state, export_shares={}).issuing(now, np.full(DAY, feeder.lowest_cap_kw / max(kwh, 1.0)))
 
 
 def _result(fallback: Terms, awards: Terms, cap_kw: Floats) -> CapResult:

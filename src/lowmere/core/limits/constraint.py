@@ -139,6 +139,14 @@ class ConstraintCheck:
             over_listing_kw=terms.over_listing_kw - beyond_kw[most].repeat(DAY // DAY_PARTS),
         )
 
+    def demand_over_cap_kw(self) -> float:
+        """The most by which the week's worst day is over the cap with no sun; absent farms are as usual."""
+        no_sun = self.load_alone._replace(
+            summed_kw=self._summed.worst_day_kw(0), uninstalled_kw=self._unseen.uninstalled_kw
+        )
+        idle = no_sun._replace(absent_charging_kw=np.zeros(DAY)).with_losses(self._farms.losses)
+        return float((idle.total_kw - self._limit.cap_kw).max(initial=0))
+
     def _unsold(self) -> tuple[Terms, float]:
         """The awards' terms with no charging, and the losses. Two meters see all that no farm reports."""
         idle, unseen = self.load_alone._replace(absent_charging_kw=np.zeros(DAY)), self._unseen

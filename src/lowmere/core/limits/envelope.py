@@ -10,6 +10,7 @@ of the weather, so it leaves room for the feeder's load to have grown as its own
 """
 
 import zlib
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -59,6 +60,8 @@ class SafetyLimits(CapLimits, frozen=True):
     branches: tuple[tuple[str, CapLimits], ...] = ()  # each branch's own, with its id
     export_share: float | None = None  # of its export connection, with no lease; None with no export cap
     export_room: bytes = b""  # how many times its usual export a farm can expect to give; only for plans
+    branch_export_shares: tuple[tuple[str, float], ...] = ()  # in place of `export_share`, by branch
+    lower_export_shares: tuple[tuple[float, bytes], ...] = ()  # each with the `site_tags` of its farms
 
     def closed(self) -> "SafetyLimits":
         """These limits with no charging. Any required discharge still holds."""
@@ -143,14 +146,24 @@ def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
+def site_tags(site_ids: Iterable[str]) -> bytes:
+    """A list of farms, as limits carry it."""
+    return np.array([site_tag(each) for each in site_ids], "<u4").tobytes()
+
+
+def has_tag(tags: bytes, site_id: str) -> bool:
+    """Whether a farm is among these `site_tags`."""
+    return site_tag(site_id) in np.frombuffer(tags, "<u4", len(tags) // 4)
+
+
 def site_tag(site_id: str) -> int:
-    """32 bits that stand for a farm in `SafetyLimits.left_out`. A clash only costs a farm an award."""
+    """32 bits that stand for a farm in `SafetyLimits`. A clash can only give a farm less."""
     return zlib.crc32(site_id.encode())
 
 
 def is_left_out(site_id: str, limits: SafetyLimits) -> bool:
     """Whether the sale was checked without this farm's bids. It can't tell that from having sent them."""
-    return site_tag(site_id) in np.frombuffer(limits.left_out, "<u4", len(limits.left_out) // 4)
+    return has_tag(limits.left_out, site_id)
 
 
 def share_scale(outlook: RoundInputs) -> Floats:

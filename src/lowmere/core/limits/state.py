@@ -28,7 +28,8 @@ class CheckState(msgspec.Struct, frozen=True):
     sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing
     branches_sold_kw: dict[str, bytes] = {}  # as `sold_kw`, by branch
     branches_usual_price: dict[str, bytes] = {}
-    export_share: float = 1.0  # as in the last `SafetyLimits`; all of a connection where there was no cap
+    branches_over_kw: dict[str, float] = {}  # by branch, its demand beyond its cap when it last had a sum
+    issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
     # The merge rule's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`

@@ -82,6 +82,10 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     validate_times(outcome, timetable)
     limit = outcome.limit
     _require_between("limit.export_share", limit.export_share or 0.0, 0, 1)
+    for _, share in limit.branch_export_shares:
+        _require_between("limit.branch_export_shares", share, 0, 1)
+    for share, _ in limit.lower_export_shares:
+        _require_between("limit.lower_export_shares", share, 0, 1)
     if limit.export_room:
         _require_row("limit.export_room", limit.export_room, 0, AMPLE)
     _require_between("len(limit.branches)", len(limit.branches), 0, MAX_BRANCHES)

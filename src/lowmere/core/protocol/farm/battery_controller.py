@@ -18,6 +18,7 @@ from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.export import share_of
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
@@ -126,7 +127,8 @@ class BatteryController:
         outcome, site = self._trust.outcome, self.site
         if not outcome and self.can_curtail and site.curtails:
             return 0.0
-        share = outcome.limit.export_share if outcome and site.curtails else None
+        branch_id = site.branch_id if self._trust.limit else None  # It may have been moved since.
+        share = share_of(outcome.limit, site.site_id, branch_id) if outcome and site.curtails else None
         return None if share is None else share * site.connection_kw[1]
 
     def _with_export_share(self, inputs: StepInputs) -> StepInputs:

@@ -1,0 +1,65 @@
+"""Export shares on a feeder with branches: they must suit the export cap and each branch's import cap."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.alarms import AlarmKind
+from lowmere.core.grid.site import Branch
+from lowmere.core.limits.export import share_of
+from tests.limits.coop import EVERYONE, FEEDER, Coop, changed, steady_kw
+
+PUMPS, SUNNY, OTHER_BRANCH = range(8), range(8, 12), range(12, 30)
+
+
+def two_branches(export_cap_kw, cap_kw=1200.0):
+    feeder = changed(OTHER_BRANCH, changed(range(12), FEEDER, branch_id="a"), branch_id="b")
+    return replace(feeder, branches=(Branch("a", cap_kw), Branch("b", 1800.0)), export_cap_kw=export_cap_kw)
+
+
+def pumping(export_cap_kw):
+    """Eight farms with no sun draw 1,600 kW on branch a, so its other four must give 400 kW."""
+    demand_kw, solar_kw = steady_kw(), steady_kw(250.0)
+    demand_kw[:8], solar_kw[:8] = steady_kw(200.0, 8), 0
+    return Coop(two_branches(export_cap_kw), demand_kw, solar_kw).run(hours=2)
+
+
+def held_kw(coop, rows):
+    """What these farms may export with no signal, each by the last outcome that it heard."""
+    sites = [(coop.held[row][1], coop.farms[row].site) for row in rows]
+    return sum(share_of(limit, site.site_id, site.branch_id) * site.export_kw for limit, site in sites)
+
+
+def test_a_branch_that_ran_on_its_sun_is_served_before_a_larger_one_that_did_not():
+    coop = pumping(800.0)
+    assert held_kw(coop, SUNNY) > 400 and held_kw(coop, OTHER_BRANCH) > 0
+    assert held_kw(coop, PUMPS) == pytest.approx(0, abs=1e-6) and held_kw(coop, EVERYONE) <= 800
+    assert AlarmKind.BRANCH_NEEDS_SOLAR not in coop.kinds
+
+
+def test_a_branch_keeps_its_shares_through_rounds_with_no_sum():
+    assert held_kw(pumping(800.0).run(hours=3, away=PUMPS, has_sum=False), SUNNY) > 400
+
+
+def test_farms_on_no_branch_share_what_the_branches_cannot_need():
+    coop = pumping(12_000.0)
+    assert held_kw(coop, [39]) > 100 and held_kw(coop, EVERYONE) == pytest.approx(0.98 * 12_000)
+
+
+def test_the_operator_is_told_of_a_branch_that_needs_more_solar_than_the_feeder_may_export():
+    coop = pumping(300.0)
+    (notice,) = (each for each in coop.result.alarms if each.kind == AlarmKind.BRANCH_NEEDS_SOLAR)
+    assert notice.text.startswith("on branch a") and "only 294 kW" in notice.text
+
+
+def test_shares_fit_the_export_cap_whoever_misses_the_rounds_that_move_them():
+    coop, rng = pumping(800.0), np.random.default_rng(0)
+    for cap_kw in [4000.0] * 4 + [1200.0] * 4:
+        coop.run(two_branches(800.0, cap_kw), away=np.flatnonzero(rng.random(40) < 0.3))
+        assert held_kw(coop, EVERYONE) <= 800
+    assert held_kw(coop.run(hours=2), SUNNY) > 400
+
+
+def test_a_farm_that_may_have_changed_branch_takes_the_lowest_share():
+    limit = pumping(800.0).limit
+    assert share_of(limit, "08", None) == share_of(limit, "39", "") < share_of(limit, "08", "a")
