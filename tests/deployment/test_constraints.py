@@ -87,6 +87,10 @@ def test_a_branch_is_held_through_a_step_in_load_and_an_export_cap_through_sudde
         asyncio.run(through_a_step_and_sudden_sun([Yard(coop.write_farm(site)) for site in SITES]))
         status = coop.run("status").stdout
         assert "branch mill: " in status and "export: " in status
+        assert "  mill, which BINDS: " in coop.run("why", "feeder").stdout
+        why = " ".join(coop.run("why", "feeder", "--branch=mill").stdout.split())
+        assert "On branch mill: " in why and "Cap 450.0 450.0" in why
+        assert "checked no branch yard" in coop.run("why", "feeder", "--branch=yard").stderr
 
 
 def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refused(tmp_path):
@@ -99,6 +103,8 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
             (("feeders", "set-branch", "feeder", "mill", 450, "nobody"), "has no farm nobody"),
             (("farms", "change", ids[0], "--share-kw=100"), "the shares on branch mill"),
             (("caps", "add", "feeder", 300, "--branch=yard"), "has no branch yard"),
+            (("meters", "add", "feeder", "m1", "--branch=yard"), "has no branch yard"),
+            (("meters", "add", "feeder", "m1", "--branch=mill", "--api"), "would show single farms"),
             (("caps", "add", "feeder", 500, "--branch=mill"), "below the branch's 450 kW"),
             (("feeders", "set-export-cap", "feeder", "nan"), "must be a finite number"),
             (("feeders", "set-export-cap", "feeder", 600_000), "Is it in W"),
@@ -106,6 +112,11 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
             (("feeders", "set-branch", "feeder", "Mill", 400), "no site is on 'Mill'"),
         ):
             assert words in coop.run(*arguments).stderr
+        coop.ask("meters", "add", "feeder", "m1", "--branch=mill")
+        assert coop.run("meters", "list").stdout.startswith("feeder  not metered\n  m1  invited")
+        assert coop.ask("meters", "list")[0]["meters"][0]["branch_id"] == "mill"
+        assert "still has meter m1" in coop.run("feeders", "remove-branch", "feeder", "mill").stderr
+        coop.ask("meters", "revoke", "feeder", "m1")
         coop.ask("feeders", "set-branch", "feeder", "yard", 500, *ids[10:])
         coop.ask("feeders", "remove-branch", "feeder", "mill")
         coop.ask("feeders", "set-export-cap", "feeder", 600_000, "--insist")

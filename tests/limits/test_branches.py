@@ -125,6 +125,8 @@ def test_plans_are_told_how_much_of_the_usual_export_fits():
     feeder = replace(FEEDER, export_cap_kw=1400.0, metered=True)
     coop = Coop(feeder, solar_kw=steady_kw(100.0)).run()
     assert unpack(coop.limit.export_room) == pytest.approx(0.5, abs=0.02)
+    assert "the export cap binds, at 1400 kW" in coop.result.reason
+    assert "export" not in Coop(feeder).run().result.reason
 
 
 @pytest.mark.parametrize(

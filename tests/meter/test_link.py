@@ -45,7 +45,7 @@ class Rig:
         self.loaded.set()
         self.machine, self.excesses = object(), []
         self.live_sum = SimpleNamespace(
-            wants_readings=True, read_excess=lambda each: not self.excesses.append(each)
+            wants_readings=True, read_excess=lambda each, _: not self.excesses.append(each)
         )
 
     def follow_meters(self, meters):

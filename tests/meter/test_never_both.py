@@ -35,7 +35,7 @@ class Rig:
         self.owner = Owner("f", 1, None, None, SimulatedClock(NOW_S), None, tell_meters=self._tell)
         self.feedback, self.live_sum = self.owner.feedback, self.owner.live_sum
         self.set(("none", "none"), True)
-        excess = lambda kw: self.feedback.read_excess(NOW_S, kw)  # noqa: E731
+        excess = lambda *answer: self.feedback.read_excess(NOW_S, *answer)  # noqa: E731
         self.live_sum.begin(SimpleNamespace(read_sum=self._steer, read_excess=excess))
 
     @property

@@ -16,7 +16,7 @@ from lowmere.errors import UserError
 feeders = typer.Typer(
     name="feeders", help="Feeders: their permanent caps, cap checks and live loops.", no_args_is_help=True
 )
-meters = typer.Typer(name="meters", help="The meters at the feeders' heads.", no_args_is_help=True)
+meters = typer.Typer(name="meters", help="The meters of feeders and branches.", no_args_is_help=True)
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 
 
@@ -86,7 +86,8 @@ def show_constraints(api: ApiClient, feeder: str) -> None:
     """Show a feeder's branches and its export cap. `lowmere status` says which of them binds."""
     found = api.ask("GET", f"{feeder_path(feeder)}/constraints")
     line = "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)"
-    export = "{export_cap_kw:g} kW; with no signal, a farm may export {export_share:.0%} of its export_kw"
+    export = "{export_cap_kw:g} kW; with no signal, farms may export {export_share:.0%} of their export_kw"
+    export += ", dealt to the branches first" * bool(found["branches"])
     export = "none" if found["export_cap_kw"] is None else export.format_map(found)
     api.show(found, "\n".join([*map(line.format_map, found["branches"]), f"export cap: {export}"]))
 
@@ -239,6 +240,7 @@ def add_meter(
         bool, typer.Option("--api", help="For a control system: print a token that can only post readings.")
     ] = False,
     days: Annotated[float, typer.Option(help="How long a token for joining is good for.")] = 14,
+    branch: Annotated[str, typer.Option(help="The branch that it measures, if not the whole feeder.")] = "",
 ) -> None:
     """Print a token for `lowmere meter join`. Once a feeder has two meters, they steer it."""
     from lowmere.cli.revoked_keys import known_replicas
@@ -246,7 +248,7 @@ def add_meter(
     from lowmere.provision.operator import read_operator_config, trusted_der
 
     path = f"{feeder_path(feeder)}/meters"
-    body = {"meter_id": meter_id, "posts_to_api": posts_to_api, "life_s": days * 86400}
+    body = {"meter_id": meter_id, "posts_to_api": posts_to_api, "life_s": days * 86400, "branch_id": branch}
     added, operator = api.ask("POST", path, body), read_operator_config(api.config)
     made: dict[str, object] = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
     if added["turned_on"]:
@@ -284,7 +286,8 @@ def list_meters(
         lines.append(f"{each['feeder_id']}  {state}{'' if each['meters'] else '  (no meters)'}")
         for meter in each["meters"]:
             until = f" until {meter['invited_until']}" if meter["invited_until"] else ""
-            lines.append(f"  {meter['meter_id']}  {meter['standing']}{until}")
+            place = f", on branch {meter['branch_id']}" if meter["branch_id"] else ""
+            lines.append(f"  {meter['meter_id']}  {meter['standing']}{until}{place}")
     api.show(listed, "\n".join(lines))
 
 

@@ -147,8 +147,8 @@ def init(
         for branch in each.branches
     )
     warnings += "".join(
-        f"\nFeeder {each.feeder_id} may export {each.export_cap_kw:g} kW. With no live signal, each farm "
-        f"keeps to {share:.0%} of its export_kw, so its driver must be able to limit its solar."
+        f"\nFeeder {each.feeder_id} may export {each.export_cap_kw:g} kW. With no live signal, its farms "
+        f"keep to {share:.0%} of their export_kw, so their drivers must be able to limit solar."
         for each in rosters
         if (share := export_share(each)) is not None
     )

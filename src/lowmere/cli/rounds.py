@@ -7,7 +7,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from lowmere.cli.remote import ApiClient, feeder_path
+from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
 from lowmere.errors import UserError
 
@@ -37,6 +37,7 @@ def why(
         str | None,
         typer.Option(metavar="HH:MM", help="The time of day to break down, in UTC; by default the tightest."),
     ] = None,
+    branch: Annotated[str, typer.Option(help="Break down this branch's check, and not the feeder's.")] = "",
 ) -> None:
     """Explain how a round ended, and break its allowances down into the cap check's terms.
 
@@ -48,8 +49,8 @@ def why(
         if not latest:
             raise UserError(f"no round of {feeder} has been decided yet")
         round = latest[0]["round"]
-    found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}?waiting=true")
-    api.show(found, "\n".join([*_explanation(found, slot), *_advice(api, feeder)]))
+    found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}?waiting=true&branch_id={segment(branch)}")
+    api.show(found, "\n".join([*_explanation(found, slot), *([] if branch else _advice(api, feeder))]))
     raise typer.Exit(int(found["outcome"] != "published"))
 
 
@@ -57,6 +58,7 @@ def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
     is_unsigned, is_lost = found["outcome"] in ("waiting", "unsigned"), found["outcome"] == "unknown"
     endings = {"waiting": "has not ended", "unknown": "was waiting for signatures when the backup was taken"}
     ending = endings.get(found["outcome"], f"was {found['outcome']}")
+    ending += f". On branch {found['branch_id']}" if found["branch_id"] else ""
     lines = [
         f"Round {found['round']} {ending}: {found['reason']}.",
         *["No majority of the replicas has signed it, so no farm has it."] * is_unsigned,
@@ -67,6 +69,12 @@ def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
         *(f"  notice: {notice['text']} [{notice['kind']}]" for notice in found["notices"]),
         *(f"  named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
+    if found["branches"] and not found["branch_id"]:
+        lines.append("Its branches, whose terms --branch shows:")
+        lines += [
+            f"  {each['branch_id']}{', which BINDS' * each['binds']}: {each['reason']}"
+            for each in found["branches"]
+        ]
     if not found["summed_kw"]:
         lines.append("There was no usable sum. One needs at least 8 farms, and their keepers' answers.")
     if not found["firm"]:

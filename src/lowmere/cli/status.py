@@ -162,7 +162,8 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
     for each in now.constraints:
         name = f"branch {each.branch_id}" if each.kind == "branch" else "export"
         figure = "a cap" if each.kw is None else f"{max(each.kw, 0):.0f}"
-        yield f"{name}: {figure} of {each.cap_kw:.0f} kW" + ", which BINDS" * each.binds
+        reserved = f"; {each.reserved_kw:.0f} kW is reserved" * bool(each.reserved_kw)
+        yield f"{name}: {figure} of {each.cap_kw:.0f} kW" + ", which BINDS" * each.binds + reserved
     if reserves := [f"{each.label.lower()} {each.kw:.0f} kW" for each in now.reserves if each.kw >= 0.5]:
         yield f"reserved now: {'; '.join(reserves)}"
     if is_charging_held:

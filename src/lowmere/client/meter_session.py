@@ -29,7 +29,7 @@ from lowmere.core.protocol.meter_messages import (
     MeterRefused,
     MeterRenewed,
     RenewMeter,
-    excess_steps,
+    answer_to,
     reading_at,
     to_meter,
 )
@@ -206,7 +206,7 @@ class MeterSession:
     def _excess(self, compare: Compare) -> Excess | MeterPing:
         """With no recent reading it has nothing to say."""
         recent_kw = [each.kw for each in self._recent if each.taken_s >= self._clock.uptime_s() - COMPARED_S]
-        return Excess(excess_steps(min(recent_kw), compare)) if recent_kw else MeterPing()
+        return answer_to(compare, min(recent_kw)) if recent_kw else MeterPing()
 
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:
         """Whether the worker took a reading or an excess. Raises TimeoutError if it doesn't answer."""

@@ -38,7 +38,7 @@ LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they m
 INSTALLED = "installed"  # likewise
 EXPORT_CAP = "export_cap_kw"  # of feeders.csv; empty for no limit
 CONSTRAINT_COLUMNS = ("branch_id", "curtails")  # of sites.csv; they may be left out, or empty
-BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")  # and if wanted firm_cap_kw
+BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")  # and if wanted firm_cap_kw and meters
 BRANCHES_FILE = "branches.csv"
 _FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
 _amount = cells.between(0, MAX_AMOUNT)
@@ -86,7 +86,10 @@ def _with_branches(
             raise row.bad("branch_id", f"{branch_id!r} is listed twice")
         cap_kw = row.get("cap_kw", cells.positive)
         firm_kw = row.get("firm_cap_kw", cells.between(0, cap_kw)) if row.cells.get("firm_cap_kw") else None
-        others[branch_id] = Branch(branch_id, min(cap_kw, MAX_AMOUNT), firm_kw)
+        meters = row.get("meters", cells.between(0, MAX_METERS)) if row.cells.get("meters") else 0
+        if meters % 1:
+            raise row.bad("meters", f"{meters:g} is not a whole number")
+        others[branch_id] = Branch(branch_id, min(cap_kw, MAX_AMOUNT), firm_kw, int(meters))
     return {
         feeder_id: replace(feeders[feeder_id], branches=tuple(own[each] for each in sorted(own)))
         for feeder_id, own in branches.items()

@@ -8,7 +8,7 @@ digests are stored.
 import hashlib
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -149,6 +149,8 @@ async def read_register(
 class MeterEnrolment(Struct, frozen=True):
     """One feeder meter's key or token, and its invitation. Its readings are never stored."""
 
+    FORMAT: ClassVar[int] = 2
+
     # The fingerprint of its TLS key; empty until it joins. None admits any certificate in its name: a
     # simulation makes those itself.
     key: bytes | None = None
@@ -156,6 +158,7 @@ class MeterEnrolment(Struct, frozen=True):
     posts_to_api: bool = False  # It is a control system with a token, and not `lowmere meter`.
     invitation_sha256: str = ""
     invited_until_s: float = 0.0  # 0 once the invitation is used
+    branch_id: str = ""  # of the branch that it measures; empty at the feeder's head
 
 
 @dataclass(frozen=True)

@@ -110,6 +110,9 @@ class Branch(msgspec.Struct, frozen=True):
     branch_id: str
     cap_kw: float
     firm_cap_kw: Amount | None = None  # as a feeder's
+    # Two free most of its guard: journal/branch-meters.md has the gain. None by default, since they must be
+    # fitted. Adding or revoking one sets this.
+    meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
 
 
 class Feeder(msgspec.Struct, frozen=True):

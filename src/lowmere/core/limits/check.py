@@ -23,7 +23,13 @@ from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
 from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tags
-from lowmere.core.limits.export import export_room, short_branches, with_export_shares, with_issued_shares
+from lowmere.core.limits.export import (
+    export_binds,
+    export_room,
+    short_branches,
+    with_export_shares,
+    with_issued_shares,
+)
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
@@ -153,7 +159,9 @@ def check_round(
     result = CheckResult(**asdict(whole.result))
     result = replace(
         result,
-        reason=result.reason + _binding_branches(limit, results),
+        reason="; ".join(
+            [result.reason, *binding_branches(limit, results).values(), *export_binds(feeder, limit)]
+        ),
         alarms=result.alarms
         + tuple(
             on_branch(each, alarm) for each, own in results.items() for alarm in own.alarms if alarm != doubt
@@ -172,17 +180,18 @@ def _parts(
     """The whole feeder, and then each branch."""
     held, sections = state.held_allowance(), np.array(feeder.sections, int)
 
-    def part(own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats) -> _Part:
+    def part(
+        own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats, meters: int
+    ) -> _Part:
         summed = Summed(**LAYOUT.unpack(kw))
-        check = ConstraintCheck(import_cap(own, caps), own, bounds, is_in, summed, held)
+        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held)
         return _Part(own, caps, bounds, is_in, summed, check)
 
-    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0))]
+    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0), feeder.metered * feeder.meters)]
     for section, branch in enumerate(feeder.branches, 1):
         caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
-        parts.append(
-            part(feeder.on_branch(branch), caps, bounds, inside[sections == section], sums_kw[section])
-        )
+        own, is_in = feeder.on_branch(branch), inside[sections == section]
+        parts.append(part(own, caps, bounds, is_in, sums_kw[section], branch.meters))
     return parts
 
 
@@ -258,15 +267,15 @@ def _settled(
     return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()))
 
 
-def _binding_branches(limit: SafetyLimits, results: Mapping[str, CapResult]) -> str:
-    """The end of a round's reason, which names the branches that fail, or that sold less than the feeder."""
-    words = ""
+def binding_branches(limit: SafetyLimits, results: Mapping[str, CapResult]) -> dict[str, str]:
+    """The branches that fail, or that sold less than the feeder, each with its part of a round's reason."""
+    words = {}
     for branch_id, own in limit.branches:
         result = results[branch_id]
         if limit.cleared and (result.checked_peak_kw > result.cap_kw or not result.summed_kw):
-            words += f"; branch {branch_id}: {result.reason}"
+            words[branch_id] = f"branch {branch_id}: {result.reason}"
         elif limit.cleared and _sells_less(own, limit):
-            words += f"; branch {branch_id} binds, at {result.cap_kw:.0f} kW"
+            words[branch_id] = f"branch {branch_id} binds, at {result.cap_kw:.0f} kW"
     return words
 
 

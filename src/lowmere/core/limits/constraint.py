@@ -25,11 +25,13 @@ class Constraint(NamedTuple):
     members: Bools  # by installed farm
     cap_kw: Floats  # with the temporary caps that are known
     firm_cap_kw: float  # the lowest that may come unannounced
+    is_guarded: bool = True  # whether the live loop keeps the guard's room free, as a rule
 
 
-def import_cap(feeder: Feeder, outlook: RoundInputs) -> Constraint:
-    """The cap on all the farms of a feeder, or of one branch."""
-    return Constraint(np.ones(len(feeder.installed_sites), bool), caps_kw(outlook), feeder.lowest_cap_kw)
+def import_cap(feeder: Feeder, outlook: RoundInputs, meters: int) -> Constraint:
+    """The cap on all the farms of a feeder, or of one branch, which has so many meters."""
+    everyone = np.ones(len(feeder.installed_sites), bool)
+    return Constraint(everyone, caps_kw(outlook), feeder.lowest_cap_kw, meters < 2)
 
 
 class ConstraintCheck:
@@ -98,7 +100,7 @@ class ConstraintCheck:
         """The even award that fits the week's mean, and its terms. Farms get it when there is no sum."""
         unsold, losses = self._unsold()
         held = np.maximum(self._held, allowance)
-        if not self._feeder.has_two_meters:  # Plans go by this, and must not count on the live loop's guard.
+        if self._limit.is_guarded:  # Plans go by this, and must not count on the live loop's guard.
             unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
         headroom = self._per_kwh(unsold, losses, held)
         return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self._closed)

@@ -19,9 +19,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Bools, Floats
+from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.site import Feeder
-from lowmere.core.limits.alarms import on_branch
+from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import SafetyLimits, has_tag, site_tags
 from lowmere.core.limits.reserve import FarmBounds
 from lowmere.core.limits.state import CheckState
@@ -59,6 +59,15 @@ def export_room(feeder: Feeder, farms: FarmBounds, load_kw: Floats) -> Floats:
     )
     room: Floats = np.minimum(max(room_kw, 0.0) / (-load_kw).clip(1e-9), AMPLE)
     return room
+
+
+def export_binds(feeder: Feeder, limit: SafetyLimits) -> list[str]:
+    """A part of a round's reason, if the week's mean export would not have fitted at some time of day."""
+    if (room := unpack(limit.export_room)).min(initial=AMPLE) >= 1:
+        return []
+    return [
+        f"the export cap binds, at {feeder.export_cap_kw:.0f} kW, most at {slot_in_words(int(room.argmin()))}"
+    ]
 
 
 def with_export_shares(

@@ -18,6 +18,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
+from lowmere.core.live.checking_meters import CheckingMeters, Question, tolerated_kw
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
@@ -35,7 +36,6 @@ FULL = 0.95  # of the cap: above this the signal may be what holds batteries bac
 FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
 ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 SUM_LIFE_S = 1.2 * TICK_S
-EXCESS_LIFE_S = 30.0  # of a lone meter's word
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 
 
@@ -46,6 +46,7 @@ class _Sent(NamedTuple):
     decision: Decision
     seen: Measurement
     reserves_kw: dict[str, float]
+    freed_kw: float  # of the guard, since two meters vouched for the sum
 
 
 class FeederController:
@@ -65,7 +66,7 @@ class FeederController:
         self._sums: FarmsSum | None = None
         self._ledger: Ledger | None = None  # from the first tick with this roster
         self._sum: SumReading | None = None  # the last, of either quantity
-        self._excess = -math.inf, 0.0  # when a lone meter last answered, and its kW over the sum
+        self._checking = CheckingMeters()
         self._sent: _Sent | None = None
         self._has_new_reading = False
         self._began_s = self._over_since_s = math.inf
@@ -102,6 +103,7 @@ class FeederController:
     def enrol(self, meter_ids: Collection[str]) -> None:
         """Take the feeder's enrolled meters, without the revoked."""
         self._meters.enrol(meter_ids)
+        self._checking.keep_only(meter_ids)
 
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
@@ -132,9 +134,9 @@ class FeederController:
             self._meters.compare(now_s, reading, self._battery_kw, cap_kw)
             self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
 
-    def read_excess(self, now_s: float, kw: float) -> None:
-        """Take a lone meter's word that it reads this much more than the last sum. It only lowers grants."""
-        self._excess = now_s, kw
+    def read_excess(self, now_s: float, kw: float, meter_id: str = "", vouches: bool | None = None) -> None:
+        """Take the answer of a meter, by default the only one: it reads so much more than the last sum."""
+        self._checking.read(now_s, meter_id or min(self._meters.enrolled, default=""), kw, vouches)
 
     def _note_draw(self, now_s: float, draw_kw: float, disputed_kw: float) -> None:
         cap_kw, self._has_new_reading = self._cap_kw[_slot(now_s)], True
@@ -200,7 +202,7 @@ class FeederController:
         reached = self._battery_kw > 0 if connected is None else connected & (self._battery_kw > 0)
         # A cap that is about to fall is met in time.
         cap_kw = min(self._cap_kw[_slot(now_s)], self._cap_kw[_slot(now_s + response_s + PERIOD_S)])
-        slot, summed = _slot(now_s), self._fresh_sum(now_s)
+        slot, summed, freed_kw = _slot(now_s), self._fresh_sum(now_s), 0.0
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
             reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.hidden_s)
@@ -208,16 +210,20 @@ class FeederController:
             seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
-            excess_kw = self._excess[1] if now_s - self._excess[0] <= EXCESS_LIFE_S else 0.0
+            excess_kw = self._checking.over_sum_kw(now_s)
             counted_s = response_s + rounding_s(now_s, summed.taken_s)
             seen, reserves_kw = self._sums.measure(summed, slot, ledger, counted_s, excess_kw)
+            figures_kw = reserves_kw["guard_kw"], tolerated_kw(self._cap_kw[slot], seen.noise_kw)
+            if freed_kw := self._checking.freed_kw(now_s, *figures_kw, response_s):
+                reserves_kw["guard_kw"] -= freed_kw
+                seen = seen._replace(reserve_kw=seen.reserve_kw - freed_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
         else:
             return None
         ledger.note(now_s, decision.increment, self.recipients)
-        self._sent = _Sent(now_s, decision, seen, reserves_kw)
+        self._sent = _Sent(now_s, decision, seen, reserves_kw, freed_kw)
         return decision
 
     def _by_meters(
@@ -311,24 +317,37 @@ class FeederController:
             absent_farms=int(np.count_nonzero(self._sum.absent)) if self._sum and not self.is_metered else 0,
         )
 
-    def allowed_for(self, now_s: float) -> tuple[float, float] | None:
-        """For a lone meter: the draw that the last signal allowed for without it, and the usual cap."""
-        sent, feeder = self._sent, self._feeder
-        if not (feeder and feeder.metered and feeder.cap_kw and sent and 0 <= now_s - sent.at_s < TICK_S):
+    def question(self, now_s: float) -> Question | None:
+        """What to ask the meters that check its sum; None if there are none, or no signal was just sent."""
+        sent, own = self._sent, self.branch or self._feeder
+        if not (self._is_checked and own and own.cap_kw and sent and 0 <= now_s - sent.at_s < TICK_S):
             return None
         reserve_kw = sum(sent.reserves_kw.values()) - sent.reserves_kw.get("meter_excess_kw", 0.0)
-        return float(sent.seen.draw_kw + reserve_kw), float(feeder.cap_kw)
+        counted_kw, unguarded_kw = float(sent.seen.draw_kw + reserve_kw), None
+        if len(self._meters.enrolled) >= METERS_NEEDED and not self._checking.is_doubted(now_s):
+            slack_kw = tolerated_kw(self._cap_kw[_slot(now_s)], sent.seen.noise_kw)
+            unguarded_kw = float(counted_kw - sent.reserves_kw.get("guard_kw", 0.0) + slack_kw)
+        return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw)
+
+    allowed_for = question
+
+    @property
+    def _is_checked(self) -> bool:
+        return bool(self._meters.enrolled and (self.branch or (self._feeder and self._feeder.metered)))
 
     def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
         if self.is_metered:
             return self._meters.alarms(now_s, self._began_s)
-        if not (self._feeder and self._feeder.metered and self._meters.enrolled):
+        if not (self._feeder and self._is_checked):
             return ()
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
-        # It answers each sum, so without sums its silence shows nothing.
-        if self._sum and self._sum.taken_s - max(self._excess[0], self._began_s) >= NO_SUM_AFTER_S:
-            found.append(Alarm(AlarmKind.METER_FAULT, "the feeder's only meter has no reading"))
+        summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
+        found += [
+            Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading")
+            for meter_id in sorted(self._meters.enrolled)
+            if summed_s - max(self._checking.answered_s(meter_id), self._began_s) >= NO_SUM_AFTER_S
+        ]
         return tuple(found) if now_s - self._began_s >= ALARM_AFTER_S else ()
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:

@@ -4,7 +4,7 @@ Each branch is steered like a small feeder, by its own total in the live sum. Th
 farms the tightest of the decisions that bind it, so a farm needs only one grant for its charging.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
+from lowmere.core.live.checking_meters import Question
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.export import ExportController
 from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, Measured, RoundChecked, RoundNews
@@ -34,6 +35,7 @@ class FeederLoop(FeederController):
         self._export_status = ConstraintStatus("export", "", 0.0)
         self._caps: CapsInForce | None = None
         self._sections = np.zeros(0, np.int64)
+        self.meters_branch: Mapping[str, str] = {}  # by meter; empty for one at the feeder's head
 
     def follow(self, *news: RoundNews) -> None:
         """Take what the round machine has to tell, oldest first."""
@@ -55,6 +57,32 @@ class FeederLoop(FeederController):
             own.branch, own.responses = branch, self.responses
             outlook = caps.outlook.on_branch(branch.branch_id, branch.cap_kw)
             own.follow(CapsInForce(feeder, outlook), RoundChecked(self._merge_state))
+            own.enrol(self._meters_of(branch.branch_id))
+
+    def enrol(self, meter_ids: Collection[str]) -> None:
+        """Take the enrolled meters. A mapping gives each one's branch, and otherwise all are at the head."""
+        self.meters_branch = meter_ids if isinstance(meter_ids, Mapping) else dict.fromkeys(meter_ids, "")
+        super().enrol(self._meters_of(""))
+        for branch_id, own in self._branches.items():
+            own.enrol(self._meters_of(branch_id))
+
+    def _meters_of(self, branch_id: str) -> list[str]:
+        return [meter_id for meter_id, place in self.meters_branch.items() if place == branch_id]
+
+    def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[str, Question, float]]:
+        """For the head and each branch with meters: its id, their question, and its total in this sum."""
+        if reading is not self._sum:
+            return
+        for section, (branch_id, own) in enumerate([("", self), *self._branches.items()]):
+            if question := own.question(now_s):
+                yield branch_id, question, reading.sections_kw[section][0] if section else reading.total_kw
+
+    def read_excess(self, now_s: float, kw: float, meter_id: str = "", vouches: bool | None = None) -> None:
+        """Give a meter's answer to the controller of what it measures."""
+        if not (branch_id := self.meters_branch.get(meter_id)):
+            super().read_excess(now_s, kw, meter_id, vouches)
+        elif own := self._branches.get(branch_id):
+            own.read_excess(now_s, kw, meter_id, vouches)
 
     def _follow_export(self, feeder: Feeder) -> None:
         self._export = None if feeder.export_cap_kw is None else self._export or ExportController()
@@ -115,7 +143,7 @@ class FeederLoop(FeederController):
         cut, increment = export.decide(now_s, seen, decision.response_s, reached)
         binds = seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
         self._export_status = ConstraintStatus(
-            "export", "", export.cap_kw, float(seen.draw_kw), bool(binds or cut)
+            "export", "", export.cap_kw, float(seen.draw_kw), bool(binds or cut), float(seen.reserve_kw)
         )
         return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
 
@@ -142,13 +170,15 @@ class FeederLoop(FeederController):
         status = super().status(now_s)
         if not (self._branches or self._export):
             return status
-        others, notices = [], list(status.notices)
+        others, notices, alarms = [], list(status.notices), list(status.alarms)
         for name, own in self._branches.items():
             own.begin(now_s)
             found = own.status(now_s)
-            taken_kw = (found.draw_kw or 0.0) + sum(found.reserves_kw.values())
+            reserved_kw = float(sum(found.reserves_kw.values()))
+            taken_kw = (found.draw_kw or 0.0) + reserved_kw
             binds = bool(found.cut or taken_kw > (1 - BINDS_UNDER) * found.cap_kw)
-            others.append(ConstraintStatus("branch", name, found.cap_kw, found.draw_kw, binds))
+            others.append(ConstraintStatus("branch", name, found.cap_kw, found.draw_kw, binds, reserved_kw))
+            alarms += [on_branch(name, each) for each in found.alarms]
             lacks_sum = (each for each in found.notices if each.kind == AlarmKind.NO_LIVE_SUM)
             notices += [on_branch(name, each) for each in lacks_sum if each not in status.notices]
         if self._export:
@@ -156,7 +186,7 @@ class FeederLoop(FeederController):
             others.append(
                 self._export_status if is_sent else ConstraintStatus("export", "", self._export.cap_kw)
             )
-        return replace(status, constraints=tuple(others), notices=tuple(notices))
+        return replace(status, constraints=tuple(others), notices=tuple(notices), alarms=tuple(alarms))
 
 
 def _tighter_of(feeders: Decision, branchs: Decision) -> Decision:

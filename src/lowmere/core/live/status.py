@@ -13,7 +13,7 @@ Source = Literal["meters", "farms"]  # of the draw: the higher feeder meter, or 
 LIVE_RESERVE_WORDS = {
     "live_grants_kw": "Absent farms' grants, until they lapse",
     "beyond_listings_kw": "Load reported beyond listed connections",
-    "meter_excess_kw": "What the lone meter reads above all that",
+    "meter_excess_kw": "What a meter reads above all that",
 }
 
 
@@ -25,6 +25,7 @@ class ConstraintStatus(Struct, frozen=True):
     cap_kw: float
     kw: float | None = None  # the branch's draw, or the export; None with no fresh reading
     binds: bool = False  # It has no room left, so it is what holds farms back.
+    reserved_kw: float = 0.0  # of the cap, for what the reading can't show
 
 
 class LiveStatus(Struct, frozen=True):

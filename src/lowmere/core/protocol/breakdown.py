@@ -5,11 +5,13 @@ from functools import singledispatch
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
-from lowmere.core.limits.envelope import ALL_CLOSED
+from lowmere.core.limits.check import CheckResult
+from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.limits.inequality import TERM_WORDS, Part, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence
@@ -113,6 +115,22 @@ def broken_down(check: StoredCheck, evidence: Evidence, wording: Wording) -> Bre
         margin_rule=wording.margin_rule,
         total_kw=_rounded(total_kw),
         spare_kw=_rounded(checked_caps_kw(evidence) - total_kw),
+    )
+
+
+def branch_evidence(evidence: Evidence, branch_id: str) -> Evidence:
+    """The round's evidence, with one branch's check and alarms in place of the whole feeder's."""
+    limit, verdict = dict(evidence.limit.branches)[branch_id], evidence.verdict.branches[branch_id]
+    alarms = tuple(
+        each for each in evidence.verdict.alarms if each.text.startswith(f"on branch {branch_id}, ")
+    )
+    return replace(
+        evidence,
+        verdict=replace(CheckResult(**asdict(verdict)), alarms=alarms),
+        limit=SafetyLimits(**asdict(limit)),
+        nominal_cap_kw=limit.nominal_cap_kw,
+        measured_kw=b"",
+        measured_caps_kw=b"",
     )
 
 

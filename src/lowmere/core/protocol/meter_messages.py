@@ -31,9 +31,10 @@ class FeederReading(Message, frozen=True):
 
 
 class Excess(Message, frozen=True):
-    """A lone meter's answer to `Compare`: see `excess_steps`."""
+    """A meter's answer to `Compare`: see `answer_to`."""
 
     steps: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)]
+    vouches: bool | None = None  # whether it reads at most `unguarded_kw`; None if that was not asked
 
 
 class MeterPing(Message, frozen=True):
@@ -55,13 +56,15 @@ class Directions(Message, frozen=True):
 
 
 class Compare(Message, frozen=True):
-    """Asks a lone meter, after each live sum, whether it reads more than the owner allows for.
+    """Asks a meter, after each live sum of draws, whether it reads more than the owner allows for.
 
     The meter keeps its reading to itself: less that sum, it would show a farm that is missing from the sum.
     """
 
     allowed_kw: float  # the draw by the sum, with every reserve
     cap_kw: Annotated[float, Meta(gt=0)]
+    unguarded_kw: float | None = None  # the most that it should read if no farm hides load
+    branch_id: str = ""  # whose meters are asked; empty for those at the feeder's head
 
     def __post_init__(self) -> None:
         if not math.isfinite(self.allowed_kw + self.cap_kw):
@@ -101,6 +104,12 @@ def excess_steps(meter_kw: float, compare: Compare) -> int:
     """By how many EXCESS_STEPs of the cap a reading is over what is allowed for, rounded up."""
     steps = (meter_kw - compare.allowed_kw) / compare.cap_kw / EXCESS_STEP
     return math.ceil(min(max(steps, 0), MOST_EXCESS_STEPS))
+
+
+def answer_to(compare: Compare, meter_kw: float) -> Excess:
+    """All that a meter tells of a reading, while replicas hold a sum of draws."""
+    vouches = None if compare.unguarded_kw is None else bool(meter_kw <= compare.unguarded_kw)
+    return Excess(excess_steps(meter_kw, compare), vouches)
 
 
 def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:

@@ -52,6 +52,7 @@ LATER_FIELDS = [
     ("curtails", True),
     ("branches", ()),
     ("export_cap_kw", None),
+    ("meters", 0),
 ]  # that rosters have gained since run format 2, with their defaults
 MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 
@@ -277,13 +278,13 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     columns = FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS + LIVE_SUM_COLUMNS
     _write_csv(folder / "feeders.csv", (*columns, EXPORT_CAP), feeders)
     branches = [
-        (branch.branch_id, feeder.feeder_id, branch.cap_kw, branch.firm_cap_kw)
+        (branch.branch_id, feeder.feeder_id, branch.cap_kw, branch.firm_cap_kw, branch.meters)
         for feeder in fleet.feeders
         for branch in feeder.branches
     ]
     (folder / BRANCHES_FILE).unlink(missing_ok=True)
     if branches:
-        _write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw"), branches)
+        _write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw", "meters"), branches)
     _write_csv(
         folder / "sites.csv",
         (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id"),

@@ -13,7 +13,8 @@ from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
-from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
+from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
+from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditEvent, AuditKind
@@ -49,7 +50,7 @@ class ListedConstraints(Struct, frozen=True):
 
     branches: list[ListedBranch]
     export_cap_kw: float | None
-    export_share: float | None  # of its export connection, that a farm may use with no live signal
+    export_share: float | None  # of their export connections, that farms may use with no signal, on average
 
 
 class NewExportCap(Struct, frozen=True, forbid_unknown_fields=True):
@@ -87,11 +88,14 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     branches = {each.branch_id: each for each in was.branches}
     old = branches.get(name)
     firm_kw = old.firm_cap_kw if old and body.firm_cap_kw is None else body.firm_cap_kw
-    branches[name] = Branch(name, body.cap_kw, firm_kw)
+    branches[name] = Branch(name, body.cap_kw, firm_kw, old.meters if old else 0)
     moved = dict.fromkeys(members, "") | dict.fromkeys(wanted, name)
     sites = tuple(replace(site, branch_id=moved.get(site.site_id, site.branch_id)) for site in was.sites)
     feeder = replace(was, sites=sites, branches=tuple(branches[each] for each in sorted(branches)))
     must_be_held(call, register, feeder)
+    at_head = usable_meters((await meters_of(call, feeder_id)).enrolments, "")
+    if not old and (posting := [meter_id for meter_id, each in at_head.items() if each.posts_to_api]):
+        raise Conflict(f"{POSTED_READINGS}. Revoke meter {min(posting)} first, and use `lowmere meter`")
     refuse_doubts(branch_doubts(feeder, branches[name]), insist)
     writes, consequence = list[Put](), ""
     if not old or body.cap_kw < old.cap_kw or wanted != members:
@@ -111,6 +115,8 @@ async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) ->
     was = register.feeder
     if (others := tuple(each for each in was.branches if each.branch_id != branch_id)) == was.branches:
         raise NotFound(f"feeder {feeder_id} has no branch {branch_id}")
+    if own := usable_meters((await meters_of(call, feeder_id)).enrolments, branch_id):
+        raise Conflict(f"branch {branch_id} still has meter {min(own)}; revoke it first")
     sites = tuple(replace(site, branch_id="") if site.branch_id == branch_id else site for site in was.sites)
     must_be_held(call, register, feeder := replace(was, sites=sites, branches=others))
     (stored,) = await call.read(key := FeederKeys(feeder_id).caps)

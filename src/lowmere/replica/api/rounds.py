@@ -12,7 +12,8 @@ from msgspec.structs import asdict
 from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.protocol.breakdown import Breakdown, breakdowns, checked_caps_kw
+from lowmere.core.limits.check import binding_branches
+from lowmere.core.protocol.breakdown import Breakdown, branch_evidence, breakdowns, checked_caps_kw
 from lowmere.core.protocol.codec import Number
 from lowmere.core.protocol.format1.evidence import was_given_up_unmarked
 from lowmere.core.protocol.records import Evidence
@@ -63,6 +64,14 @@ class RoundSummary(Struct, frozen=True):
     hour_caps_kw: list[float]  # the cap that it was checked against in the four intervals from its start
 
 
+class BranchCheck(Struct, frozen=True):
+    """How one branch's check ended."""
+
+    branch_id: str
+    reason: str
+    binds: bool  # It failed, had no sum, or gave its farms less than the feeder would have.
+
+
 class RoundDetail(RoundSummary, frozen=True):
     """A round's summary, with the check's sums. A list by slot has 96 values, from 00:00 UTC."""
 
@@ -76,6 +85,8 @@ class RoundDetail(RoundSummary, frozen=True):
     tightest_slot: int  # where there was least to spare, in either check
     firm: Breakdown | None  # the fallback allowance's check; None for a round from before terms were stored
     bold: Breakdown | None  # the awards' check; None if the round made none
+    branches: list[BranchCheck]  # each branch that the round checked
+    branch_id: str  # the one that the reason, the alarms and the figures are of; empty for the whole feeder
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
@@ -95,13 +106,18 @@ async def list_rounds(
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")
 async def explain_round(
-    call: RequestContext, feeder_id: str, round: Number, waiting: bool = False
+    call: RequestContext, feeder_id: str, round: Number, waiting: bool = False, branch_id: str = ""
 ) -> RoundDetail:
     """Why a round was published or refused, with every term of the cap check in each slot.
 
-    A round that still waits for signatures is undecided, unless `waiting=true`.
+    A round that still waits for signatures is undecided, unless `waiting=true`. With a `branch_id`, the
+    terms are those of that branch's check.
     """
     evidence, ending = await ended_round(call, feeder_id, round, waiting)
+    results, binding = evidence.verdict.branches, binding_branches(evidence.limit, evidence.verdict.branches)
+    if branch_id and branch_id not in results:
+        raise NotFound(f"round {round} of {feeder_id} checked no branch {branch_id[:80]}")
+    evidence = branch_evidence(evidence, branch_id) if branch_id else evidence
     firm, bold = breakdowns(evidence)
     return RoundDetail(
         **asdict(_round(evidence, ending)),
@@ -115,6 +131,8 @@ async def explain_round(
         tightest_slot=evidence.verdict.tightest_slot,
         firm=firm,
         bold=bold,
+        branches=[BranchCheck(each, own.reason, each in binding) for each, own in results.items()],
+        branch_id=branch_id,
     )
 
 

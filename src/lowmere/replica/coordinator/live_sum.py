@@ -1,7 +1,7 @@
 """A feeder's live sum, joined to the clock, its farms' connections, its meters and its live loop.
 
 A meter's reading less a sum of draws would show a farm that is missing from the sum. So replicas never get
-both: meters are asked for readings only while batteries are summed, and a lone one tells only of an excess.
+both: meters are asked for readings only while batteries are summed, and otherwise they only check the sum.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NoReturn
 
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.live_sum.epoch import SumPlan
@@ -39,7 +39,7 @@ class LiveSum:
         fence: int,
         clock: Clock,
         connections: Mapping[str, Peer],
-        feedback: FeederController,
+        feedback: FeederLoop,
         tell_meters: Callable[[Compare | None], None],
     ) -> None:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
@@ -49,7 +49,7 @@ class LiveSum:
         self.noise_kw, self.has_posted_meter = 0.0, False
         self.absences, self._has_summed = Absences(), asyncio.Event()
         self._feedback, self._tell_meters = feedback, tell_meters
-        self._compared: tuple[Compare, float] | None = None  # the last question, and the sum behind it
+        self._compared: dict[str, tuple[Compare, float]] = {}  # by branch: the last question, and its sum
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
         self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
         self._fence = fence
@@ -115,12 +115,13 @@ class LiveSum:
         self.machine.joined(self._clock.now_s(), card, ready, relay)
         self._flush()
 
-    def read_excess(self, excess: Excess) -> bool:
-        """Take a lone meter's answer. False if nothing has been asked."""
-        if not (self.signals and self._compared):
+    def read_excess(self, excess: Excess, meter_id: str = "") -> bool:
+        """Take a meter's answer. False if it has not been asked."""
+        compared = self._compared.get(self._feedback.meters_branch.get(meter_id, ""))
+        if not (self.signals and compared):
             return False
-        compare, total_kw = self._compared
-        self.signals.read_excess(compare.over_sum_kw(excess.steps, total_kw))
+        compare, total_kw = compared
+        self.signals.read_excess(compare.over_sum_kw(excess.steps, total_kw), meter_id, excess.vouches)
         return True
 
     def left(self, site_id: str) -> None:
@@ -164,9 +165,10 @@ class LiveSum:
         if not self.signals:
             return
         self.signals.read_sum(reading)
-        if reading.quantity == Quantity.DRAW and (allowed := self._feedback.allowed_for(self._clock.now_s())):
-            self._compared = Compare(*allowed), reading.total_kw
-            self._tell_meters(self._compared[0])
+        if reading.quantity == Quantity.DRAW:
+            for branch_id, question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
+                self._compared[branch_id] = (compare := Compare(*question, branch_id)), total_kw
+                self._tell_meters(compare)
 
     def _flush(self) -> None:
         machine = self.machine

@@ -72,8 +72,12 @@ class MeterServer:
         """Tell a feeder's meters whether its owner here now wants readings, and send them its question."""
         for meter in (each for each in self._admitted if each.feeder_id == feeder_id):
             self._direct(meter)
-            if compare:
+            if compare and compare.branch_id == self._branch_of(meter):
                 meter.connection.write(frame(compare))
+
+    def _branch_of(self, meter: _Meter) -> str | None:
+        enrolment = self._known[meter.feeder_id][1].enrolments.get(meter.connection.site_id)
+        return enrolment.branch_id if enrolment else None
 
     async def run(self) -> NoReturn:
         """Applies each revocation, whether or not its meter is sending."""
@@ -124,7 +128,7 @@ class MeterServer:
         if not (owner := self._owner_of(meter.feeder_id)):
             return False
         if isinstance(reading, Excess):
-            return owner.live_sum.read_excess(reading)
+            return owner.live_sum.read_excess(reading, meter.connection.site_id)
         age_s = self._clock.uptime_s() - reading.taken_s
         if not owner.live_sum.wants_readings or age_s < -MAX_LEAD_S:
             return False

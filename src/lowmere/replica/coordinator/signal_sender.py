@@ -100,9 +100,9 @@ class SignalSender:
         if not self._feedback.is_metered:
             self.tick()
 
-    def read_excess(self, kw: float) -> None:
-        """Take by how much the feeder's only meter reads more than the last sum."""
-        self._feedback.read_excess(self._clock.now_s(), kw)
+    def read_excess(self, kw: float, meter_id: str, vouches: bool | None) -> None:
+        """Take by how much a meter reads more than the last sum, and whether it vouches for that."""
+        self._feedback.read_excess(self._clock.now_s(), kw, meter_id, vouches)
 
     def tick(self) -> None:
         """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""

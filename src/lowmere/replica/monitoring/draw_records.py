@@ -75,7 +75,7 @@ def means_only(live: LiveDraw) -> LiveDraw:
         level=None,
         increment_kw=None,
         discharge_kw=None,
-        constraints=tuple(replace(each, kw=None, binds=False) for each in now.constraints),
+        constraints=tuple(replace(each, kw=None, binds=False, reserved_kw=0.0) for each in now.constraints),
         reserves=tuple(each for each in now.reserves if each.name not in LIVE_RESERVE_WORDS),
     )
     return replace(live, now=shown)
