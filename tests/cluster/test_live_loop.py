@@ -11,6 +11,7 @@ import pytest
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import issued_s
@@ -20,10 +21,13 @@ from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import STEPS
 from lowmere.lab.run.history import SignalSeen, read_events
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.cluster.as_on_a_cluster import order_studies_as_a_cluster
 from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import Run, congested, simulate, with_meters
 
 pytestmark = pytest.mark.cluster
+# Nobody is missing, so no wait need run out, however busy the machine is.
+PATIENT = Timings(upload_window_s=30, check_window_s=120, grace_s=30, patience_s=10, beat_s=0.25)
 with_and_without_meters = pytest.mark.parametrize("meters", [2, 0])
 
 
@@ -98,6 +102,7 @@ def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, m
     run = simulate(fleet, tmp_path, {"events": [live(1, "pause", 1000), live(2, "kill", 1005)]}, rounds=3)
     assert_sound(run)
     give_studies_the_noise_of(run, monkeypatch)
+    order_studies_as_a_cluster(monkeypatch)
     if meters:
         give_studies_the_meter_tests_of(run, monkeypatch)
     studied = study(fleet, tmp_path, read_faults(tmp_path / "faults.json", fleet, None), 3)
@@ -136,12 +141,16 @@ def test_an_owner_that_wakes_within_the_hour_sends_no_more_signals(tmp_path, met
 def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_their_study_does(
     tmp_path, monkeypatch
 ):
-    """They differ only by the live sum's noise, which is 1.5% of the cap and is drawn afresh."""
+    """Both draw the same noise, so batteries do just the same; without two meters, until round 2.
+
+    A cluster takes that hour's first sum while the round runs, before farms have stepped.
+    """
+    monkeypatch.setattr("lowmere.lab.cluster.simulation._timings", lambda *_: PATIENT)
     fleet = congested(72, 3)
     fleet = replace(fleet, feeders=tuple(map(with_meters, fleet.feeders, (2, 1, 0))))
     faults = msgspec.structs.replace(NO_FAULTS, meter_events=(MeterEvent(2, "silent", all=True),))
-    run = simulate(fleet, tmp_path, faults, rounds=3, replicas=1, upload_window_s=30)
-    give_studies_the_meter_tests_of(run, monkeypatch)
+    run = simulate(fleet, tmp_path, faults, rounds=3, replicas=1)
+    order_studies_as_a_cluster(monkeypatch)
     runs = run, study(fleet, tmp_path, faults, 3)
 
     assert_sound(run)
@@ -152,6 +161,8 @@ def test_with_no_replica_fault_feeders_with_two_meters_one_and_none_do_what_thei
         rows = [fleet.row(site.site_id) for site in feeder.sites]
         for name in "battery_kw", "cycled_kw":
             ours_kw, its_kw = (column(each, "dispatch", name).reshape(72, -1)[rows] for each in runs)
+            same = slice(None if feeder.has_two_meters else INTERVALS_PER_HOUR)
+            assert ours_kw[:, same] == pytest.approx(its_kw[:, same], abs=1e-6)
             assert ours_kw.mean(1) == pytest.approx(its_kw.mean(1), rel=0.05, abs=0.5)
             assert ours_kw.sum(0) == pytest.approx(its_kw.sum(0), abs=0.04 * feeder.cap_kw)
             assert ours_kw.sum(0).mean() == pytest.approx(its_kw.sum(0).mean(), abs=0.01 * feeder.cap_kw)

@@ -64,8 +64,8 @@ class BatteryResponse:
     It stops once the meter has shown one figure for TRICKLE_S of it, and goes on when that changes.
     """
 
-    def __init__(self) -> None:
-        self._measured_s: int | None = None
+    def __init__(self, measured_s: int | None = None) -> None:
+        self._measured_s = measured_s
         self._was_asked = False  # to make a move that should show
         self._errors_kw = np.zeros(len(DELAYS_S))
         self._setpoints: deque[tuple[float, float]] = deque()  # from when, and kW; the last is a lapse

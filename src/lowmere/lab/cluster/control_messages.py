@@ -19,6 +19,7 @@ from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch
 from lowmere.core.protocol.settings import Settings
 from lowmere.lab.fleet.faults import SiteFaults
+from lowmere.lab.plant.live_noise import LiveNoise
 from lowmere.provision.folders import Server
 from lowmere.store.catalogue import Bootstrap
 
@@ -56,6 +57,8 @@ class HostedFarm(Struct, frozen=True):
     solar_kw: bytes
     lag_s: int  # after which its battery obeys
     cap_kw: float  # its feeder's, by which a false report is sized
+    noise: LiveNoise
+    place: int  # among its feeder's installed farms
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
     can_curtail: bool = False  # Its inverter is set up for that, since its feeder has an export cap.
 

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
+from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.farm.state import Dispatch
@@ -51,6 +53,7 @@ class SimulatedFarm:
         if hosted.resume:
             self._plant.resume(*hosted.resume)
         self._can_curtail = hosted.can_curtail
+        self._noise, self._place = hosted.noise, hosted.place
         self._adoptions: list[control.Adoption] = []
         self._version, self._cap_kw, self._stepped_s = 0, hosted.cap_kw, -math.inf
         self._recorder = HistoryRecorder(history, config, clock)
@@ -58,6 +61,9 @@ class SimulatedFarm:
         self.link = FaultyLink(config, dial, clock, fault_seed, self._report)
         self._disk = CrashingDisk(Path(config.data_dir), f"{fault_seed} {self.site_id}", self._on_crash)
         self._boot()
+        # As in a study, it has run before: it has a week of readings, and has timed its battery.
+        self.round_client.machine.battery.response = BatteryResponse(STEP_S + hosted.lag_s)
+        self._report_response()
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
         """Start connecting to the cluster."""
@@ -80,15 +86,18 @@ class SimulatedFarm:
         stored_kwh = float(plant.row[STORED]) if into_s else plant.reading(interval).stored_kwh
         plant.step(machine, now_s, self.round_client.turn)
         power_kw, self._stepped_s = float(plant.row[POWER]), now_s
-        if (response_s := machine.battery.response.reported_s) != self._health.response_s:
-            self._health = replace(self._health, response_s=response_s)
-            self.round_client.link.report(self._health)
+        self._report_response()
         if self._config.site.battery.kwh:
             self._recorder.stepped(now_s, stored_kwh, power_kw)
         if into_s + STEP_S == INTERVAL_S:
             reading = plant.reading(interval)
             self._recorder.dispatched(interval, reading, plant.end(machine, interval, plant.row))
         return power_kw + float(plant.row[CURTAILED])
+
+    def _report_response(self) -> None:
+        if (response_s := self.round_client.machine.battery.response.reported_s) != self._health.response_s:
+            self._health = replace(self._health, response_s=response_s)
+            self.round_client.link.report(self._health)
 
     def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
         """Whether it is connected, and doesn't know these caps."""
@@ -118,6 +127,8 @@ class SimulatedFarm:
         spoiler.attach(machine)
         machine.battery.can_curtail = self._can_curtail
         machine.live.read_kw = self._live_kw
+        machine.live.seeded_dither = partial(self._noise.dither, self._place)
+        machine.live.seeded_noise = self._noise.words
         machine.live.kw_hook = lambda _, kw: spoiler.live_kw(kw, self._config.site, self._cap_kw)
         self._plant.give_history(machine.battery.history)
 

@@ -35,6 +35,7 @@ from lowmere.lab.cluster.runner import LOOK_S, Pace, Runner
 from lowmere.lab.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import STEP_S
+from lowmere.lab.plant.live_noise import LiveNoise
 from lowmere.lab.plant.site import battery_lag_s
 from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.lab.run.history import HISTORY_FOLDER
@@ -56,6 +57,7 @@ log = logging.getLogger(__name__)
 SIGN_OFF_S = 60.0  # for nodes to send the last of their history
 FARMS_PER_CORE = 30  # beyond which the timings stretch
 FEWEST_FARMS_PER_PROCESS = 8
+TICKS_AHEAD = 2  # of the clock: a new owner counts one for its first deal, and one for its first poll
 
 
 @dataclass(frozen=True)
@@ -144,6 +146,7 @@ class Simulation:
         )
         feeders = tuple(map(with_noise_floor, fleet.feeders))
         self._bootstrap = Bootstrap(settings, feeders, (operator,), meters=meter_ids(fleet))
+        self._noise_of = _live_noises(fleet, options.seed)
         self._runner: Runner | None = None
         if remote:
             self._keys.save(self._nodes / "keys")
@@ -286,6 +289,7 @@ class Simulation:
             fleet.solar_kw[row].tobytes(),
             battery_lag_s(feeder, self._faults),
             feeder.cap_kw,
+            *self._noise_of[site_id],
             None
             if hours is None
             else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
@@ -337,6 +341,16 @@ def _check(fleet: Fleet, options: SimulationOptions, faults: Faults, remote: Rem
         raise UserError("the faults file has replica events, but `lowmere direct` can't reach other machines")
     if not remote:
         find_etcd()
+
+
+def _live_noises(fleet: Fleet, seed: int) -> dict[str, tuple[LiveNoise, int]]:
+    """For each farm, its feeder's noise and its place in that."""
+    first_tick, noises = first_interval_of(fleet, 1) * INTERVAL_S // STEP_S + TICKS_AHEAD, {}
+    for feeder in fleet.feeders:
+        sites = feeder.installed_sites
+        noise = LiveNoise(seed, feeder.feeder_id, first_tick, len(sites), feeder.section_count)
+        noises.update({site.site_id: (noise, place) for place, site in enumerate(sites)})
+    return noises
 
 
 def _cores() -> int:

@@ -26,8 +26,9 @@ from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
 from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.plant.farm_faults import Spoiler
-from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad, seeded
+from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad
 from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
+from lowmere.lab.plant.live_noise import live_sum_rng
 from lowmere.lab.plant.signal_log import SignalRow, signal_row
 from lowmere.lab.plant.site import battery_lag_s, step_sites
 
@@ -43,7 +44,7 @@ class LiveFeeder:
         self.sites = feeder.installed_sites
         self.is_steered = True  # Otherwise it is only measured, and farms keep to their fallback allowances.
         self._meters = SimulatedMeters(feeder, faults, load)
-        self._noise_kw, self._rng = noise_kw, seeded("live sum", seed, feeder.feeder_id)
+        self._noise_kw, self._rng = noise_kw, live_sum_rng(seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
         self._absences = Absences()
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them

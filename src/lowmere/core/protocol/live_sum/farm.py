@@ -24,8 +24,8 @@ from lowmere.core.protocol.live_sum.messages import (
     TickAnswer,
     TickEntry,
 )
-from lowmere.core.secagg.live.client import Entropy, Pads
-from lowmere.core.secagg.live.keeper import Keeper
+from lowmere.core.secagg.live.client import Dither, Entropy, Pads
+from lowmere.core.secagg.live.keeper import Keeper, NoiseWords
 from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
 from lowmere.core.secagg.live.values import (
     NOISE_WORDS,
@@ -65,6 +65,9 @@ class FarmLiveSum:
         """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
         self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
         self.entropy: Entropy = os.urandom
+        # Only a simulation sets these, so that its seed decides the sum's rounding and noise.
+        self.seeded_dither: Dither | None = None
+        self.seeded_noise: NoiseWords | None = None
         # Whether, at an uptime, it may promise its next report. Whoever sets this must call `repeat` in time.
         self.can_repeat: Callable[[float], bool] = lambda uptime_s: False
         self.repeat_due_s = math.inf  # the uptime of the report that it has promised
@@ -114,7 +117,7 @@ class FarmLiveSum:
 
     def _stock(self, deal: Deal) -> Stock:
         self._check_noise(deal.terms)
-        pads = Pads(deal.terms, deal.range, self.entropy)
+        pads = Pads(deal.terms, deal.range, self.entropy, self.seeded_dither)
         if self.pads_hook:
             pads.pads = self.pads_hook(pads.pads)
         shared = pads.shared(self.keyring, self.card.site_id)
@@ -152,7 +155,7 @@ class FarmLiveSum:
         self._check_noise(terms)
         if len(self._begun) >= _MOST_ENDED:
             self._nonce, self._begun = self.entropy(NONCE_BYTES), set()
-        keeper = Keeper(self.keyring, terms, Seat(self.card, self._nonce))
+        keeper = Keeper(self.keyring, terms, Seat(self.card, self._nonce), self.seeded_noise)
         if keeper.digest in self._begun:
             raise Refusal(f"epoch {terms.epoch} has ended")
         self._begun.add(keeper.digest)

@@ -13,12 +13,14 @@ from lowmere.core.secagg.proof import BLINDS, COLUMNS, masked_share
 from lowmere.core.secagg.ranges import Integers
 
 Entropy = Callable[[int], bytes]  # so many secret random bytes
+Dither = Callable[[int], float]  # for a tick, from 0 to 1
 
 
 class Pads:
     """One stock. It is random and never saved, so no restart, old disk or second owner can reuse a pad."""
 
-    def __init__(self, terms: Terms, range: Range, entropy: Entropy) -> None:
+    def __init__(self, terms: Terms, range: Range, entropy: Entropy, seeded: Dither | None = None) -> None:
+        """Only a simulation gives `seeded`, which then stands in for the secret rounding."""
         check_groups([[seat.card for seat in group] for group in terms.groups])
         if range.span_kw < 0:
             raise Refusal(f"the range is {range.low_kw} to {range.high_kw} kW, but must not be reversed")
@@ -26,7 +28,7 @@ class Pads:
         self.pads: Integers = (stream(self._secret, b"pads", EPOCH_TICKS) & TOP_LEVEL).astype(np.int64)
         self._dither = stream(self._secret, b"dither", EPOCH_TICKS) / 2**31
         self._seeds = [entropy(16) for _ in terms.groups]
-        self._spent = terms.first_tick - 1
+        self._spent, self._seeded = terms.first_tick - 1, seeded
 
     def shared(self, keyring: Keyring, site_id: str) -> SharedPads:
         """The shares of the pads, with a proof that each is BITS bits. Raises Refusal for a bad card."""
@@ -48,7 +50,7 @@ class Pads:
 
     def dither(self, tick: int) -> float:
         """The secret number from 0 to 1 by which this tick's value is rounded."""
-        return float(self._dither[tick - self.terms.first_tick])
+        return self._seeded(tick) if self._seeded else float(self._dither[tick - self.terms.first_tick])
 
     def level(self, tick: int, kw: float) -> int:
         """The level that stands for `kw` at this tick."""

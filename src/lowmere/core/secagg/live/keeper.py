@@ -1,7 +1,7 @@
 """A keeper's part in one epoch of the live sum: it helps to check stocks, and totals its shares each tick."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -26,15 +26,19 @@ from lowmere.core.secagg.ranges import Integers
 
 _PASSED = b"passed on"
 
+NoiseWords = Callable[[int, int, int], Integers]  # NOISE_WORDS for a tick, a section and a group
+
 
 class Keeper:
     """Sketches each stock at one challenge, and answers each tick once, since more would expose farms."""
 
-    def __init__(self, keyring: Keyring, terms: Terms, seat: Seat) -> None:
+    def __init__(self, keyring: Keyring, terms: Terms, seat: Seat, seeded: NoiseWords | None = None) -> None:
+        """Only a simulation gives `seeded`, which then stands in for the group's secret noise."""
         check_groups([[each.card for each in group] for group in terms.groups])
         if not (group := next((group for group in terms.groups if seat in group), None)):
             raise Refusal("the epoch was not dealt to this keeper since it last started")
         self.terms, self.digest, self._keyring = terms, terms.digest(), keyring
+        self._seeded, self._group = seeded, terms.groups.index(group)
         self._fellows = [each.card for each in group if each != seat]
         for fellow in self._fellows:
             keyring.wrap_for(
@@ -98,6 +102,8 @@ class Keeper:
             # Only the group knows its seeds. Any change to the entry changes the noise, so it never cancels.
             secret = hashlib.sha256(self.digest + self._seeds[numbers[rows]].tobytes() + asked)
             words = stream(secret.digest(), b"noise", NOISE_WORDS).astype(np.int64)
+            if self._seeded:
+                words = self._seeded(entry.tick, int(section), self._group)
             totals[section] = int(total + noise_units(words, float(self.terms.noise_kw))) % P
         if np.bincount(self._farms[numbers]).max() > 1:
             raise Refusal("the entry counts a farm twice")
