@@ -26,13 +26,15 @@ markdown_extensions:
 
 nav:
   - Home: README.md
-  - Tutorials: [installing.md, tutorial.md, how-to/trial.md, how-to/research.md]
+  - Getting started: [tutorial.md, installing.md, deployment.md, glossary.md]
   - How-to guides:
-      - Set up a co-op: [deployment.md, how-to/enrolment.md, how-to/rolling-out.md, how-to/tariffs.md, how-to/openadr.md, how-to/monitoring.md]
-      - Operate it: [how-to/operating.md, how-to/page.md, runbook.md, how-to/replicas.md, how-to/backup.md, how-to/updating-farms.md, how-to/proof.md]
-      - Install at a farm or substation: [how-to/farm.md, how-to/farmer.md, how-to/drivers.md, how-to/home-assistant.md, how-to/feeder-meter.md]
-      - Extend and test: [how-to/adding-a-modbus-device.md, how-to/writing-a-driver.md, how-to/writing-a-rule.md, how-to/separate-machines.md]
-  - Concepts: [concepts/architecture.md, concepts/relays.md, concepts/cap-check.md, concepts/bids.md, concepts/live-loop.md, concepts/live-sum.md, how-to/branches-and-export.md, concepts/fallback.md, concepts/planner.md, concepts/merge.md, concepts/security.md, range-proofs.md]
-  - Reference: [reference/commands.md, reference/settings.md, reference/api.md, reference/alarms.md, reference/files.md, reference/folders.md, reference/faults.md, reference/protocol.md, promises.md]
-  - Results and limits: [performance.md, concepts/guarantees.md, limits.md, known-issues.md]
+      - Estimate the saving: [how-to/trial.md, how-to/research.md]
+      - Set up a co-op: [how-to/enrolment.md, how-to/rolling-out.md, how-to/tariffs.md, how-to/branches-and-export.md, how-to/openadr.md]
+      - Run it: [how-to/operating.md, how-to/page.md, how-to/monitoring.md, how-to/replicas.md, how-to/backup.md, how-to/updating-farms.md, how-to/proof.md]
+      - runbook.md
+      - Install equipment: [how-to/farm.md, how-to/drivers.md, how-to/home-assistant.md, how-to/farmer.md, how-to/feeder-meter.md]
+      - Extend it: [how-to/adding-a-modbus-device.md, how-to/writing-a-driver.md, how-to/writing-a-rule.md, how-to/separate-machines.md]
+  - Concepts: [concepts/architecture.md, concepts/cap-check.md, concepts/bids.md, concepts/live-loop.md, concepts/live-sum.md, concepts/security.md, concepts/planner.md, concepts/merge.md, concepts/guarantees.md]
+  - Reference: [reference/commands.md, reference/settings.md, reference/api.md, reference/metrics.md, reference/alarms.md, reference/files.md, reference/faults.md, reference/protocol.md]
+  - Results and limits: [results.md, limits.md, known-issues.md, promises.md]
   - Project: [CHANGELOG.md, CONTRIBUTING.md, Journal: journal/README.md]

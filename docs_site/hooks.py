@@ -82,5 +82,7 @@ def _target(file: File, link: str) -> str:
 def _listing(path: str) -> str:
     found = ROOT / path
     text = "\n".join(sorted(each.name for each in found.iterdir())) if found.is_dir() else found.read_text()
+    if found.suffix == ".md":  # Its links are relative to its own folder, which the site lacks.
+        return re.sub(r"\[([^]]*)\]\([^)]*\)", r"\1", text)
     language = found.suffix.removeprefix(".")
     return f"---\nsearch:\n  exclude: true\n---\n# `{path}`\n\n`````{language}\n{text}\n`````\n"

@@ -5,20 +5,29 @@ import inspect
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import typer
 
 from lowmere.cli.main import app
 from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.protocol.messages import FromFarm, ToFarm
+from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
+from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.folder import FleetSettings
+from lowmere.learning.update import LocalUpdate
 from lowmere.meter.config import MeterConfig
 from lowmere.provision.operator import OperatorConfig
 from lowmere.replica.api.openapi import FAILURES, describe
 from lowmere.replica.api.server import ROUTES
 from lowmere.replica.coordinator.config import ApiConfig, OpenAdrConfig, ReplicaConfig
+from lowmere.replica.monitoring.health import Health
+from lowmere.replica.monitoring.metrics import exposition
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.etcd.config import MemberConfig
 
@@ -80,19 +89,47 @@ def _option_row(option) -> list[str]:
 
 def settings() -> str:
     """The fields of every type that is configured, with their defaults, ranges and comments."""
+    return "\n\n".join(f"## {title}\n\n{_fields(kind)}" for title, kind in SETTINGS.items())
+
+
+def messages() -> str:
+    """The fields of every message that a farm or a meter sends or gets, in their order on the wire."""
+    groups = {
+        "From a farm": FromFarm,
+        "To a farm": ToFarm,
+        "Parts of messages": LocalUpdate | Outcome | Policy | SafetyLimits,
+        "From a meter": FromMeter,
+        "To a meter": ToMeter,
+    }
     parts = []
-    for title, kind in SETTINGS.items():
-        comments = _comments(ast.parse(source := inspect.getsource(kind)).body[0].body, source)
-        rows = [
-            [f"`{field.encode_name}`", _type(field.type), _default(field), comments.get(field.name, "")]
-            for field in msgspec.inspect.type_info(kind).fields
-        ]
-        parts += [f"## {title}", inspect.getdoc(kind), _table(["key", "type", "default", "meaning"], rows)]
+    for title, union in groups.items():
+        parts.append(f"## {title}")
+        for kind in get_args(union):
+            tag = kind.__struct_config__.tag
+            short_tag = f" (tag `{tag}`)" if tag not in (None, kind.__name__) else ""
+            parts += [f"### {kind.__name__}{short_tag}", _fields(kind)]
     return "\n\n".join(parts)
 
 
+def metrics() -> str:
+    """Every Prometheus gauge, with its help text."""
+    text = exposition(Health(running=False, quorum=False, answered_by="", now_s=0, replicas=())).decode()
+    rows = [[f"`{name}`", meaning] for name, meaning in re.findall(r"# HELP (\w+) (.*)", text)]
+    return _table(["metric", "meaning"], rows)
+
+
+def _fields(kind: type) -> str:
+    """A struct's docstring, and a table of its fields."""
+    comments = _comments(ast.parse(source := inspect.getsource(kind)).body[0].body, source)
+    rows = [
+        [f"`{field.encode_name}`", _type(field.type), _default(field), comments.get(field.name, "")]
+        for field in msgspec.inspect.type_info(kind).fields
+    ]
+    return inspect.getdoc(kind) + "\n\n" + _table(["key", "type", "default", "meaning"], rows)
+
+
 def _comments(statements: list[ast.stmt], source: str) -> dict[str, str]:
-    """For each annotated name, the comment lines just above it and the comment at its end."""
+    """For each annotated name, the comment at its end, and then the comment lines just above it."""
     lines, found = [line.strip() for line in source.splitlines()], {}
     for each in statements:
         if isinstance(each, ast.AnnAssign):
@@ -100,7 +137,8 @@ def _comments(statements: list[ast.stmt], source: str) -> dict[str, str]:
             while lines[first - 1].startswith("#"):
                 first -= 1
             above = [line.removeprefix("# ") for line in lines[first : each.lineno - 1]]
-            found[each.target.id] = " ".join([*above, lines[each.end_lineno - 1].partition("  # ")[2]])
+            meaning = lines[each.end_lineno - 1].partition("  # ")[2].removesuffix(".")
+            found[each.target.id] = " ".join([meaning and f"{meaning[0].upper()}{meaning[1:]}.", *above])
     return found
 
 
@@ -111,6 +149,8 @@ def _type(kind: msgspec.inspect.Type) -> str:
         return " or ".join(
             _type(each) for each in kind.types if not isinstance(each, msgspec.inspect.NoneType)
         )
+    if isinstance(kind, msgspec.inspect.LiteralType):
+        return " or ".join(f"`{value}`" for value in kind.values)
     words = {"Str": "text", "Float": "number", "Int": "integer", "Bool": "true or false"}
     words |= {"Struct": "table", "Dict": "table", "VarTuple": "list", "Tuple": "list"}
     name = type(kind).__name__.removesuffix("Type")

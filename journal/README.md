@@ -29,6 +29,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | The network operator sends caps, and gets a signed record | [OpenADR](openadr.md), [version 3](openadr-3.md), [the month's proof](the-months-proof.md) |
 | Real and simulated farms run one controller | [one battery controller](one-battery-controller.md), [lockstep by counting messages](lockstep-by-counting-messages.md) |
 | Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [whole nodes](whole-nodes.md), [checking the closed loop](checking-the-closed-loop.md) |
+| The manual is short, and leaves internal rules to the code | [a shorter manual](a-shorter-manual.md) |
 | Stored data is converted as it is read, and input files have one reader | [stored format 2](stored-format-2.md), [one reader for tables](one-reader-for-tables.md) |
 
 ## Measurements and checks

@@ -11,7 +11,7 @@ One update's way from a farm's meter to its battery, in the order in which to re
     live signal     core/live/controller.py -> replica/coordinator/signal_sender.py -> core/protocol/signal.py
     command         core/protocol/farm/battery_controller.py -> core/control/step.py -> devices/batteries/
 
-Words that are used throughout. P1 to P8 are the promises in docs/concepts/guarantees.md.
+Words that are used throughout. P1 to P8 are the promises in docs/promises.md.
 
     interval, slot    a quarter-hour, numbered from the Unix epoch; and its time of day, 0 to 95
     load, draw        a farm's demand less its solar; and that plus its battery, which is what the grid gives

@@ -204,7 +204,7 @@ def test_two_keepers_of_a_group_get_no_farm_named_or_barred(member, victims, unr
 
 
 def test_two_keepers_of_a_group_can_move_the_sum_but_name_nobody():
-    """This is the limit that docs/range-proofs.md states."""
+    """This is the limit that core/secagg/README.md states."""
     clean, world = Attacked(), Attacked()
     for liar in world.groups[0][:2]:
         world.change(liar, MaskTotal, shifted_by(50 * 128))

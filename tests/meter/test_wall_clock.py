@@ -24,7 +24,7 @@ from tests.enrolment.conftest import InitialisedCoop
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1200)]
 
 CAP_KW, DEMAND_KW = 900, 50
-PROMISED_S = 30  # docs/concepts/guarantees.md
+PROMISED_S = 30  # docs/promises.md
 WATCHED_S = 45
 
 

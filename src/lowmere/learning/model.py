@@ -22,7 +22,7 @@ MOST_PACE = 4.0  # times the usual room that a plan counts on, when the paramete
 class ScenarioPlanner(Model):
     """The planner of `core/control`, with the six PARAMETERS trained by SPSA.
 
-    The fields are its ingredients at neutral parameters. docs/concepts/planner.md says what each gains.
+    The fields are its ingredients at neutral parameters. journal/a-better-planner.md says what each gains.
     """
 
     leftover: bool = True  # value leftover energy as earlier plans did

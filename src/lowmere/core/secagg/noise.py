@@ -14,7 +14,7 @@ from lowmere.core.secagg.field import stream
 from lowmere.core.secagg.keepers import GROUPS
 from lowmere.core.secagg.ranges import UNITS_PER_KW, Integers
 
-# Chosen by attacking the sum: see docs/concepts/security.md.
+# Chosen by attacking the sum: see docs/results.md.
 FULL_NOISE_KW = 200.0
 MOST_OF_CAP = 0.015
 NOISE_MEAN = math.sqrt(

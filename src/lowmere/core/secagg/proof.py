@@ -1,7 +1,7 @@
 """A proof, on additive shares, that every level of a farm is from 0 to TOP_LEVEL.
 
 It is the fully linear proof of Prio3 (Boneh et al., CRYPTO 2019, section 4; the IETF's VDAF draft), with one
-parallel-sum gadget. docs/range-proofs.md has the soundness argument.
+parallel-sum gadget. This folder's README.md has the soundness argument.
 
     farm           writes each level as DIGITS digits, in a table with BLINDS more rows of random words. Each
                    column is a polynomial f. With T(x) = x (x - 1) ... (x - 7), which is 0 only at a digit,
