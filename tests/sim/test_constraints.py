@@ -99,6 +99,42 @@ def test_a_branch_is_held_when_its_farms_are_cut_off_or_one_lies(tmp_path, do, f
     assert peak(run) < 1 and all(row["signalled"] > 0.9 for row in run.rows("signal")[1:])
 
 
+def with_branch_meters(count):
+    """The guard is a quarter of the cap, and the first farm's load jumps to its connection in round 3."""
+    fleet = branched()
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, import_kw=125.0) for site in feeder.sites)
+    fleet.demand_kw[0, HISTORY + 9 :] *= 3.9
+    feeder = replace(feeder, sites=sites, branches=(Branch("mill", BRANCH_KW, meters=count),))
+    return dataclasses.replace(fleet, feeders=(feeder,))
+
+
+@pytest.mark.parametrize(("meters", "least", "most"), [(1, 0.0, 0.85), (2, 0.88, 1.0)])
+def test_two_meters_on_a_branch_free_most_of_its_guard_and_one_does_not(tmp_path, meters, least, most):
+    fleet = with_branch_meters(meters)
+    fleet.demand_kw[0] = fleet.demand_kw[1]
+    assert least < peak(study(fleet, tmp_path)) < most
+
+
+@pytest.mark.parametrize("how", [None, "silent", "stuck", "half", "high"])
+def test_a_metered_branch_is_held_while_a_farm_hides_its_load_and_a_meter_fails(tmp_path, how):
+    fleet = with_branch_meters(2)
+    faults = events(fleet, "spoil", 1, how="understate")
+    faults["events"] += [{"round": 2, "do": "meter", "how": how, "rounds": 3}] * bool(how)
+    assert peak(study(fleet, tmp_path, faults)) < 1
+
+
+def test_a_site_that_cannot_curtail_exports_freely_and_the_others_make_room_for_it(tmp_path):
+    fleet = sunny()
+    (feeder,) = fleet.feeders
+    fleet.solar_kw[:3] *= 0.7  # to within their connections
+    sites = tuple(replace(site, curtails=n >= 3) for n, site in enumerate(feeder.sites))
+    fleet = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
+    run = study(fleet, tmp_path, events(fleet, "cut_off", 3))
+    curtailed = {row["site_id"] for row in run.rows("dispatch") if row["curtailed_kw"]}
+    assert peak(run) < 1 and curtailed == set(fleet.site_ids[3:-8])
+
+
 def test_a_cut_on_a_branch_in_mid_round_is_held(tmp_path):
     fleet = branched()
     start = first_interval_of(fleet, 1) + 2
@@ -174,7 +210,9 @@ def test_verify_finds_the_breach_of_a_branch_and_of_an_export_cap():
 
 def test_a_fleet_folder_keeps_branches_their_cuts_and_the_export_cap(tmp_path):
     fleet = branched()
-    feeder = replace(fleet.feeders[0], export_cap_kw=EXPORT_KW)
+    feeder = replace(
+        fleet.feeders[0], export_cap_kw=EXPORT_KW, branches=(Branch("mill", BRANCH_KW, meters=2),)
+    )
     feeder = replace(feeder, sites=(replace(feeder.sites[0], curtails=False), *feeder.sites[1:]))
     start = first_interval_of(fleet, 1)
     caps = (CapChange(feeder.feeder_id, start, start + 4, 260.0, start, "mill"),)

@@ -329,8 +329,6 @@ class FeederController:
             unguarded_kw = float(counted_kw - sent.reserves_kw.get("guard_kw", 0.0) + slack_kw)
         return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw)
 
-    allowed_for = question
-
     @property
     def _is_checked(self) -> bool:
         return bool(self._meters.enrolled and (self.branch or (self._feeder and self._feeder.metered)))

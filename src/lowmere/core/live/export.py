@@ -17,9 +17,10 @@ from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import IntervalMeans, MeasuredInterval
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
+from lowmere.core.live.narrowing import Narrowing, narrowed
 from lowmere.core.live.regulator import Measurement, Regulator, aim_kw
 from lowmere.core.live.status import LiveStatus
-from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
+from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
 SPARED = 0.05  # of a branch's cap: what curtailment leaves free, for the noise in its sum
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
@@ -32,6 +33,7 @@ class ExportController:
         self.cap_kw, self.means, self._regulator = 0.0, IntervalMeans(), Regulator()
         self._steered_kw = np.zeros(0)  # by farm: its export connection, if it curtails
         self._ledger: Ledger | None = None
+        self.narrowing = Narrowing()
 
     def follow(self, feeder: Feeder, state: CheckState) -> None:
         """Take the roster, and the shares that its farms may hold."""
@@ -40,6 +42,8 @@ class ExportController:
         shares = np.where(curtails, [state.export_shares.get(each, 1.0) for each in farms.site_ids], 1.0)
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
+        ranges = Ranges.of_draws(farms.floor_kw, farms.import_kw)
+        self._span_kw, self.narrowing.narrow = ranges.high_kw - ranges.low_kw, narrowed(feeder, ranges)
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
             self._steered_kw, self._ledger = steered_kw, None
 
@@ -68,10 +72,19 @@ class ExportController:
         unseen_kw, present_kw, leased_kw, _, _ = ledger.account(reading, counted_s, self._above_share_kw)
         is_carried = absent & (reading.age != NOT_COUNTED)
         reserve_kw = (
-            self._hidden_kw + leased_kw + float(self._absent_kw @ absent + self._carried_kw @ is_carried)
+            self._hidden_kw
+            - self.freed_kw(reading)
+            + leased_kw
+            + float(self._absent_kw @ absent + self._carried_kw @ is_carried)
         )
         seen_kw = -reading.total_kw, 0.0, reserve_kw, reading.noise_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen_kw, unseen_kw, present_kw)
+
+    def freed_kw(self, reading: SumReading) -> float:
+        """How much less export one farm can hide from this sum than from one over whole ranges."""
+        if not (len(reading.above_kw) and self.narrowing.narrow):
+            return 0.0
+        return float(self._span_kw.max() - (self._span_kw - reading.above_kw).max())
 
     @property
     def exporters(self) -> Bools:

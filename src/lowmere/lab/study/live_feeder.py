@@ -4,7 +4,7 @@ At every step:
 
     farms    take a sample and the last signal that they heard, and set their batteries
     sum      adds up those samples, with the real ranges, rounding, carrying and noise, but with no pads
-    meters   read the draw; a lone one says only by how much it reads more than the owner allows for
+    meters   read the draw; beside a sum of draws, they only say how they compare with it
     owner    decides the next signal, which its recipients hear unless they are deaf or away
 """
 
@@ -21,7 +21,7 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Absence, Pong
-from lowmere.core.protocol.meter_messages import Compare, excess_steps
+from lowmere.core.protocol.meter_messages import Compare, answer_to
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
 from lowmere.lab.fleet.faults import Faults, SiteFaults
@@ -30,7 +30,7 @@ from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad
 from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
 from lowmere.lab.plant.live_noise import live_sum_rng
 from lowmere.lab.plant.signal_log import SignalRow, signal_row
-from lowmere.lab.plant.site import battery_lag_s, step_sites
+from lowmere.lab.plant.site import CURTAILED, DEMAND, POWER, SOLAR, battery_lag_s, step_sites
 
 _ROUND_STEPS = INTERVALS_PER_HOUR * STEPS
 
@@ -53,7 +53,18 @@ class LiveFeeder:
         self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
         self.states = new_states(len(self.sites))
         self.states["response_s"] = response_s = STEP_S + battery_lag_s(feeder, faults)
-        self.controller.enrol(meter_names(feeder))
+        self._on_branches = {
+            branch.branch_id: (
+                SimulatedMeters(feeder, faults, load, branch),
+                np.equal(feeder.sections, section),
+            )
+            for section, branch in enumerate(feeder.branches, 1)
+            if branch.meters
+        }
+        places = {
+            name: branch.branch_id for branch in feeder.branches for name in meter_names(feeder, branch)
+        }
+        self.controller.enrol(dict.fromkeys(meter_names(feeder), "") | places)
         for site in self.sites:
             self.controller.responses.report(site.site_id, response_s)
         self.begin({site.site_id: SiteFaults() for site in self.sites})
@@ -92,11 +103,23 @@ class LiveFeeder:
             if receiver.needs_sync(now_s):
                 receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[recipients & self._can_hear[step]] = receiver.held
-        if is_draw and summed and readings and (allowed := controller.allowed_for(now_s)):
-            compare = Compare(*allowed)
-            steps = excess_steps(readings[-1][2], compare)
-            controller.read_excess(now_s, compare.over_sum_kw(steps, summed.total_kw))
+        if is_draw and summed and controller.meters_branch:
+            self._compare(now_s, summed, readings, rows)
         return controller.status(now_s)
+
+    def _compare(
+        self, now_s: float, summed: SumReading, at_head: list[tuple[str, float, float]], rows: Floats
+    ) -> None:
+        readings = {"": at_head}
+        draws_kw = rows[:, DEMAND] - rows[:, SOLAR] + rows[:, CURTAILED] + rows[:, POWER]
+        for branch_id, (meters, farms) in self._on_branches.items():
+            readings[branch_id] = meters.read(now_s, float(np.nansum(draws_kw[farms])))
+        for branch_id, question, total_kw in self.controller.questions(now_s, summed):
+            compare = Compare(*question)
+            for meter_id, _, kw in readings.get(branch_id, ()):
+                answer = answer_to(compare, kw)
+                over_sum_kw = compare.over_sum_kw(answer.steps, total_kw)
+                self.controller.read_excess(now_s, over_sum_kw, meter_id, answer.vouches)
 
     def _take_sum(self, now_s: float, reports_kw: Floats) -> SumReading | None:
         ranges = self.controller.ranges

@@ -165,6 +165,9 @@ class LiveSum:
         if not self.signals:
             return
         self.signals.read_sum(reading)
+        plan, ranges = self.machine.plan, self._feedback.ranges
+        if plan and ranges and len(plan.ranges.above_kw) != len(ranges.above_kw):
+            self.follow()  # They have been narrowed, or are whole again.
         if reading.quantity == Quantity.DRAW:
             for branch_id, question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
                 self._compared[branch_id] = (compare := Compare(*question, branch_id)), total_kw

@@ -117,7 +117,9 @@ class Epoch:
         names = self._names.get(site_id, {})
         if site_id in self._places and len(names) < STOCKS_PER_FARM and not set(names) & set(ready.stocks):
             self._dealt.add(site_id)
-            self._send([site_id], Deal(self.terms, self._range(site_id)))
+            above_kw = self.plan.ranges.above_kw
+            own_kw = int(above_kw[self._places[site_id]]) if len(above_kw) else 0
+            self._send([site_id], Deal(self.terms, self._range(site_id), own_kw))
         if site_id in self.seats and self.seats[site_id].nonce == ready.nonce:
             for batch in self._batches.values():
                 self._seeds_sent.pop((site_id, batch.first), None)

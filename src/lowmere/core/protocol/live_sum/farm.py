@@ -76,7 +76,7 @@ class FarmLiveSum:
         self.kw_hook: Callable[[Quantity, float], float] | None = None
         self.level_hook: Callable[[int], int] | None = None
         self.pads_hook: Callable[[Integers], Integers] | None = None
-        self._stocks: dict[int, tuple[int, Pads]] = {}  # by epoch, with their names
+        self._stocks: dict[int, tuple[int, Pads, int]] = {}  # by epoch, with names and connections
         self._nonce = b""
         self._kept: dict[int, tuple[Keeper, dict[bytes, StockSketch]]] = {}  # by epoch, with its answers
         self._begun: set[bytes] = set()  # the digests of all that it has kept under this nonce
@@ -85,7 +85,7 @@ class FarmLiveSum:
         """What it tells an owner on connecting. A promise that it made to the last one ends."""
         self.repeat_due_s = math.inf
         self._nonce = self._nonce or self.entropy(NONCE_BYTES)
-        return Ready(self._nonce, tuple(name for name, _ in self._stocks.values()))
+        return Ready(self._nonce, tuple(name for name, *_ in self._stocks.values()))
 
     def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
         """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
@@ -121,7 +121,12 @@ class FarmLiveSum:
         if self.pads_hook:
             pads.pads = self.pads_hook(pads.pads)
         shared = pads.shared(self.keyring, self.card.site_id)
-        _put(self._stocks, deal.terms.epoch, (shared.name, pads), MAX_EPOCHS)
+        _put(
+            self._stocks,
+            deal.terms.epoch,
+            (shared.name, pads, deal.range.high_kw + deal.above_kw),
+            MAX_EPOCHS,
+        )
         return Stock(deal.terms.epoch, shared)
 
     def _report(self, uptime_s: float, tick: int) -> Report:
@@ -130,13 +135,13 @@ class FarmLiveSum:
         sample, ciphers, beyond = self.read_kw(uptime_s), {}, 0
         if not sample:
             return Report(tick, {}, 0, repeats)
-        for name, pads in self._stocks.values():
+        for name, pads, import_kw in self._stocks.values():
             quantity = pads.terms.quantity
             kw = self.kw_hook(quantity, sample[quantity]) if self.kw_hook else sample[quantity]
             if pads.can_report(tick) and math.isfinite(kw):
                 level = pads.level(tick, kw)
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
-                beyond = steps_beyond(float(kw), pads.range.high_kw) if quantity == Quantity.DRAW else 0
+                beyond = steps_beyond(float(kw), import_kw) if quantity == Quantity.DRAW else 0
         return Report(tick, ciphers, beyond, repeats)
 
     def _sketch(self, query: StockQuery) -> StockSketch:
