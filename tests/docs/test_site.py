@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from docs_site.references import all_commands
+
 ROOT = Path(__file__).parents[2]
 
 
@@ -30,3 +32,21 @@ def test_the_site_builds_strictly_and_loads_nothing_from_the_network(tmp_path):
 def test_the_readme_links_to_files_that_exist():
     for path in re.findall(r"\]\(([^)\s:#]+)[)#]", (ROOT / "README.md").read_text()):
         assert (ROOT / path).exists(), path
+
+
+def test_every_page_that_the_code_points_to_exists():
+    for folder in "src", "deploy", "benchmarks", "examples", "tests":
+        for path in (ROOT / folder).rglob("*"):
+            if path.suffix in (".py", ".js", ".yml", ".toml", ".service"):
+                for page in re.findall(r"(?<![\w/])docs/[\w/-]+\.md", path.read_text()):
+                    assert (ROOT / page).exists(), f"{path} points to {page}"
+
+
+def test_every_argument_and_option_has_a_help_text():
+    bare = [
+        f"{name}: {option.name}"
+        for name, command in all_commands()
+        for option in command.params
+        if not (option.help or option.hidden)
+    ]
+    assert not bare

@@ -31,7 +31,7 @@ def direct(
     fleet: FleetFolder,
     out: OutOption,
     listen: Annotated[str, typer.Option(help="HOST:PORT for the parts.")],
-    replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 4 + workers.")],
+    replica: Annotated[list[str], typer.Option(help="Each replica's host, and the first of its ports.")],
     farm_parts: Annotated[int, typer.Option(min=1, help="How many parts share the farms.")] = 1,
     farms_per_process: Annotated[int, typer.Option(min=1, help="Pack farms together.")] = 1,
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica.")] = 1,
@@ -41,15 +41,19 @@ def direct(
     seed: SeedOption = 0,
     history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
     upload_window: Annotated[float, typer.Option(min=0.01, help="Real seconds for uploads.")] = 2.0,
-    check_window: Annotated[float, typer.Option(min=0.01, help="The longest wait for draws.")] = 60.0,
-    grace: Annotated[float, typer.Option(min=0.01, help="How long a farm may keep the others.")] = 2.0,
-    patience: Annotated[float, typer.Option(min=0.01, help="A farm's wait for what is due.")] = 1.0,
-    beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's heartbeats.")] = 0.25,
+    check_window: Annotated[float, typer.Option(min=0.01, help="The most seconds to wait for a sum.")] = 60.0,
+    grace: Annotated[float, typer.Option(min=0.01, help="The most seconds to wait for one farm.")] = 2.0,
+    patience: Annotated[
+        float, typer.Option(min=0.01, help="Seconds that a farm waits for an overdue message.")
+    ] = 1.0,
+    beat: Annotated[float, typer.Option(min=0.01, help="Seconds between a worker's heartbeats.")] = 0.25,
     # Above 0, it slows a run down; no gain was measured. Off by default, so that a run takes no longer than
     # its rounds need. Set it to watch a run, or to cause faults by hand. No journal entry covers it: see
     # docs/how-to/separate-machines.md.
     shortest_round: Annotated[float, typer.Option(min=0, help="Real seconds that an hour lasts.")] = 0.0,
-    longest_round: Annotated[float, typer.Option(min=0.01, help="Then move on with no outcome.")] = 60.0,
+    longest_round: Annotated[
+        float, typer.Option(min=0.01, help="Real seconds after which a round is given up.")
+    ] = 60.0,
     insist: Insist = False,
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
@@ -81,7 +85,7 @@ def direct(
 
 
 def part(
-    role: NodeRole,
+    role: Annotated[NodeRole, typer.Argument(help="What to run on this machine.")],
     number: Annotated[int, typer.Argument(min=0, help="Which replica, or which share of the farms.")],
     director: Annotated[str, typer.Option(help="HOST:PORT of `lowmere direct`.")],
     data: Annotated[Path, typer.Option(help="The folder for configs and saved state.")],

@@ -20,12 +20,13 @@ from lowmere.runtime.tables.writing import as_text_cell
 BATCH_FARMS = 10_000  # on the feeders that are invited in one change: as many as on the largest one
 MOST_PROCESSES = 8  # that make tokens
 
-farms = typer.Typer(
-    name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
-)
+farms = typer.Typer(name="farms", help="Add, change, invite and revoke farms.", no_args_is_help=True)
 
 SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
-EFFICIENCY = typer.Option(help="The battery's, one way.")
+SHARE = typer.Option(help="Its fixed part of the feeder's cap, which it keeps to in fallback.")
+CAPACITY = typer.Option(help="The battery's capacity.")
+POWER = typer.Option(help="The battery's highest power, charging or discharging.")
+EFFICIENCY = typer.Option(help="The battery's efficiency in one direction, from 0 to 1.")
 WEAR = typer.Option(help="The cost of each kWh discharged.")
 IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
 EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
@@ -48,12 +49,12 @@ def list_farms(api: ApiClient, feeder: Annotated[str, typer.Option(help="Only th
 def add(
     api: ApiClient,
     site_id: SiteId,
-    feeder: Annotated[str, typer.Option()],
-    share_kw: Annotated[float, typer.Option()],
+    feeder: Annotated[str, typer.Option(help="The feeder that it draws from.")],
+    share_kw: Annotated[float, SHARE],
     import_kw: Annotated[float, IMPORT],
     export_kw: Annotated[float | None, EXPORT] = None,
-    battery_kwh: float = 0,
-    battery_kw: float = 0,
+    battery_kwh: Annotated[float, CAPACITY] = 0,
+    battery_kw: Annotated[float, POWER] = 0,
     efficiency: Annotated[float, EFFICIENCY] = 0.95,
     wear_per_kwh: Annotated[float, WEAR] = 0,
     backup_kwh: Annotated[float, BACKUP] = 0,
@@ -87,11 +88,11 @@ def add(
 def change(
     api: ApiClient,
     site_id: SiteId,
-    share_kw: float | None = None,
+    share_kw: Annotated[float | None, SHARE] = None,
     import_kw: Annotated[float | None, IMPORT] = None,
     export_kw: Annotated[float | None, EXPORT] = None,
-    battery_kwh: float | None = None,
-    battery_kw: float | None = None,
+    battery_kwh: Annotated[float | None, CAPACITY] = None,
+    battery_kw: Annotated[float | None, POWER] = None,
     efficiency: Annotated[float | None, EFFICIENCY] = None,
     wear_per_kwh: Annotated[float | None, WEAR] = None,
     backup_kwh: Annotated[float | None, BACKUP] = None,

@@ -7,7 +7,7 @@ from typing import Annotated, get_args
 
 import typer
 
-from lowmere.cli.inputs import Insist, Timezone
+from lowmere.cli.inputs import FeederId, Insist, Timezone
 from lowmere.cli.operators import bound_tokens
 from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.core.grid.site import Guard
@@ -20,11 +20,13 @@ meters = typer.Typer(name="meters", help="The meters of feeders and branches.", 
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 
 
+BranchId = Annotated[str, typer.Argument(help="The branch's name on that feeder.")]
+CapKw = Annotated[float, typer.Argument(help="The most that it may import, as a quarter-hour's mean.")]
 MeterId = Annotated[str, typer.Argument(metavar="METER", help="Its name on that feeder, such as `main`.")]
 
 
 @feeders.command("add")
-def add_feeder(api: ApiClient, feeder: str, cap_kw: float, insist: Insist = False) -> None:
+def add_feeder(api: ApiClient, feeder: FeederId, cap_kw: CapKw, insist: Insist = False) -> None:
     """Add a feeder with no farms."""
     api.change("POST", "feeders", {"feeder_id": feeder, "cap_kw": cap_kw}, insist)
 
@@ -32,11 +34,11 @@ def add_feeder(api: ApiClient, feeder: str, cap_kw: float, insist: Insist = Fals
 @feeders.command()
 def set_cap(
     api: ApiClient,
-    feeder: str,
-    cap_kw: float,
+    feeder: FeederId,
+    cap_kw: CapKw,
     least_noise_kw: Annotated[
         float | None,
-        typer.Option(help="Reset the noise floor. Farms that pinned a higher one refuse checks."),
+        typer.Option(help="Reset the least noise in sums. A farm that demands more refuses checks."),
     ] = None,
     insist: Insist = False,
 ) -> None:
@@ -48,9 +50,9 @@ def set_cap(
 @feeders.command()
 def set_branch(
     api: ApiClient,
-    feeder: str,
-    branch: str,
-    cap_kw: float,
+    feeder: FeederId,
+    branch: BranchId,
+    cap_kw: CapKw,
     sites: Annotated[
         list[str] | None, typer.Argument(help="All of its sites. If left out, they stay as they are.")
     ] = None,
@@ -63,14 +65,17 @@ def set_branch(
 
 
 @feeders.command()
-def remove_branch(api: ApiClient, feeder: str, branch: str) -> None:
+def remove_branch(api: ApiClient, feeder: FeederId, branch: BranchId) -> None:
     """Stop holding a branch's cap. Its farms stay on the feeder."""
     api.change("DELETE", f"{feeder_path(feeder)}/branches/{segment(branch)}")
 
 
 @feeders.command()
 def set_export_cap(
-    api: ApiClient, feeder: str, kw: Annotated[str, typer.Argument(metavar="KW|none")], insist: Insist = False
+    api: ApiClient,
+    feeder: FeederId,
+    kw: Annotated[str, typer.Argument(metavar="KW|none", help="The most that it may export, or `none`.")],
+    insist: Insist = False,
 ) -> None:
     """Limit a feeder's export. Batteries take the excess first, and then solar is curtailed."""
     cap_kw = None if kw == "none" else math.nan
@@ -82,7 +87,7 @@ def set_export_cap(
 
 
 @feeders.command()
-def show_constraints(api: ApiClient, feeder: str) -> None:
+def show_constraints(api: ApiClient, feeder: FeederId) -> None:
     """Show a feeder's branches and its export cap. `lowmere status` says which of them binds."""
     found = api.ask("GET", f"{feeder_path(feeder)}/constraints")
     line = "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)"
@@ -95,7 +100,7 @@ def show_constraints(api: ApiClient, feeder: str) -> None:
 @feeders.command()
 def set_loop(
     api: ApiClient,
-    feeder: str,
+    feeder: FeederId,
     # A feeder starts unmetered. `Feeder.metered` has the gain, and when to turn it on.
     metered: Annotated[
         bool | None, typer.Option("--metered/--not-metered", help="Whether to steer by the feeder's meters.")
@@ -105,7 +110,7 @@ def set_loop(
         typer.Option(help="How many meters it is meant to have. Steering by meters always needs two."),
     ] = None,
     response_s: Annotated[
-        float | None, typer.Option(help="From a signal's being sent until the batteries have answered it.")
+        float | None, typer.Option(help="The least time to allow for batteries to answer a signal.")
     ] = None,
 ) -> None:
     """Set whether a feeder's signal goes by its meters or by the farms' sum, or its batteries' delay."""
@@ -118,7 +123,7 @@ def set_loop(
 @feeders.command()
 def set_check(
     api: ApiClient,
-    feeder: str,
+    feeder: FeederId,
     safety: Annotated[
         float | None, typer.Option(help="Multiplies the design rise: 0.5 to 3. Higher saves less.")
     ] = None,
@@ -161,7 +166,7 @@ def set_check(
 
 
 @feeders.command()
-def show_check(api: ApiClient, feeder: str) -> None:
+def show_check(api: ApiClient, feeder: FeederId) -> None:
     """Show the settings of a feeder's cap check."""
     from lowmere.replica.api.check_settings import CheckSettings
 
@@ -184,8 +189,8 @@ def show_check(api: ApiClient, feeder: str) -> None:
 @caps.command("add")
 def add_cap(
     api: ApiClient,
-    feeder: str,
-    kw: float,
+    feeder: FeederId,
+    kw: CapKw,
     start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
     end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
     timezone: Timezone = None,
@@ -198,7 +203,7 @@ def add_cap(
 
 
 @caps.command("list")
-def list_caps(api: ApiClient, feeder: str) -> None:
+def list_caps(api: ApiClient, feeder: FeederId) -> None:
     """Show the temporary caps that are in force or to come."""
     found = api.ask("GET", f"{feeder_path(feeder)}/caps")
     lines = [
@@ -211,7 +216,9 @@ def list_caps(api: ApiClient, feeder: str) -> None:
 
 
 @caps.command()
-def cancel(api: ApiClient, feeder: str, id: str) -> None:
+def cancel(
+    api: ApiClient, feeder: FeederId, id: Annotated[str, typer.Argument(help="The cap's id.")]
+) -> None:
     """Cancel a temporary cap, by the id that `list` shows."""
     api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
 
@@ -231,7 +238,7 @@ def _time(text: str | None, option: str, timezone: str | None) -> datetime | Non
 @meters.command("add")
 def add_meter(
     api: ApiClient,
-    feeder: str,
+    feeder: FeederId,
     meter_id: MeterId,
     # On, a control system can be the meter, with no `lowmere meter` at the substation; no gain was measured.
     # Off by default, since its readings are then dated by its own clock. Use it where such a system has the
@@ -292,6 +299,6 @@ def list_meters(
 
 
 @meters.command()
-def revoke(api: ApiClient, feeder: str, meter_id: MeterId) -> None:
+def revoke(api: ApiClient, feeder: FeederId, meter_id: MeterId) -> None:
     """Shut a meter's key or token out for good, and cut its connections."""
     api.change("POST", f"{feeder_path(feeder)}/meters/{segment(meter_id)}/revoke")

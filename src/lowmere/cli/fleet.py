@@ -12,6 +12,8 @@ from lowmere.cli.inputs import Insist, Timezone
 
 LONG_DAYS = 60  # beyond which a study takes long enough to mention
 
+AS_FOR_A_FARM = typer.Option(help="As for `lowmere farm import`. It applies to every file.")
+
 
 class _GeneratesByDefault(TyperGroup):
     """Lets `lowmere fleet OUT` stand for `lowmere fleet generate OUT`."""
@@ -49,7 +51,7 @@ def generate(
     spiky: Annotated[bool, typer.Option("--spiky", help="Load switches, and follows the weather.")] = False,
     # --meter runs the live loop: 0.896 of the optimum against 0.738, on 200 farms with a cheap window. Use it
     # if the real feeder will have meters. See journal/what-the-fixes-cost.md.
-    meter: Annotated[bool, typer.Option("--meter", help="Every feeder has a meter at its head.")] = False,
+    meter: Annotated[bool, typer.Option("--meter", help="Give every feeder two meters.")] = False,
     start_hour: Annotated[int, typer.Option(min=0, max=23, help="Of the first round, UTC.")] = 0,
     force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,
 ) -> None:
@@ -94,13 +96,13 @@ def import_files(
         int | None, typer.Option(min=8, help="Days to use. The first 7 are history.", show_default="all")
     ] = None,
     timezone: Timezone = None,
-    time_column: Annotated[str | None, typer.Option(help="As for `farm import`, like the next six.")] = None,
-    demand_column: list[str] | None = None,
-    solar_column: str | None = None,
-    unit: str | None = None,
-    time_format: str | None = None,
-    stamp: Literal["start", "end"] | None = None,
-    peak_kw: Annotated[float | None, typer.Option(min=0)] = None,
+    time_column: Annotated[str | None, AS_FOR_A_FARM] = None,
+    demand_column: Annotated[list[str] | None, AS_FOR_A_FARM] = None,
+    solar_column: Annotated[str | None, AS_FOR_A_FARM] = None,
+    unit: Annotated[str | None, AS_FOR_A_FARM] = None,
+    time_format: Annotated[str | None, AS_FOR_A_FARM] = None,
+    stamp: Annotated[Literal["start", "end"] | None, AS_FOR_A_FARM] = None,
+    peak_kw: Annotated[float | None, typer.Option(min=0, help=AS_FOR_A_FARM.help)] = None,
     insist: Insist = False,
 ) -> None:
     """Make a fleet from farms' own meter files, and suggest shares, for a trial on this machine alone."""

@@ -55,7 +55,7 @@ def init(
         Path | None,
         typer.Option(help="branch_id, feeder_id, cap_kw. By default, any branches.csv beside --feeders."),
     ] = None,
-    workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,
+    workers: Annotated[int, typer.Option(min=1, max=64, help="Worker processes on each replica.")] = 1,
     operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
     timezone: Annotated[str, typer.Option(help="By whose clock the farms work: Europe/Dublin...")] = "UTC",
     currency: Annotated[str, typer.Option(help="Of prices and battery wear: EUR...")] = "",

@@ -12,7 +12,10 @@ if TYPE_CHECKING:
 Insist = Annotated[
     bool, typer.Option("--insist", help="Accept figures or columns that were refused as likely mistakes.")
 ]
-Timezone = Annotated[str | None, typer.Option(help="Of times with no offset: UTC, Europe/Dublin...")]
+Timezone = Annotated[
+    str | None, typer.Option(help="The zone of times that have no offset, such as UTC or Europe/Dublin.")
+]
+FeederId = Annotated[str, typer.Argument(help="The feeder's feeder_id.")]
 
 
 def conclude(review: "InputReview", insist: bool) -> None:

@@ -8,13 +8,13 @@ import typer
 from lowmere.cli.remote import ApiClient, segment
 from lowmere.errors import UserError
 
-operators = typer.Typer(name="operators", help="Who may log in.", no_args_is_help=True)
+operators = typer.Typer(name="operators", help="Add, list and remove logins.", no_args_is_help=True)
 
 
 @operators.command()
 def add(
     api: ApiClient,
-    name: str,
+    name: Annotated[str, typer.Argument(help="The login's name, which the audit log will show.")],
     viewer: Annotated[bool, typer.Option("--viewer", help="They may look, but change nothing.")] = False,
 ) -> None:
     """Print a new token, for a copy of operator.toml. For a browser or a program, see `lowmere tokens`."""
@@ -31,8 +31,8 @@ def list_operators(api: ApiClient) -> None:
 
 
 @operators.command()
-def remove(api: ApiClient, name: str) -> None:
-    """Make someone's token worthless."""
+def remove(api: ApiClient, name: Annotated[str, typer.Argument(help="The login's name.")]) -> None:
+    """Remove a login. Its token stops working at once."""
     api.change("DELETE", f"operators/{segment(name)}")
 
 

@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 
 import typer
 
+from lowmere.cli.inputs import FeederId
 from lowmere.cli.remote import ApiClient, Json, feeder_path, segment, show
 from lowmere.errors import Unavailable, UserError
 
@@ -20,7 +21,7 @@ MOST_BYTES = 2**25
 
 def proof(
     api: ApiClient,
-    feeder: str,
+    feeder: FeederId,
     month: Annotated[str, typer.Argument(help="Such as 2027-03: this month, or one of the last 13.")],
     out: Annotated[Path | None, typer.Option(help="FEEDER-MONTH.csv, if left out.", dir_okay=False)] = None,
     timezone: Annotated[str, typer.Option(help="Of the month and its times, if not the co-op's.")] = "",

@@ -55,7 +55,9 @@ def replica(config: ReplicaToml) -> None:
 @replicas.command("list")
 def list_replicas(
     api: ApiClient,
-    wait: Annotated[int, typer.Option(min=0, metavar="SECONDS", help="For all to be at work.")] = 0,
+    wait: Annotated[
+        int, typer.Option(min=0, metavar="SECONDS", help="Seconds to wait for all to be ready.")
+    ] = 0,
 ) -> None:
     """Show each replica's state and software. Exits with 0 only if all vote, sign and have a worker."""
     until_s = time.monotonic() + wait
@@ -78,7 +80,7 @@ def list_replicas(
 @replicas.command()
 def add(
     api: ApiClient,
-    replica: Annotated[str, typer.Argument(metavar="NAME=HOST[:PORT]")],
+    replica: Annotated[str, typer.Argument(metavar="NAME=HOST[:PORT]", help="Its name and address.")],
     workers: Workers = 1,
     # On, a lone replica may get company; no gain was measured. Off by default, since an old copy of it that
     # can't reach the others runs alone, and what it confirms is lost. Give it only if no such copy will be
@@ -121,7 +123,7 @@ def add(
 def replace(
     api: ApiClient,
     replica: Annotated[
-        str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Without a host, it stays put.")
+        str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Give a host only to move it.")
     ],
     workers: Annotated[int | None, typer.Option(min=1, max=64, help="By default, as many as it had.")] = None,
     stolen: Stolen = False,
@@ -159,7 +161,9 @@ def replace(
 
 
 @replicas.command()
-def remove(api: ApiClient, name: str, stolen: Stolen = False) -> None:
+def remove(
+    api: ApiClient, name: Annotated[str, typer.Argument(help="The replica's name.")], stolen: Stolen = False
+) -> None:
     """Take a replica out of the cluster, running or not, and revoke its keys."""
     from lowmere.provision.replicas import CoopFolder, server_of
 

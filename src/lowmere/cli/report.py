@@ -81,7 +81,9 @@ def _listed(text: str) -> list[str]:
 def verify(
     run: Annotated[Path, typer.Argument(help="A run folder from `lowmere simulate`.")],
     fleet: OwnFleet = None,
-    processes: Annotated[int | None, typer.Option(min=1, show_default="cores")] = None,
+    processes: Annotated[
+        int | None, typer.Option(min=1, show_default="cores", help="How many processes to use.")
+    ] = None,
 ) -> None:
     """Check a run's recorded history against each promise.
 

@@ -7,6 +7,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from lowmere.cli.inputs import FeederId
 from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
 from lowmere.errors import UserError
@@ -15,7 +16,7 @@ OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.
 
 
 def rounds(
-    api: ApiClient, feeder: str, last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24
+    api: ApiClient, feeder: FeederId, last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24
 ) -> None:
     """Show how a feeder's latest rounds ended, newest first."""
     found = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit={last}&waiting=true")
@@ -31,7 +32,7 @@ def rounds(
 
 def why(
     api: ApiClient,
-    feeder: str,
+    feeder: FeederId,
     round: Annotated[int | None, typer.Argument(help="The latest, if left out.", show_default=False)] = None,
     at: Annotated[
         str | None,
@@ -136,9 +137,9 @@ def skip_rounds(
 
 def go_back(
     api: ApiClient,
-    feeder: str,
-    version: int,
+    feeder: FeederId,
+    version: Annotated[int, typer.Argument(help="The earlier version, as `lowmere rounds` shows it.")],
     pause: Annotated[bool, typer.Option("--pause", help="Publish nothing after it.")] = False,
 ) -> None:
-    """Make an earlier policy the next version, through the check."""
+    """Give the next version an earlier one's parameters. Its allowance is checked afresh."""
     api.change("POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})

@@ -73,7 +73,9 @@ def study(
     rule: RuleOption = "default",
     seed: SeedOption = 0,
     check: Annotated[bool, typer.Option(help="Without it, the rule publishes whatever it likes.")] = True,
-    processes: Annotated[int | None, typer.Option(min=1, show_default="by cores")] = None,
+    processes: Annotated[
+        int | None, typer.Option(min=1, show_default="by cores", help="How many processes run the farms.")
+    ] = None,
     insist: Insist = False,
 ) -> None:
     """Run the same farm and merge code with no sockets or store, for long experiments."""

@@ -149,7 +149,9 @@ def unload(api: ApiClient, tariff_id: TariffId) -> None:
 
 @tariff.command("show")
 def show_tariff(
-    api: ApiClient, tariff_id: TariffId = MAIN_TARIFF, days: Annotated[int, typer.Option(min=1)] = 2
+    api: ApiClient,
+    tariff_id: TariffId = MAIN_TARIFF,
+    days: Annotated[int, typer.Option(min=1, help="How many days to print.")] = 2,
 ) -> None:
     """Print a tariff's known prices from today on, as CSV."""
     found = api.ask("GET", f"tariff?days={days}&tariff_id={segment(tariff_id)}")

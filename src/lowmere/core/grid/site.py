@@ -52,7 +52,7 @@ class Site(msgspec.Struct, frozen=True):
     share_kw: Amount
     battery: Battery
     import_kw: Amount = UNSTATED_KW  # the most that its connection to the grid may take
-    export_kw: Amount = UNSTATED_KW  # and give
+    export_kw: Amount = UNSTATED_KW  # the most that it may export
     # Above 0, the farm has that much stored when the grid fails; that gain was not measured. Off by default,
     # since only the farmer knows the need, and energy that is kept earns nothing. Set it where the battery
     # backs the farm up. See journal/connection-and-backup.md.

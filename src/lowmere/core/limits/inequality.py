@@ -1,4 +1,4 @@
-"""The inequality that all a round allows must keep: in every slot, its terms add up to at most the cap.
+"""The cap check's inequality: in every quarter-hour of the day, these terms add up to at most the cap.
 
                          the fallback allowance                 the awards
     summed               the worst of seven days, and charging  the week's mean, and the awards

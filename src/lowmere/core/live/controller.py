@@ -1,7 +1,7 @@
 """The owner's side of the live loop: readings of the feeder's draw go in, and decisions come out.
 
 With two meters it steers by the higher. With fewer it steers by the live sum of the farms' own meters, plus a
-reserve. It never takes both: a meter less that sum would show the draw of a farm that is missing from it.
+reserve. It never takes both, since their difference would show the draw of a farm that the sum lacks.
 
 A pure machine, and all in memory: a new owner needs nothing from the last. Times are on the feeder's clock.
 """

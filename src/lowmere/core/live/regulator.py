@@ -8,7 +8,8 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
-The sure excess has no lift, and leaves out the reserve, which is no reason to empty batteries.
+The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
+may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
 journal/one-signal.md has the trials.
 """
 

@@ -28,10 +28,10 @@ class Timings(Struct, frozen=True):
     """How long each wait lasts, in real seconds. They decide how soon things happen, never what is safe."""
 
     upload_window_s: Seconds = 60.0
-    check_window_s: Seconds = 120.0  # the longest wait for draws, even while they keep coming
+    check_window_s: Seconds = 120.0  # the longest wait for farms' masked values, even while they keep coming
     grace_s: Seconds = 10.0  # how long a farm that is expected may keep the others waiting
     patience_s: Seconds = 5.0  # how long a farm waits for a message that is due
-    beat_s: Seconds = 0.5  # between a worker's signs of life
+    beat_s: Seconds = 0.5  # the time between a worker's heartbeats
 
     def __post_init__(self) -> None:
         if self.check_window_s < self.grace_s:
@@ -61,7 +61,7 @@ class Settings(Struct, frozen=True):
     rule: str = "default"
     timings: Timings = Timings()
     log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
-    evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # and its evidence
+    evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # how long a round's evidence is kept
     timezone: str = "UTC"  # the co-op's, by its IANA name
     currency: Currency = ""  # of prices and battery wear; empty if the operator has not said
 
