@@ -169,6 +169,21 @@ def test_the_export_cap_is_held_when_farms_are_cut_off_or_one_lies(tmp_path, do,
     assert peak(study(fleet, tmp_path, events(fleet, do, farms, **more))) < 1
 
 
+def sunny_with_a_large_farm():
+    """That farm's whole range is 490 kW, and would leave 30% of the export cap."""
+    fleet = sunny()
+    (feeder,) = fleet.feeders
+    sites = replace(feeder.sites[0], import_kw=400.0), *feeder.sites[1:]
+    return dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites, cap_kw=2400.0),))
+
+
+@pytest.mark.parametrize("liars", [0, 1])
+def test_a_large_import_connection_costs_no_solar_and_hides_no_export(tmp_path, liars):
+    fleet = sunny_with_a_large_farm()
+    faults = events(fleet, "spoil", 1, how="overstate") if liars else None
+    assert 0.7 < peak(study(fleet, tmp_path, faults)) < 1
+
+
 def test_farms_that_have_never_heard_an_outcome_export_nothing(tmp_path):
     faults = {"events": [{"round": 1, "do": "cut_off", "sites": 1.0, "rounds": 4}]}
     assert peak(study(sunny(), tmp_path, faults)) <= 0
@@ -238,7 +253,7 @@ def test_a_wrong_layout_in_the_files_is_refused(tmp_path, file, old, new, words)
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("make", [branched, sunny])
+@pytest.mark.parametrize("make", [branched, sunny, sunny_with_a_large_farm])
 def test_a_simulation_holds_the_cap_while_its_owner_is_killed_and_is_verified(tmp_path, make):
     faults = {"events": [{"round": 2, "do": "kill", "replica": "owner", "phase": "live", "at_s": 1800}]}
     run = simulate(make(), tmp_path, faults, rounds=3, farms_per_process=12)

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import Bools
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.checking_meters import Question
@@ -20,7 +21,7 @@ from lowmere.core.live.export import ExportController
 from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.means import EXPORT, MeasuredInterval, other_breaches
 from lowmere.core.live.status import ConstraintStatus, LiveStatus
-from lowmere.core.secagg.live.values import Quantity, SumReading
+from lowmere.core.secagg.live.values import Quantity, Ranges, SumReading
 
 BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
 
@@ -90,6 +91,12 @@ class FeederLoop(FeederController):
             self._export.follow(feeder, load_state(self._merge_state))
             self._export_status = replace(self._export_status, cap_kw=self._export.cap_kw)
 
+    @property
+    def ranges(self) -> Ranges | None:
+        """The ranges of the live sum, which are narrower while an export cap is near."""
+        narrow = self._export.narrowing.ranges if self._export and not self.is_metered else None
+        return narrow or super().ranges
+
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum, and give each branch its total. One over other sections is dropped."""
         if len(reading.sections_kw) != (int(self._sections.max()) + 1 if len(self._sections) else 0):
@@ -134,6 +141,8 @@ class FeederLoop(FeederController):
         reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
         if summed and not self.is_metered:
             seen, reached = export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
+            exported_kw = seen.draw_kw + seen.reserve_kw + export.freed_kw(summed)
+            export.narrowing.note(now_s, (exported_kw, export.cap_kw), self._imported_kw(now_s))
         elif reading and decision.releases_awards and not reading.disputed_kw:
             reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
             seen = export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s)
@@ -146,6 +155,12 @@ class FeederLoop(FeederController):
             "export", "", export.cap_kw, float(seen.draw_kw), bool(binds or cut), float(seen.reserve_kw)
         )
         return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
+
+    def _imported_kw(self, now_s: float) -> tuple[float, float]:
+        """What the last reading and the reserves of whole ranges take of the feeder's cap, and that cap."""
+        assert self._sent
+        seen, above_kw = self._sent.seen, self._sent.reserves_kw.get("above_ranges_kw", 0.0)
+        return seen.draw_kw + seen.reserve_kw - above_kw, self._cap_kw[int(now_s // INTERVAL_S) % DAY]
 
     @property
     def other_intervals(self) -> dict[str, dict[int, MeasuredInterval]]:
