@@ -12,7 +12,8 @@ from lowmere.core.limits.layout import layout_problem
 from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.state import load_state
-from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.farm import local
+from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
 from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed, steady_kw
 
 BRANCH, GUARD_KW = range(20), 400
@@ -127,6 +128,18 @@ def test_plans_are_told_how_much_of_the_usual_export_fits():
     assert unpack(coop.limit.export_room) == pytest.approx(0.5, abs=0.02)
     assert "the export cap binds, at 1400 kW" in coop.result.reason
     assert "export" not in Coop(feeder).run().result.reason
+
+
+def test_a_plan_exports_now_to_keep_room_for_the_hours_when_the_export_cap_will_bind():
+    def stores_up_to_kwh(export_cap_kw):
+        coop = Coop(replace(FEEDER, export_cap_kw=export_cap_kw, metered=True), solar_kw=solar_kw).run()
+        tariff = [Prices(coop.now, pack(np.full(DAY, 0.3)), pack(np.full(DAY, 0.1)), 0)]
+        active = coop.active(0, outlook=outlook_at(coop.now, CAP_KW, tariff, []))
+        return local.step_inputs(coop.farms[0], coop.now, active).targets.from_surplus_kwh
+
+    slots = np.arange(steady_kw().shape[1]) % DAY
+    solar_kw = steady_kw(1.0) * np.select([slots < 8, slots < 24], [50, 200])
+    assert stores_up_to_kwh(3000.0) == 0 < stores_up_to_kwh(30_000.0)
 
 
 @pytest.mark.parametrize(

@@ -48,7 +48,7 @@ from lowmere.learning.price import dithered
 from lowmere.learning.update import LocalUpdate, flaw
 
 PLANNED_PRICE = 0.75  # A plan counts on this part of the usual congestion price.
-SUNNY = 3.0  # times the week's mean export: what a feeder is taken to export on a clear day
+SUNNY = 1.5, 3.0  # times the week's mean export: the least and the most that is expected on a clear day
 
 
 class ActiveLimits(NamedTuple):
@@ -286,7 +286,8 @@ def _plan_inputs(
     export_price = tariff[1]
     if limit and limit.export_room:
         # Export that may be curtailed is worth less, so the plan keeps room to store it.
-        kept = (unpack(limit.export_room)[slots_from(now)] / SUNNY).clip(max=1)
+        kept = np.interp(unpack(limit.export_room)[slots_from(now)], SUNNY, (0, 1))
+        kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
     return PlanInputs(
         tariff[0],
