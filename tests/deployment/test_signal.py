@@ -21,7 +21,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import OwnerChanged
+from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong
 from lowmere.core.protocol.meter_messages import FeederReading
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal import LIFE_S, sign_signal
@@ -238,12 +238,29 @@ async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_s
                         assert not isinstance(message, Signal) or issued_s(message) < stopped_s
 
 
+async def answer_to_a_ping(wire) -> Pong:
+    await wire.send(Ping(uptime_s=(asked_s := uptime_s())))
+    while not (isinstance(message := await wire.receive(), Pong) and message.echo_s == asked_s):
+        pass
+    return message
+
+
 async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it(tmp_path):
     async with metered(tmp_path, 3, beat_s=3.0) as scene:  # It keeps its farms for ten of these.
         fence, farm = await scene.signalled(), scene.farms[0]
         store = [each for each in scene.owners_processes()[1] if each.name() != "lowmere-relay"]
-        with stopped(store) as cut_s:
-            await scene.signalled(after_fence=fence)
+        address, witness = scene.owners_relay, scene.farms.pop()
+        scene.tasks[len(scene.farms)].cancel()
+        async with dialler(witness.config.tls.client())(address) as wire:
+            await wire.send(witness.hello())
+            while not isinstance(await wire.receive(), Signal):
+                pass
+            with stopped(store) as cut_s:
+                async with asyncio.timeout(60):
+                    while (pong := await answer_to_a_ping(wire)).uptime_s <= cut_s + LEASE_S + PERIOD_S:
+                        await asyncio.sleep(1)
+                assert pong.fence == fence
+                await scene.signalled(after_fence=fence)
         assert max(issued_s(each) for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
         assert min(at_s for at_s in farm.greeted_s if at_s > cut_s) > cut_s + LEASE_S + PERIOD_S
 

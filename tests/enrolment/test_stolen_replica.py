@@ -250,9 +250,9 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
 
 
 def limits_and_bids(machine, moment):
-    """What it obeys, without the part of its bids that differs between any two farms."""
+    """All that it obeys. Its bids also carry its own plan for the day, which limits nothing."""
     active = machine.limits.active_limits(moment)
-    return active._replace(bids=active.bids and (active.bids.first, active.bids.kw))
+    return active._replace(bids=active.bids and replace(active.bids, planned_kw=b""))
 
 
 async def is_as_if_untouched(coop, victims, honest, farms):

@@ -34,6 +34,20 @@ def learned(rule, honest_steps, liars, rounds=200):
     return unpack(parameters)
 
 
+def learned_at_half_weight(rule, honest_steps, liars, rounds=200):
+    """The same, with every honest farm at half a liar's weight, whatever it gains."""
+    strategy, parameters = rule_named(rule).strategy, np.zeros(COUNT)
+    for _ in range(rounds):
+        steps = np.vstack([np.full((liars, COUNT), MAX_STEP), honest_steps()])
+        weights = strategy.weights(np.where(np.arange(len(steps)) < liars, 1e9, 0.0), np.zeros(len(steps)))
+        weights[liars:] = weights[0] / 2
+        parameters = strategy.aggregate(parameters, steps, weights).clip(-1, 1)
+    return parameters
+
+
+EITHER_WEIGHTS = pytest.mark.parametrize("learned", [learned, learned_at_half_weight])
+
+
 def test_a_weight_follows_the_change_in_reward_less_violation_and_not_the_level():
     changes = (0.04, 0.0), (0.04, 0.02 / ALPHA), (0.04, 0.04 / ALPHA), (0.04, 0.08 / ALPHA)
     weights = merged("default", [update(0.1, *change, reward=k) for k, change in enumerate(changes)]).weights
@@ -72,7 +86,8 @@ def test_a_rules_state_is_limited_in_size():
         aggregated(hoarder, STARTING_POLICY.parameters, [update(0.1)], {})
 
 
-def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean():
+@EITHER_WEIGHTS
+def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean(learned):
     def indifferent():
         return np.zeros((810, COUNT))
 
@@ -80,7 +95,8 @@ def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean():
     assert (learned("default-mean", indifferent, liars=90) == 1).all()
 
 
-def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise():
+@EITHER_WEIGHTS
+def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise(learned):
     rng = np.random.default_rng(0)
 
     def steps():

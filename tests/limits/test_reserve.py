@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.limits.reserve import RESERVE_WORDS, Reserve, live_limits, reserve, room_taken
-from lowmere.core.limits.state import dump_state, load_state
+from lowmere.core.limits.state import CheckState, dump_state, load_state
 from tests.limits.coop import EVERYONE, FARMS, FEEDER, Coop, changed
 
 DECLARED_KW = 1.25**16  # the first power of the grain above a steady 30 kW
@@ -54,12 +54,15 @@ def test_an_absent_farms_bound_holds_its_fallback_allowance():
 
 
 @given(st.lists(st.tuples(*[st.integers(0, 2000)] * 3), min_size=1, max_size=12))
-def test_no_farm_can_hide_more_than_the_guard_whatever_it_reports(figures):
+@pytest.mark.parametrize("has_sun", [False, True])
+def test_no_farm_can_hide_more_than_the_guard_whatever_it_reports(has_sun, figures):
     sites = (Site(f"{i:02}", share, Battery(0, 0, 1, 0), *both) for i, (share, *both) in enumerate(figures))
-    bounds = live_limits(Feeder("f", 5000.0, tuple(sites)), b"").bounds
+    feeder = Feeder("f", 5000.0, tuple(sites))
+    state = CheckState(sunless=() if has_sun else tuple(site.site_id for site in feeder.sites))
+    bounds = live_limits(feeder, dump_state(state)).bounds
     guard_kw = reserve(bounds, absent(farms=len(figures)), 0).guard_kw
     assert (bounds.import_kw - bounds.floor_kw <= guard_kw).all()
-    assert guard_kw <= (bounds.import_kw + bounds.export_kw).max()
+    assert guard_kw <= (bounds.import_kw + has_sun * bounds.export_kw).max()
     assert (-bounds.export_kw <= bounds.floor_kw).all() and (bounds.floor_kw <= bounds.import_kw).all()
 
 
@@ -77,8 +80,11 @@ def test_one_large_connection_is_paid_for_by_its_floor_and_not_by_the_guard(boun
 @pytest.mark.parametrize("large", [0, 1, 3, 10])
 def test_floors_never_take_much_more_than_the_largest_connection_would_as_the_guard(large):
     coop = Coop(changed(range(large), import_kw=1500)).run()
-    taken = room_taken(coop.feeder, coop.state)
-    assert taken.guard_kw + taken.floors_kw <= 1.7 * (1500 if large else 400)
+    largest_kw, no_export = 1500 if large else 400, changed(EVERYONE, coop.feeder, export_kw=0)
+    for taken in room_taken(coop.feeder, coop.state), room_taken(no_export):
+        assert taken.guard_kw + taken.floors_kw <= 1.7 * largest_kw
+    with_sun = room_taken(coop.feeder)
+    assert with_sun.guard_kw + with_sun.floors_kw <= largest_kw + 400  # the widest range
 
 
 def test_a_declared_guard_is_the_largest_bound_and_no_farm_charges_above_it():

@@ -145,18 +145,29 @@ def test_the_part_of_an_interval_in_which_a_farm_was_counted_is_not_hidden():
 
 @pytest.mark.parametrize(
     ("times", "guard"),
-    [(1, "connection"), (1, "declared"), (10, "connection"), pytest.param(10, "declared", marks=A_TOTAL)],
+    [
+        (1, "connection"),
+        (1, "declared"),
+        (1, None),
+        (10, "connection"),
+        pytest.param(10, "declared", marks=A_TOTAL),
+        pytest.param(10, None, marks=A_TOTAL),
+    ],
 )
 def test_the_live_sum_does_not_show_a_farm_that_is_so_many_times_the_others(times, guard):
+    """With no `guard`, each range is just as wide as the farm's load, so that rounding hides least."""
     fleet = generate(24, days=14, seed=0)
     load_kw = np.nan_to_num(fleet.demand_kw - fleet.solar_kw)
     load_kw[target := np.argsort(load_kw.mean(1))[12]] *= times
     sites = list(with_connections(fleet).feeders[0].sites)
     sites[target] = replace(sites[target], import_kw=times * sites[target].import_kw)
-    feeder = replace(fleet.feeders[0], sites=tuple(sites), cap_kw=float(load_kw.sum(0).max()), guard=guard)
+    feeder = replace(
+        fleet.feeders[0], sites=tuple(sites), cap_kw=float(load_kw.sum(0).max()), guard=guard or "connection"
+    )
     bounds = live_limits(feeder, b"").bounds
     assert (load_kw.max(1) <= bounds.import_kw).all()
-    ranges = Ranges.of_draws(bounds.floor_kw, bounds.import_kw)
+    ends_kw = (bounds.floor_kw, bounds.import_kw) if guard else (load_kw.min(1), load_kw.max(1))
+    ranges = Ranges.of_draws(*ends_kw)
     live = PlainSum(ranges, noise_for(feeder.cap_kw), np.random.default_rng(0))
     seen_kw = [live.tick(tick, 0.0, kw.copy()).total_kw for tick, kw in enumerate(load_kw.T)]
     assert explained(load_kw[target].reshape(-1, DAY), np.reshape(seen_kw, (-1, DAY))) < 0.5

@@ -16,14 +16,27 @@ def is_found(feeder):
     return AlarmKind.METER_READS_LOW in feeder.told
 
 
-@pytest.mark.parametrize("gain", [0.85, 0.75, 0.5])
+@pytest.mark.parametrize(("gain", "farms"), [(0.85, 100), (0.75, 20), (0.5, 20)])
 @pytest.mark.parametrize("jump_kw", [0, 100], ids=["steady", "demand jumps"])
-def test_meters_that_begin_to_read_low_together_are_found_in_minutes_and_cause_no_breach(gain, jump_kw):
-    feeder = FeederModel()
+def test_meters_that_begin_to_read_low_together_are_found_in_minutes_and_cause_no_breach(
+    gain, farms, jump_kw
+):
+    feeder = FeederModel(farms=farms)
     feeder.run(900)
     reading_low(feeder, gain).other_kw += jump_kw
     feeder.run(300)
-    assert is_found(feeder) and feeder.releases_awards == (gain == 0.85)  # One farm in 20 could fake 11%.
+    assert is_found(feeder) and not feeder.releases_awards
+    feeder.run(600 + 2 * 3600)
+    assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("jump_kw", [0, 100], ids=["steady", "demand jumps"])
+def test_an_error_that_one_of_20_farms_could_fake_is_corrected_and_causes_no_breach(jump_kw):
+    feeder = FeederModel()
+    feeder.run(900)
+    reading_low(feeder, 0.85).other_kw += jump_kw
+    feeder.run(300)
+    assert is_found(feeder) and feeder.releases_awards
     feeder.run(600 + 2 * 3600)
     assert feeder.worst_mean < 1
 

@@ -330,7 +330,6 @@ class Checker:
         if (
             isinstance(update, Update)
             and said.fence == self._fence
-            and answer.detail != "MaskedShare"  # which may have come by a relay
             and answer.reason not in ("unknown", "replaced")
         ):
             counts = self._rounds[update.round].accepted.get(said.site_id) == update.contribution

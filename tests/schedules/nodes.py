@@ -2,6 +2,7 @@
 
 import asyncio
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
@@ -16,6 +17,7 @@ from lowmere.core.protocol.messages import (
     FromFarm,
     Instruction,
     Query,
+    Rejected,
     ToFarm,
     Update,
     from_farm,
@@ -80,6 +82,8 @@ class Ownership:
 
     def __init__(self, schedule: "Schedule", fence: int, clock: Clock | None = None) -> None:
         self.fence, self.alive, self.cut_off_until_s = fence, True, 0.0
+        # By farm and round, the shares that relays have told it of, and that it has not rejected.
+        self.relayed: defaultdict[tuple[str, int], list[FromFarm]] = defaultdict(list)
         self._schedule, self._faults = schedule, schedule.faults
         client = Client(schedule.etcd, schedule.faults, self._can_reach_the_store, self._committed)
         own = workload.REPLICAS[fence % len(workload.REPLICAS)]
@@ -136,8 +140,16 @@ class Connection:
     def write(self, framed: bytes) -> None:
         if not self._closed and self._ownership.survives():
             message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
-            self._schedule.record(OwnerSaid(self._ownership.fence, self.site_id, message, self._last_heard))
+            self._schedule.record(
+                OwnerSaid(self._ownership.fence, self.site_id, message, self._cause(message))
+            )
             self._carry(self._farm.hear, self, message)
+
+    def _cause(self, message: ToFarm) -> FromFarm | None:
+        """What a message answers: the last one on this connection, or a share that came by a relay."""
+        is_of_a_share = isinstance(message, Rejected) and message.detail == "MaskedShare"
+        relayed = is_of_a_share and self._ownership.relayed[self.site_id, message.round]
+        return relayed.pop() if relayed else self._last_heard
 
     def reject(self, answer: ToFarm) -> None:
         self.write(frame(answer))

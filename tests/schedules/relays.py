@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import FromRelay, Held, ToRelay
+from lowmere.core.protocol.relay.messages import FromRelay, Held, HeldShares, ToRelay
 from lowmere.replica.coordinator.peer import ShareHolder
 from tests.schedules.faults import Faults
 
@@ -61,7 +61,10 @@ class Relay:
     def _to_owner(self, data: bytes) -> None:
         """What a relay sent may arrive even after the owner has heard of its death."""
         if self._ownership.alive:
-            self._ownership.owner.from_relay(self.holder.name, decode(data, FromRelay))
+            if isinstance(message := decode(data, FromRelay), HeldShares):
+                for site_id, share, _ in message.shares:
+                    self._ownership.relayed[site_id, share.round].append(share)
+            self._ownership.owner.from_relay(self.holder.name, message)
 
     def _carry(self, deliver: Callable[[bytes], None], data: bytes) -> None:
         schedule = self._schedule

@@ -20,7 +20,7 @@ from lowmere.core.protocol.messages import SUM_FORMAT, Check, Open, Query, SiteC
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import outlook_at
-from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest, sum_context
+from lowmere.core.protocol.summing import MAX_CHECKS, noise_factor, outlook_digest, sum_context
 from lowmere.core.secagg.keeper import LockedTotal
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
@@ -85,12 +85,12 @@ class CheatingReplicas:
         """Checks with another `subject` have another candidate, and so other masks."""
         candidates = (replace(STARTING_POLICY, allowance=pack(np.full(DAY, subject))),)
         groups = tuple(tuple(self.cards[each] for each in self.keepers[g::GROUPS]) for g in range(GROUPS))
-        noise_kw = self.floor_kw if noise_kw is None else noise_kw
+        noise_kw = noise_factor(attempt) * self.floor_kw if noise_kw is None else noise_kw
         digest = outlook_digest(self.outlook)
         return Check(self.round, attempt, 0, candidates, groups, noise_kw, digest, SUM_FORMAT)
 
     def sum_kw(self, check: Check, sets: Sequence[int] = (0, 0, 0)) -> Floats | None:
-        """The sum, less the target's companions and all that is added on average; None if it doesn't open.
+        """The sum, less the target's companions and what the floor adds on average; None if it doesn't open.
 
         Each member of a group is asked about the set of companions that `sets` numbers.
         """
@@ -117,7 +117,7 @@ class CheatingReplicas:
             return None
         zero_kw = from_total(np.zeros(len(terms.kinds), np.int64), terms.kinds, connections)
         lows_kw = lows_and_steps(connections)[0].sum(0)[terms.kinds] / UNITS_PER_KW
-        added_kw = zero_kw - lows_kw + COMPANIONS_KW + NOISE_MEAN * check.noise_kw
+        added_kw = zero_kw - lows_kw + COMPANIONS_KW + NOISE_MEAN * self.floor_kw
         return summed.reveal(site_ids, agreed) - added_kw
 
     def read_next_round(self) -> tuple[Floats, Floats]:

@@ -14,7 +14,7 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.messages import Check, Open, SiteConfig
 from lowmere.core.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.core.protocol.records import Attempted
-from lowmere.core.protocol.summing import MAX_CHECKS
+from lowmere.core.protocol.summing import MAX_ATTEMPTS, MAX_CHECKS
 from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
@@ -38,10 +38,9 @@ def replicas():
 def test_one_rounds_sums_show_the_last_weeks_readings_only_with_no_floor(floor_kw):
     sums_kw, true_kw = CheatingReplicas(FLEET, TARGET, floor_kw).read_next_round()
     readings = slice(DAY + WEEK_DAYS * DAY // BLOCK)
-    errors_kw = [(kw - true_kw)[readings].std() for kw in (sums_kw.mean(0), sums_kw.min(0))]
-    assert (min(errors_kw) > 3) == bool(floor_kw), errors_kw
-    # The mean of six noises keeps 0.408 of their deviation, and the least 0.328, each give or take 0.02.
-    assert not floor_kw or np.divide(errors_kw, floor_kw) == pytest.approx([0.408, 0.328], abs=0.06)
+    estimates_kw = sums_kw.mean(0), sums_kw[:MAX_ATTEMPTS].mean(0), sums_kw.min(0)
+    errors_kw = [(kw - true_kw)[readings].std() for kw in estimates_kw]
+    assert (min(errors_kw) > max(3, floor_kw / 3)) == bool(floor_kw), errors_kw
 
 
 def test_asking_each_member_of_a_group_about_another_set_opens_no_sum(replicas):
@@ -52,6 +51,8 @@ def test_asking_each_member_of_a_group_about_another_set_opens_no_sum(replicas):
 def test_a_check_with_too_little_noise_gets_no_draw(replicas):
     with pytest.raises(Malformed, match="`noise_kw` is 199, but must be at least 200"):
         replicas.sum_kw(replicas.check(1, noise_kw=199))
+    with pytest.raises(Malformed, match="`noise_kw` is 399, but must be at least 400"):
+        replicas.sum_kw(replicas.check(MAX_ATTEMPTS + 1, noise_kw=399))
 
 
 def test_a_farm_cannot_be_asked_about_another_time(replicas):

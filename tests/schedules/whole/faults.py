@@ -82,6 +82,7 @@ class Faults:
         if disk != "same":
             shutil.rmtree(data)
             shutil.copytree(data.with_name("old"), data) if disk == "old" else data.mkdir()
+            self._world.is_emptied[machine.name] = disk == "empty"
         yield
         if had_power:
             self._world.boot(machine)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.site import DAY, Site
 from lowmere.farm.database import FarmDatabase
 from lowmere.provision.folders import Server, write_farm, write_meter, write_replica
 from lowmere.provision.keys import CoopKeys, ReplicaKeys
@@ -31,10 +31,15 @@ def write_folders(folder: Path, bootstrap: Bootstrap) -> None:
     for server in SERVERS:
         write_replica(folder / server.name, keys, bootstrap, server, SERVERS, server.host)
     for site in feeder.sites:
-        home, past = folder / site.site_id, range(plant.FIRST - 8 * DAY, plant.FIRST - 1)
+        home = folder / site.site_id
         write_farm(
             home, keys, feeder.feeder_id, site, SERVERS, workload.secret(site.site_id), bootstrap.settings
         )
-        FarmDatabase(home / "data").add_history({each: plant.usual_kw(site, each) for each in past}, False)
+        import_history(home, site)
     for meter_id in bootstrap.meters[feeder.feeder_id]:
         write_meter(folder / f"meter-{meter_id}", keys, feeder.feeder_id, feeder.cap_kw, meter_id, SERVERS)
+
+
+def import_history(home: Path, site: Site) -> None:
+    past = range(plant.FIRST - 8 * DAY, plant.FIRST - 1)
+    FarmDatabase(home / "data").add_history({each: plant.usual_kw(site, each) for each in past}, False)

@@ -72,9 +72,7 @@ def drawn(seed: int, is_short: bool = False) -> Scenario:
         target = REPLICAS[seed % 3] if name == "wrong_clock" else rng.choice(targets)
         at_s, after = round(rng.uniform(20, stormy_s), 2), rng.choice(ENTRIES) * (rng.random() < 0.5)
         spell_s = round(min(10 ** rng.uniform(-0.3, 2.4), stormy_s + 1 - at_s), 2)
-        if (target, detail := rng.choice(details)) == ("farm", "empty"):
-            detail = "old"  # With all readings lost, rounds are rightly refused until there are new ones.
-        faults.append(Fault(at_s, name, target, detail, spell_s, after))
+        faults.append(Fault(at_s, name, target, rng.choice(details), spell_s, after))
     faults.sort(key=lambda each: each.at_s)
     beat_s, late_s = rng.choice((0.5, 1.0, 2.0)), rng.choice((0.0, 0.0, 5.0, 30.0))
     least_s = 0 if is_short else plant.LEAD_S + INTERVAL_S + 1

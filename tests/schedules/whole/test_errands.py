@@ -93,6 +93,7 @@ def test_an_installer_checks_the_battery_and_imports_the_history_of_a_farm_that_
         (home / "meter.csv").write_text("time,demand_kw\n" + "".join(rows))
         readings = read_meter_file(home / "meter.csv", ImportOptions(), yard.site.import_kw).readings
         FarmDatabase(home / "data").add_history(readings, False)
+        world.is_emptied.clear()
         await world.until_well()
         assert (await status_of(world, FARM)).troubles == {}
 

@@ -41,7 +41,7 @@ from tests.schedules.schedule import CALM_ROUNDS, KEYS
 from tests.schedules.whole import events, plant
 from tests.schedules.whole.checker import WholeChecker
 from tests.schedules.whole.faults import Faults
-from tests.schedules.whole.folders import SERVERS, write_folders
+from tests.schedules.whole.folders import SERVERS, import_history, write_folders
 from tests.schedules.whole.machines import PROCESS, Machine, Process
 from tests.schedules.whole.network import NetworkLoop
 from tests.schedules.whole.operating import Operator
@@ -65,6 +65,7 @@ class World:
         self.faults = Faults(self)
         self.owner = REPLICAS[0]  # the replica that last took the feeder
         self.farms: dict[str, FarmApp] = {}  # each one's latest program
+        self.is_emptied: defaultdict[str, bool] = defaultdict(bool)  # by machine: its disk, readings and all
         self.yards = {
             site.site_id: plant.Yard(
                 site, random.Random(self._rng.random()), self.loop.time, scenario.late_s * self._rng.random()
@@ -195,12 +196,21 @@ class World:
             self.loop.create_task(work).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
         await asyncio.gather(*map(self.faults.play, self.scenario.faults))
+        if all(self.is_emptied[each] for each in self.yards):
+            await self._import_histories()
         await self.until_well()
         await self.operator.read_audit_log()
         if visit:
             await visit(self)
         versions = [item for item in self.store.items.values() if "/versions/" in item.key]
         self.record(history.Ended({int(item.key[-10:]): item.value.hex() for item in versions}))
+
+    async def _import_histories(self) -> None:
+        """With no readings anywhere, P3 can't be checked. After two such rounds, installers import them."""
+        await asyncio.sleep(2 * self.scenario.round_s)
+        for site in self.feeder.sites:
+            import_history(self.folder / site.site_id, site)
+        self.is_emptied.clear()
 
     async def _troubles(self, calm_s: float) -> tuple[str, ...]:
         """What the history shows to be wrong still; or if nothing, what the farms' own statuses do."""
@@ -213,7 +223,11 @@ class World:
             f"{site_id}: {text}"
             for site_id, status in statuses.items()
             for part, text in status.troubles.items()
-            if part != "history"  # Readings that went with a disk take days to replace.
+            if part != "history" or not self.is_emptied[site_id]
+        ) + tuple(
+            f"{site_id} does not say that it has lost its readings"
+            for site_id, status in statuses.items()
+            if self.is_emptied[site_id] and "history" not in status.troubles
         )
 
     async def _flow(self) -> None:

@@ -2,7 +2,6 @@
 
 from math import inf
 
-from lowmere.core.protocol.settings import Timings
 from tests.schedules.whole.scenario import ENTRIES, Fault, Scenario
 
 MONTH_S = 30 * 86400
@@ -20,7 +19,6 @@ SCENARIOS = {
         Fault(60, "pause", "owner", "", 40, "Verified"),
         Fault(120, "partition", "owner", "replicas", 40, "Verified"),
         kind="two meters",
-        beat_s=Timings().beat_s,  # At 2 s, a cut-off owner keeps its farms longer than the next one waits.
     ),
     "every_replica_is_down_for_three_rounds": _of(
         Fault(40, "power_cut", "replicas", "same", 180), lost_rounds=(2, 3)
@@ -31,6 +29,7 @@ SCENARIOS = {
         Fault(120, "power_cut", "farm", "old", after="Summed"),
         lost_rounds=None,
     ),
+    "every_farm_loses_its_disk": _of(Fault(80, "power_cut", "farm", "empty"), lost_rounds=None),
     "a_farm_is_cut_off_for_three_rounds": _of(Fault(20, "partition", "farm-00", "everything", 180)),
     "farms_are_cut_off_and_then_die_one_by_one": _of(
         Fault(100, "partition", "farm", "everything", 50),

@@ -84,13 +84,15 @@ class CheckedMerge:
         outlook: RoundInputs,
         checked: Sequence[str],
         summed_kw: Floats | None,
+        noise_factor: float = 1.0,
     ) -> Decision:
         """What to publish, given the sum of the `checked` farms' values, or None if there is none."""
+        noise_kw = noise_factor * self._noise_kw
         known, candidate = load_state(proposal.state), proposal.candidates[0]
-        passes, limit, known, result = check_round(
-            self._feeder, known, outlook, checked, summed_kw, self._noise_kw
+        passes, limit, known, result = check_round(self._feeder, known, outlook, checked, summed_kw, noise_kw)
+        price = self._next_price(
+            known.learned_price, limit, checked, summed_kw if result.summed_kw else None, noise_kw
         )
-        price = self._next_price(known.learned_price, limit, checked, summed_kw if result.summed_kw else None)
         known = replace(known, learned_price=price)
         limit = replace(limit, learned_price=price, penalty=min(max(float(self._rule.penalty), 0.0), 1.0))
         state, safe = dump_state(known), unpack(limit.fallback_allowance)
@@ -120,7 +122,12 @@ class CheckedMerge:
         return replace(proposal, state=dump_state(state))
 
     def _next_price(
-        self, last: bytes, limit: SafetyLimits, checked: Sequence[str], summed_kw: Floats | None
+        self,
+        last: bytes,
+        limit: SafetyLimits,
+        checked: Sequence[str],
+        summed_kw: Floats | None,
+        noise_kw: float,
     ) -> bytes:
         """The rule's congestion price, given the checked farms' plans and their part of the room."""
         if not self._rule.price:
@@ -128,7 +135,7 @@ class CheckedMerge:
         if summed_kw is None or not limit.nominal_cap_kw:
             return pack(FADE * unpack(last))
         sections = [LAYOUT.unpack(row)["planned_kw"] for row in np.atleast_2d(summed_kw) if row.any()]
-        planned_kw, inside = np.sum(sections, 0) - len(sections) * NOISE_MEAN * self._noise_kw, set(checked)
+        planned_kw, inside = np.sum(sections, 0) - len(sections) * NOISE_MEAN * noise_kw, set(checked)
         kwh = sum(site.battery.kwh for site in self._feeder.installed_sites if site.site_id in inside)
         over = overload(planned_kw, unpack(limit.headroom).clip(0) * kwh, limit.nominal_cap_kw)
         before = unpack(last) if last else np.zeros(DAY)

@@ -15,6 +15,7 @@ from lowmere.core.secagg.masks import Refusal, SumContext
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
 MAX_CHECKS = 6
+MAX_ATTEMPTS = 3  # by one owner
 MAX_GROWTH = 2.0  # how many times the installed battery or connection a farm lets the roster list
 
 
@@ -34,6 +35,14 @@ def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:
     return SumContext(encode((feeder_id, asked.round, asked.attempt)), subject, kinds, asked.noise_kw)
 
 
+def noise_factor(attempt: int) -> float:
+    """How many times the feeder's noise an attempt has. Those that only a second owner needs have twice it.
+
+    A round's sums together then leave over a third of the noise. See journal/replaced-tests-restored.md.
+    """
+    return 1.0 if attempt <= MAX_ATTEMPTS else 2.0
+
+
 def enforce_privacy_budget(
     asked: Check | Query, timetable: Timetable, now_s: float, least_noise_kw: float
 ) -> None:
@@ -42,7 +51,7 @@ def enforce_privacy_budget(
         raise Refusal(f"`round` is {asked.round}, but by the farm's clock it must be at least {earliest}")
     if not 1 <= asked.attempt <= MAX_CHECKS:
         raise Refusal(f"`attempt` is {asked.attempt}, but a round has at most {MAX_CHECKS}")
-    if not asked.noise_kw >= least_noise_kw:
+    if not asked.noise_kw >= (least_noise_kw := noise_factor(asked.attempt) * least_noise_kw):
         raise Refusal(f"`noise_kw` is {asked.noise_kw:g}, but must be at least {least_noise_kw:g}")
 
 

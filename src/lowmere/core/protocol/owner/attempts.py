@@ -38,12 +38,11 @@ from lowmere.core.protocol.records import (
 )
 from lowmere.core.protocol.relay.machine import Relays
 from lowmere.core.protocol.relay.messages import HoldShares, PartialSum
-from lowmere.core.protocol.summing import MAX_CHECKS, outlook_digest
+from lowmere.core.protocol.summing import MAX_ATTEMPTS, MAX_CHECKS, noise_factor, outlook_digest
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import ProofVerdict
 
-MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
 MAX_DISPUTED = 2  # farms that may be left out with nobody to blame, before other keepers are chosen
 
@@ -271,7 +270,7 @@ class Attempts:
             log.opened.base_version,
             log.proposal.candidates,
             self._committee.cards,
-            self.config.noise_kw,
+            noise_factor(entry.attempt) * self.config.noise_kw,
             outlook_digest(log.opened.outlook),
             SUM_FORMAT,
         )

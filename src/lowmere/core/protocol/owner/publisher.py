@@ -20,6 +20,7 @@ from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.summing import noise_factor
 from lowmere.core.protocol.validation import validate_times
 
 MOST_TOLD = 3  # farms that one alarm lists
@@ -154,7 +155,9 @@ class Publisher:
             or self._may_be_a_thiefs()
         ):
             proposal = config.merge.after_gap(proposal, opened.outlook)
-        decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+        decision = config.merge.decide(
+            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts)
+        )
         if cause:
             reason = f"{decision.verdict.reason}: {cause}"
             decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
