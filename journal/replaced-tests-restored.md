@@ -9,7 +9,7 @@
 | `limits/test_subtraction.py` | The old ranges are back, beside the product's | As before: a farm ten times the others shows, which is a stated limit |
 | `live_loop/test_gain_check.py` | Meters 15% low end the awards, on 100 farms | Passes. **On 20 farms they still don't**, since one farm could fake that (P7). That case keeps its other assertions. I also tried asking it for no single second over the cap, which no version had asked: the worst is 100.8% |
 | `deployment/test_signal.py` | A farm must get an answer from the cut-off owner itself, after its lease has ended | Passes |
-| `learning/test_rules.py` | Both tests of liars also run with every honest farm at half a liar's weight | Passes. My first version scaled the weights up to add to 1, and failed. The rule never gives a farm more than an equal part |
+| `learning/test_rules.py` | Both tests of liars also run with the least weights that the rule can give honest farms | **Failed**: against a tenth of liars, clear evidence moved a parameter to -0.14, and not past -0.9. Two thirds of the farms now have the full weight, where half had. Its effect on the saving was not measured |
 | `enrolment/test_stolen_replica.py` | Every field of the bids that the old test compared | Passes |
 | `schedules/checker.py` | No exemption. A rejected share must match one that a relay told that owner of | Passes |
 | `schedules/whole`, disks | Seeds may empty every farm's disk, and a written scenario does. Two rounds after such faults, installers import the histories, since P3 can't be checked with none | Passes |

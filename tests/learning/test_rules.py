@@ -25,27 +25,25 @@ def merged(rule, updates, parameters=STARTING_POLICY.parameters):
     return aggregated(rule_named(rule).strategy, parameters, updates, {})
 
 
-def learned(rule, honest_steps, liars, rounds=200):
-    """Liars push every parameter up, with the best scores. An honest gain is as large as its step."""
+def as_large_as_steps(steps):
+    return np.abs(steps).max(1)
+
+
+def with_the_least_weight(steps):
+    """Each gain is a tenth of the last, so a farm that the rule does not give the full weight gets none."""
+    return 0.1 ** np.arange(len(steps)).clip(max=300)
+
+
+HONEST_GAINS = pytest.mark.parametrize("gains", [as_large_as_steps, with_the_least_weight])
+
+
+def learned(rule, honest_steps, honest_gains, liars, rounds=200):
+    """Liars push every parameter up, with the best scores."""
     parameters, lies = STARTING_POLICY.parameters, [update(MAX_STEP, 1e9, reward=1e9)] * liars
     for _ in range(rounds):
-        honest = [update(step, float(np.abs(step).max())) for step in honest_steps()]
+        honest = list(map(update, steps := honest_steps(), honest_gains(steps).tolist()))
         parameters = merged(rule, lies + honest, parameters).parameters
     return unpack(parameters)
-
-
-def learned_at_half_weight(rule, honest_steps, liars, rounds=200):
-    """The same, with every honest farm at half a liar's weight, whatever it gains."""
-    strategy, parameters = rule_named(rule).strategy, np.zeros(COUNT)
-    for _ in range(rounds):
-        steps = np.vstack([np.full((liars, COUNT), MAX_STEP), honest_steps()])
-        weights = strategy.weights(np.where(np.arange(len(steps)) < liars, 1e9, 0.0), np.zeros(len(steps)))
-        weights[liars:] = weights[0] / 2
-        parameters = strategy.aggregate(parameters, steps, weights).clip(-1, 1)
-    return parameters
-
-
-EITHER_WEIGHTS = pytest.mark.parametrize("learned", [learned, learned_at_half_weight])
 
 
 def test_a_weight_follows_the_change_in_reward_less_violation_and_not_the_level():
@@ -86,17 +84,17 @@ def test_a_rules_state_is_limited_in_size():
         aggregated(hoarder, STARTING_POLICY.parameters, [update(0.1)], {})
 
 
-@EITHER_WEIGHTS
-def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean(learned):
+@HONEST_GAINS
+def test_a_tenth_of_the_farms_cannot_move_the_default_but_they_capture_a_mean(gains):
     def indifferent():
         return np.zeros((810, COUNT))
 
-    assert not learned("default", indifferent, liars=90).any()
-    assert (learned("default-mean", indifferent, liars=90) == 1).all()
+    assert not learned("default", indifferent, gains, liars=90).any()
+    assert (learned("default-mean", indifferent, gains, liars=90) == 1).all()
 
 
-@EITHER_WEIGHTS
-def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise(learned):
+@HONEST_GAINS
+def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise(gains):
     rng = np.random.default_rng(0)
 
     def steps():
@@ -104,7 +102,7 @@ def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise(lear
         drawn[:, 0] -= 0.01
         return drawn
 
-    parameters = learned("default", steps, liars=15)
+    parameters = learned("default", steps, gains, liars=15)
     assert parameters[0] < -0.9
     assert np.abs(parameters[1:]).max() < 0.1
 

@@ -151,7 +151,8 @@ def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -
     if weigh == "gain":
         changes = np.array([(each.reward_change, each.violation_change) for each in contributions])
         gains = changes.clip(-1e6, 1e6) @ [1, -2]
-        usual = np.median([abs(gain) for gain in gains if gain] or [1])
+        sizes = sorted(abs(gain) for gain in gains if gain) or [1]
+        usual = sizes[(len(sizes) + 1) // 3]
         weights *= np.sign(gains) * np.minimum(np.abs(gains), usual) / usual
     steps = np.array([unpack(each.step) for each in contributions]).clip(-0.1, 0.1)
     if learn == "vote":

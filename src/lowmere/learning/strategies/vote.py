@@ -16,13 +16,14 @@ DOUBT_FARMS = 20  # a vote of few farms is mostly noise, so it is shrunk by n / 
 
 
 def signed_gains(reward_changes: Floats, violation_changes: Floats) -> Floats:
-    """Each step's gain over the median size of those that are not 0, cut to [-1, 1].
+    """Each step's gain over the lower tertile of the sizes that are not 0, cut to [-1, 1].
 
-    Half of the farms then have the full weight, and no claim earns more.
+    Two thirds of the farms then have the full weight, and no claim earns more. With only half, a tenth of
+    liars could all but stop the rest: see journal/replaced-tests-restored.md.
     """
     rewards, violations = np.clip([reward_changes, violation_changes], -MAX_REPORT, MAX_REPORT)
     gains: Floats = rewards - ALPHA * violations
-    usual = float(np.median(np.abs(gains[gains != 0]))) if gains.any() else 1.0
+    usual = float(np.quantile(np.abs(gains[gains != 0]), 1 / 3, method="higher")) if gains.any() else 1.0
     return np.asarray(gains.clip(-usual, usual) / usual)
 
 
