@@ -22,6 +22,32 @@ def key_cache_by_contents() -> None:
         return (*key, digest_of(function)) if function.__module__.startswith("lowmere.") else key
 
     Cache._index_key = index_key
+    _label_cached_code()
+
+
+def _label_cached_code() -> None:
+    """Saves each of our functions with its key, and takes one that has another for a miss.
+
+    numba numbers a function's files, and lists a number before it writes the file. So after a crash, or
+    beside another process that is compiling, the number may lead to older code or to another signature's.
+    """
+    from numba.core.caching import IndexDataCacheFile
+
+    plain_save, plain_load = IndexDataCacheFile.save, IndexDataCacheFile.load
+
+    def is_ours(key: tuple[Any, ...]) -> bool:
+        return isinstance(key[-1], str)
+
+    def save(self: Any, key: Any, code: Any) -> None:
+        plain_save(self, key, (self._source_stamp, key, code) if is_ours(key) else code)
+
+    def load(self: Any, key: Any) -> Any:
+        found = plain_load(self, key)
+        if not (found and is_ours(key)):
+            return found
+        return found[2] if found[:2] == (self._source_stamp, key) else None
+
+    IndexDataCacheFile.save, IndexDataCacheFile.load = save, load
 
 
 @cache

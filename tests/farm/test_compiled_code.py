@@ -79,3 +79,23 @@ def test_a_change_in_another_file_that_was_compiled_into_a_function_is_noticed(t
         return subprocess.check_output([sys.executable, "-Bc", script], cwd=tmp_path, text=True).strip()
 
     assert [run(2), run(3), run(3)] == ["42 False", "63 False", "63 True"]
+
+
+def test_code_from_before_an_upgrade_is_not_run_if_its_replacement_was_listed_but_never_written(tmp_path):
+    def run(factor: int) -> str:
+        header = "import numba, lowmere.core.control\n__name__ = 'lowmere.core.control'\n"
+        source, path = (
+            f"{header}@numba.njit(cache=True)\ndef step(kw): return {factor} * kw\n",
+            tmp_path / "a.py",
+        )
+        if not path.exists() or path.read_text() != source:
+            path.write_text(source)
+        script = "from a import step; print(step(21))"
+        return subprocess.check_output([sys.executable, "-Bc", script], cwd=tmp_path, text=True).strip()
+
+    assert run(2) == "42"
+    [saved] = tmp_path.rglob("*.nbc")
+    old_code = saved.read_bytes()
+    assert run(3) == "63"
+    saved.write_bytes(old_code)
+    assert run(3) == "63"
