@@ -339,13 +339,17 @@ def copy_source(source: Path, *bugs: Bug | None) -> None:
 
 def plant(bug: Bug, source: Path) -> None:
     path = source / "lowmere" / bug.file
+    path.write_text(planted_text(bug, path))
+    if bug.also:
+        plant(bug.also, source)
+
+
+def planted_text(bug: Bug, path: Path) -> str:
     lines = path.read_text().splitlines()
     place = next((n for n, line in enumerate(lines) if line.lstrip().startswith(bug.before)), None)
     assert place is not None, f"{bug.file} has changed, so this bug needs a new place"
     indent = lines[place].removesuffix(lines[place].lstrip())
-    path.write_text("\n".join([*lines[:place], indent + bug.line, *lines[place:], ""]))
-    if bug.also:
-        plant(bug.also, source)
+    return "\n".join([*lines[:place], indent + bug.line, *lines[place:], ""])
 
 
 def broken_so_far(run: Path) -> set[Invariant]:
