@@ -35,7 +35,8 @@ def leave_kw(state, uptime_s, export_kw, bounds, signal):  # type: ignore[no-unt
         increments, unseen_kw = state.export_increments, 0.0
         for row in range(_INCREMENTS - 1, -1, -1):
             unseen_kw += increments[row, 1] * (increments[row, 0] > signal.issued_s - signal.response_s)
-            increments[row] = increments[max(row - 1, 0)]
+            for column in range(2):  # Assigning a whole row takes the compiler 20 MB.
+                increments[row, column] = increments[max(row - 1, 0), column]
         measured_kw = max(export_kw, 0.0)
         base_kw = (1 - signal.export_cut) * measured_kw if signal.export_cut else measured_kw + unseen_kw
         is_in_time = uptime_s <= signal.issued_s + INCREMENT_LIFE_S

@@ -89,9 +89,7 @@ def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ign
     later = np.full(CELLS + 2 * _PAD, -_BEYOND)
     later[:_PAD] = _BEYOND
     mean[:] = inputs.import_price.min()
-    if leftover is not None:
-        mean[:] = leftover
-    _fill_last(rows, mean, net_kw, inputs, battery)
+    _fill_last(rows, mean if leftover is None else leftover, net_kw, inputs, battery)
     # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
     dearest = inputs.import_price.max()
     required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
