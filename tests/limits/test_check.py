@@ -79,8 +79,8 @@ def test_the_fallback_allowance_fits_each_day_with_the_design_rise_and_the_award
         _require_row("limit", row, CLOSED, OPEN)
 
 
-def test_the_sum_has_364_values_and_every_term_has_words():
-    assert LAYOUT.length == 364 and tuple(TERM_WORDS) == Terms._fields
+def test_the_sum_has_366_values_and_every_term_has_words():
+    assert LAYOUT.length == 366 and tuple(TERM_WORDS) == Terms._fields
 
 
 def test_the_fallback_allowance_takes_all_the_room_that_its_terms_leave():

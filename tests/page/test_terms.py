@@ -82,3 +82,17 @@ def test_the_terms_add_up_with_no_sum_for_both_allowances_and_in_a_refusal(page,
             coop.ask("caps", "add", "feeder", 100)
             refused = first_round(coop, lambda found: found["summed_kw"] and found["outcome"] == "refused")
             assert min(each["Spare"] for each in audited(coop, refused["round"])) < 0
+            why = refused["firm"]["why"][70]
+            total_kw, over_kw, *parts_kw = (
+                float(each.replace(",", "")) for each in re.findall(r"\d[\d,]*", why)
+            )
+            assert (
+                "may not charge" in why and "guard" in why and total_kw - over_kw == pytest.approx(100, abs=1)
+            )
+            assert sum(parts_kw) == pytest.approx(total_kw, abs=5)
+            assert why in " ".join(
+                coop.run("why", "feeder", refused["round"], "--at", "17:40").stdout.split()
+            )
+            page.evaluate("location.hash = ''")
+            expect(page.locator("#terms .why")).to_contain_text("over the cap: ")
+            expect(page.locator("#day rect.closed")).to_have_count(96)

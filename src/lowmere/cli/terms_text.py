@@ -53,10 +53,9 @@ def terms_lines(found: dict[str, Any], picked: int | None) -> Iterator[str]:
     if (price := columns[-1]["price"][slot]) is not None:
         yield row("  Price", ["", f"{price:.3f}"], "of congestion, as a part of the mean import price")
     yield ""
-    notes = [each["note"] for each in columns]
-    if "closed" in allowances:
-        notes.append("No battery charges in a closed slot, so it needs no margin.")
-    yield from textwrap.wrap(" ".join(notes), _WIDTH)
+    for why in filter(None, (each["why"][slot] for each in columns)):
+        yield from (*textwrap.wrap(why, _WIDTH), "")
+    yield from textwrap.wrap(" ".join(each["note"] for each in columns), _WIDTH)
 
 
 def tightest_lines(found: dict[str, Any]) -> Iterator[str]:

@@ -93,11 +93,11 @@ class BufferedWriter:
             await asyncio.sleep(WRITE_S)
             await self.write()
 
-    async def last_entry(self, interval: int) -> IntervalRecord | None:
-        """The newest record up to `interval`, if one can be read."""
+    async def last_entries(self, interval: int, count: int) -> list[IntervalRecord]:
+        """The last records up to `interval`, newest first; none if they can't be read."""
         with contextlib.suppress(OSError):  # The next write says why.
-            return next(iter(await asyncio.to_thread(self._database.last_entries, interval, 1)), None)
-        return None
+            return await asyncio.to_thread(self._database.last_entries, interval, count)
+        return []
 
     def last_change_ns(self) -> int:
         """When the database's file last changed, by our write or by an import; 0 if unknown."""

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from lowmere.core.control import tracking
 from lowmere.core.grid.site import stored_after
+from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
@@ -52,7 +53,10 @@ class ControlLoop:
         """Take up the readings and the interval in progress, from before a restart."""
         state = self.battery.control_state
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
-        if last := await self._writer.last_entry(int(interval)):
+        if records := await self._writer.last_entries(int(interval), savings.KEPT):
+            for means in (each.means for each in records if not each.shadow):
+                self._round_client.machine.round.savings.note(means.interval, means.saving)
+            last = records[0]
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
                 tracking.resume(state, last.means if last.shadow == self._shadow else idle)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from lowmere.client.connection import Connector, dialler
 from lowmere.client.session import Session
+from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
@@ -131,7 +132,11 @@ class RoundClient:
         """The battery controller's answer to a sample taken now."""
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
         trouble = f"{self.skew_s:+.0f} s from the coordinator's" if self.clock_is_wrong else ""
-        return self.machine.battery.turn(self.moment(), sample, trouble)
+        command = self.machine.battery.turn(self.moment(), sample, trouble)
+        if command.is_tracked and not (state := self.machine.battery.control_state)["is_shadow"]:
+            for each in interval_means(state):
+                self.machine.round.savings.note(each.interval, each.saving)
+        return command
 
     async def keep_repeating(self) -> NoReturn:
         """Send the live sum's reports unasked, which saves a poll a tick. Without it, each is polled."""

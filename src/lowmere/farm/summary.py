@@ -17,7 +17,7 @@ MESSAGE_MEANINGS = {
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
-    "MaskedShare": "its last week's load, bids and plan, masked so that only the feeder's sum can be read",
+    "MaskedShare": "its load, bids, plan and saving, masked so that only the feeder's sum can be read",
     "Sketch": "as a keeper, its part in checking other farms' proofs",
     "MaskTotal": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",

@@ -57,6 +57,7 @@ class CapResult(msgspec.Struct, frozen=True):
     safety: float = 1.0  # the feeder's, by which the design rise was multiplied
     allowance: bytes = b""  # the fallback allowance
     tightest_slot: int = 0  # that `checked_peak_kw` is in
+    idle_terms: dict[str, bytes] = {}  # the fallback's with no charging, which say why a slot is closed
 
 
 class CheckResult(CapResult, frozen=True):
@@ -264,6 +265,7 @@ def _settled(
         raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(check.load_alone, outlook)
         result = replace(result, reason=doubt.text if doubt else "no secure sum", summed_kw=b"")
     result = replace(result, alarms=raised, safety=feeder.safety, allowance=limit.fallback_allowance)
+    result = replace(result, idle_terms={} if allowance.min() > 0 else check.idle_terms().stored())
     return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()))
 
 

@@ -68,18 +68,7 @@ class ConstraintCheck:
         If the roster `has_grown`, even checked farms may miss this outcome, and keep new batteries' room.
         A branch's is `at_most` its feeder's.
         """
-        feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
-        worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
-        no_sun = self._unseen._replace(
-            summed_kw=worst_kw,
-            absent_load_kw=np.full(DAY, farms.peak_kw[self._absent].sum()),
-            over_listing_kw=np.full(DAY, farms.beyond_kw[self._limit.members].sum()),
-            rise_kw=feeder.safety * feeder.design_rise * worst_kw,
-        )
-        cut_off = no_sun._replace(
-            guard_kw=np.full(DAY, self._unseen_by_anyone_kw()),
-            cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
-        )
+        farms, cap_kw, (no_sun, cut_off) = self._farms, self._limit.cap_kw, self._worst_day()
         allowance = self._per_kwh(cut_off, farms.losses, self._held)
         allowance = np.where(has_grown & (self._held > allowance), 0.0, allowance)
         # Storing its own surplus takes no farm's draw above its demand, and ends when it misses a round.
@@ -127,6 +116,26 @@ class ConstraintCheck:
         draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
         sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
         return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
+
+    def idle_terms(self) -> Terms:
+        """What must fit under the cap before any fallback allowance does. It explains a closed slot."""
+        return self._charging(self._worst_day()[1], self._farms.losses, np.zeros(DAY), self._held)
+
+    def _worst_day(self) -> tuple[Terms, Terms]:
+        """The week's worst day with no sun and no charging; and the same, if every farm is cut off."""
+        feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
+        worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
+        no_sun = self._unseen._replace(
+            summed_kw=worst_kw,
+            absent_load_kw=np.full(DAY, farms.peak_kw[self._absent].sum()),
+            over_listing_kw=np.full(DAY, farms.beyond_kw[self._limit.members].sum()),
+            rise_kw=feeder.safety * feeder.design_rise * worst_kw,
+        )
+        cut_off = no_sun._replace(
+            guard_kw=np.full(DAY, self._unseen_by_anyone_kw()),
+            cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
+        )
+        return no_sun, cut_off
 
     def _less_one_farms_word(self, terms: Terms) -> Terms:
         """The terms less the most that one farm declares and no sum has held, so it refuses no round (P7)."""

@@ -1,4 +1,4 @@
-"""What each farm puts in the hourly secure sum: 364 values from its own last seven days.
+"""What each farm puts in the hourly secure sum: 366 values from its own last seven days.
 
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
@@ -26,6 +26,7 @@ LAYOUT = SumLayout(
     days_kw=(WEEK_DAYS, DAY // BLOCK),
     bid_kw=(STEPS, BID_SPAN),
     planned_kw=(DAY,),
+    saving_kw=(2,),
 )
 
 
@@ -36,6 +37,7 @@ class Summed(NamedTuple):
     days_kw: Floats  # day x block: the highest demand, as if there were no sun
     bid_kw: Floats  # step x interval: the week's mean draw, had the bids at that step been awarded
     planned_kw: Floats  # by slot: the charging that is planned. It moves the learned price, and no limit.
+    saving_kw: Floats  # yesterday's gain and loss, which `protocol/savings.py` fills in. They move nothing.
 
     def worst_day_kw(self, shift: int) -> Floats:
         """By slot, the highest demand of any day, within `shift` slots either way."""
@@ -72,6 +74,7 @@ def farms_values(
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
         planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
+        saving_kw=np.zeros(2),
     )
 
 

@@ -10,9 +10,9 @@ from msgspec.structs import asdict, replace
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
-from lowmere.core.limits.check import CheckResult
+from lowmere.core.limits.check import CapResult, CheckResult
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
-from lowmere.core.limits.inequality import TERM_WORDS, Part, TermWords
+from lowmere.core.limits.inequality import TERM_WORDS, Part, Terms, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence
 
@@ -55,6 +55,7 @@ class Breakdown(Struct, frozen=True):
     margin_rule: str  # how the margin follows from its terms
     total_kw: list[float]
     spare_kw: list[float]  # the cap less the total
+    why: tuple[str, ...] = ("",) * DAY  # a few sentences, where it allows no charging from the grid
 
 
 class Wording(NamedTuple):
@@ -86,7 +87,36 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     even_award = ALL_CLOSED if limit.cleared else limit.headroom  # It is given only where nothing was sold.
     prices = price_at(unpack(limit.cleared)).tolist()
     awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
-    return broken_down(fallback, evidence, wording), broken_down(awards, evidence, wording)
+    found = broken_down(fallback, evidence, wording)
+    return found and replace(found, why=_why_closed(verdict, checked_caps_kw(evidence))), broken_down(
+        awards, evidence, wording
+    )
+
+
+def _why_closed(verdict: CapResult, caps_kw: Floats) -> tuple[str, ...]:
+    """By slot, why the fallback allowance lets no battery charge from the grid; empty where it does."""
+    terms = Terms.from_stored(verdict.idle_terms)
+    total_kw, allowance = terms.total_kw, unpack(verdict.allowance)
+
+    def why(slot: int) -> str:
+        rule = "may store only its own spare solar" if allowance[slot] == 0 else "may not charge"
+        if (over_kw := total_kw[slot] - caps_kw[slot]) < -0.001 * caps_kw[slot]:
+            return (
+                f"Without a grant, a battery {rule} at this time: the room is kept for batteries that were "
+                "just added, or the whole feeder has none."
+            )
+        parts = sorted(
+            ((kw[slot], TERM_WORDS[name].label) for name, kw in terms._asdict().items()), reverse=True
+        )
+        listed = ", ".join(f"{label.lower()} {kw:,.0f}" for kw, label in parts if kw >= 0.5)
+        return (
+            f"Without a grant, a battery {rule} at this time. On the week's worst day, with no sun and no "
+            f"charging, the check already comes to {total_kw[slot]:,.0f} kW, which is "
+            f"{max(over_kw, 0):,.0f} over the cap: {listed}. "
+            "The live signal may still grant room that it measures."
+        )
+
+    return tuple(why(slot) if verdict.idle_terms and allowance[slot] <= 0 else "" for slot in range(DAY))
 
 
 def broken_down(check: StoredCheck, evidence: Evidence, wording: Wording) -> Breakdown | None:

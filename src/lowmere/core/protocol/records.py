@@ -12,6 +12,7 @@ from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.protocol.merge import Proposal
 from lowmere.core.protocol.messages import SignedOutcome
 from lowmere.core.protocol.policy import Policy
+from lowmere.core.protocol.savings import DaysSaving
 from lowmere.learning.update import LocalUpdate
 
 
@@ -99,6 +100,7 @@ class Evidence(Struct, frozen=True):
     measured_kw: bytes = b""  # as in `Measured`
     named: dict[str, str] = {}  # the farms that were surely at fault in this round, and why
     measured_caps_kw: bytes = b""
+    saving: DaysSaving | None = None  # yesterday's, if there was a usable sum
 
 
 class Head(Struct, frozen=True):

@@ -28,6 +28,7 @@ from lowmere.replica.api import (
     proof,
     replicas,
     rounds,
+    savings,
     status,
     tariff,
     turns,
@@ -66,7 +67,7 @@ _CHANGING = (
     replicas,
     tariff,
 )
-_OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, status
+_OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, savings, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10

@@ -3,6 +3,7 @@
 const DEADLINE_MS = 15_000;
 const ROUNDS_SHOWN = 48;
 const CHANGES_SHOWN = 6;
+const SAVINGS_KEPT_MS = 10_000;
 
 export class Refusal extends Error {
   constructor(status, { error, outage, is_unchanged }) {
@@ -62,7 +63,15 @@ export async function readFeeder(feederId, pickedRound, before) {
     ask(`${path}/rounds/${round}?waiting=true`);
   const latest = await explain(last);
   const why = rounds.some((each) => each.round === pickedRound) ? await explain(pickedRound) : latest;
-  return { ...detail, caps, rounds, latest, why };
+  const savings = Date.now() < known?.savings?.kept_until_ms ? known.savings : await readSavings(path, last, known?.savings);
+  return { ...detail, caps, rounds, latest, why, savings };
+}
+
+/** They change only with a round, and are costly to read if rounds are short. */
+async function readSavings(path, round, before) {
+  if (before?.round === round) return before;
+  const [days, feeders] = await Promise.all([ask(`${path}/savings`), ask("savings")]);
+  return { days, feeders, round, kept_until_ms: Date.now() + SAVINGS_KEPT_MS };
 }
 
 /** The status was read first. A round that it doesn't know of waits, or the panels would disagree. */

@@ -28,7 +28,7 @@ const kwAxis = (levels, y, left, width) => [
   ]),
 ];
 
-/** `slots` are consecutive: {start_s, draw_kw, reserve_kw, total_kw, cap_kw, is_cut}. Each links to `linkAt(time)`. */
+/** `slots` are consecutive: {start_s, draw_kw, reserve_kw, total_kw, cap_kw, is_cut, is_closed}. Each links to `linkAt(time)`. */
 export function dayChart(slots, now_s, width, linkAt) {
   const [left, top, bottom] = [50, 18, 236];
   const low_kw = Math.min(0, ...slots.map((slot) => slot.draw_kw));
@@ -60,6 +60,7 @@ export function dayChart(slots, now_s, width, linkAt) {
       bar("reserve", slot, slot.draw_kw, expected_kw),
       bar("margin", slot, expected_kw, slot.total_kw),
       slot.total_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.total_kw),
+      slot.is_closed && bar("closed", slot, high_kw - (high_kw - low_kw) / 50, high_kw, 0),
       svg("a", { href: linkAt(utcClock(slot.start_s)), tabindex: -1 }, pointer),
     ];
   };

@@ -135,6 +135,7 @@ function daySlots(why, caps) {
       reserve_kw: why.firm.reserve_kw[slot],
       total_kw: why.firm.total_kw[slot],
       cap_kw: Math.min(why.caps_kw[slot], temporary_kw),
+      is_closed: !why.firm.allowance[slot],
       is_cut: why.caps_kw[slot] < highest_kw || temporary_kw < Infinity,
       is_unchecked: temporary_kw < why.caps_kw[slot] - 0.1, // The API rounds to a tenth.
     };
@@ -157,6 +158,7 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
     h("li.reserve", "Reserve"),
     h("li.margin", "Margin"),
     h("li.cap", "Cap"),
+    slots.some((slot) => slot.is_closed) && h("li.closed", "No charging without a grant"),
     slots.some((slot) => slot.is_cut) && h("li.cut", "Temporary cap"),
     slots.some((slot) => slot.total_kw > slot.cap_kw) && h("li.over", "Forecast over the cap"),
   ];
@@ -173,7 +175,7 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
       "This is no meter reading: it is what the checked farms would take if all charged as far as allowed ",
       "with no grant. The live signal may release more. ",
       "The reserve is for load that is not in the sum, and the margin for error. ",
-      "Click a quarter-hour for its terms.",
+      "Click a quarter-hour for its terms, and for why it is closed.",
     ),
   );
 }

@@ -1,4 +1,4 @@
-// Whether a feeder is learning. Only what was measured is said: the coordinator can't see farms' real savings.
+// Whether a feeder is learning.
 
 import { sparkline, trendChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";

@@ -9,6 +9,7 @@ import { showFeeder } from "./feeder.js";
 import { count, dayAndClock, duration, sentence, useZone, zone } from "./format.js";
 import { showLearning } from "./learning.js";
 import { aged, showLive } from "./live.js";
+import { showMoney } from "./money.js";
 import { moveOn, notePages, otherPages } from "./moving.js";
 import { worstFirst } from "./standing.js";
 import { offerSlots, showTerms } from "./terms.js";
@@ -78,6 +79,7 @@ function render() {
   showTerms(view, wanted().get("at"));
   showLive(view, picture.health);
   showCaps(view, { now_s: picture.health.now_s + held_s });
+  showMoney(view);
   showLearning(view);
   showChanges(picture.changes);
 }

@@ -48,6 +48,7 @@ export function showTerms({ why }, at) {
   show("terms-heading", h("h2", "Why this allowance?", h("small", `round ${why.round}, at ${time}`)));
   show(
     "terms-body",
+    columns.map((column) => column.why[slot] && h("p.why", column.why[slot])),
     h(
       "table",
       h("thead", h("tr", h("th", "The check, in kW"), titles)),
@@ -65,11 +66,6 @@ export function showTerms({ why }, at) {
           row("tr.result", "Price", "of congestion, as a part of the mean import price", price),
       ),
     ),
-    h(
-      "p.note",
-      columns.map((column) => `${column.note} `),
-      why.firm.allowance[slot] === null &&
-        "No battery charges in a closed quarter-hour, so it needs no margin.",
-    ),
+    h("p.note", columns.map((column) => `${column.note} `)),
   );
 }

@@ -26,6 +26,7 @@ from lowmere.core.protocol.messages import (
     Open,
     Update,
 )
+from lowmere.core.protocol.savings import OwnSavings
 from lowmere.core.protocol.summing import (
     enforce_privacy_budget,
     outlook_digest,
@@ -59,6 +60,7 @@ class FarmRound:
     def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
         self._trust, self._limits, self._battery = trust, limits, battery
         self.levels_hook: LevelsHook | None = None  # for fault injection: replaces what is masked and proved
+        self.savings = OwnSavings()
         self._update: Update | None = None
         self._scored: tuple[int, LocalUpdate] | None = None  # a SCORE_SPAN, and its first update with a score
         self._draw: MaskedShare | None = None
@@ -170,6 +172,7 @@ class FarmRound:
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
         values = self._check_vector(battery, outlook.now, self._bids, trust.saved.absences)
+        values = self.savings.added_to(values, outlook)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

@@ -1,0 +1,81 @@
+"""The money that a feeder's farms saved yesterday, which the co-op learns only from the hourly secure sum.
+
+That sum holds kW within each farm's connection, so money is sent as the kW that would cost as much in HOURS
+at the round's mean price. It then gets the same masks, noise and range proof as a draw, so one farm can
+move the total by no more than that many hours of its connection's range. A gain and a loss are sent apart,
+since a farm that can't export can send nothing negative; and the noise's mean cancels between the two.
+See journal/the-fleets-money.md.
+"""
+
+import math
+from collections.abc import Sequence
+from datetime import date, datetime, time, timedelta
+from zoneinfo import ZoneInfo
+
+import numpy as np
+from msgspec import Struct
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
+from lowmere.core.grid.time import INTERVAL_S, local_time_at
+from lowmere.core.limits.summed import LAYOUT
+
+HOURS = 8.0
+KEPT = 2 * DAY + 8  # intervals: yesterday and today, even if the clocks go back
+
+
+class DaysSaving(Struct, frozen=True):
+    """What some farms saved together in one local day, against idle batteries and after wear."""
+
+    day: date
+    money: float
+    noise: float  # the standard deviation of what the sum's noise added to `money`
+    currency: str
+    farms: int  # that were in the sum
+
+
+class OwnSavings:
+    """One farm's measured saving in each recent interval."""
+
+    def __init__(self) -> None:
+        self._money: dict[int, float] = {}
+
+    def note(self, interval: int, money: float) -> None:
+        """Take an interval's saving so far."""
+        if interval not in self._money:
+            self._money = {each: was for each, was in self._money.items() if abs(each - interval) <= KEPT}
+        self._money[interval] = money
+
+    def added_to(self, values_kw: Floats, outlook: RoundInputs) -> Floats:
+        """The farm's values for a round's sum, with yesterday's saving in its place."""
+        day, zone = _yesterday(outlook), ZoneInfo(outlook.timezone)
+        midnights = (datetime.combine(day + timedelta(days), time(), zone) for days in (0, 1))
+        intervals = range(*(int(each.timestamp() // INTERVAL_S) for each in midnights))
+        money = sum(self._money.get(interval, 0.0) for interval in intervals)
+        if not (money and math.isfinite(money) and (money_per_kw := _money_per_kw(outlook))):
+            return values_kw
+        values_kw = values_kw.copy()
+        LAYOUT.unpack(values_kw)["saving_kw"][:] = np.clip([money, -money], 0, None) / money_per_kw
+        return values_kw
+
+
+def summed_saving(
+    summed_kw: Floats, checked: Sequence[str], outlook: RoundInputs, noise_kw: float
+) -> DaysSaving | None:
+    """Yesterday's saving, from the `checked` farms' totals by section. None if they have no prices."""
+    totals_kw = [LAYOUT.unpack(row)["saving_kw"] for row in np.atleast_2d(summed_kw) if row.any()]
+    if not (totals_kw and checked and (money_per_kw := _money_per_kw(outlook.for_farm(checked[0])))):
+        return None
+    gain_kw, loss_kw = np.sum(totals_kw, 0).tolist()
+    money, noise = money_per_kw * (gain_kw - loss_kw), money_per_kw * noise_kw * math.sqrt(2 * len(totals_kw))
+    return DaysSaving(_yesterday(outlook), round(money, 2), round(noise, 2), outlook.currency, len(checked))
+
+
+def _yesterday(outlook: RoundInputs) -> date:
+    return local_time_at(outlook.now, outlook.timezone).date() - timedelta(1)
+
+
+def _money_per_kw(outlook: RoundInputs) -> float:
+    tariff = prices(outlook, outlook.now, DAY)
+    return HOURS * reference_price(outlook, tariff[0]) if tariff else 0.0

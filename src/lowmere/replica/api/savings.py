@@ -1,0 +1,62 @@
+"""Routes that show the money that farms have saved together."""
+
+import asyncio
+from datetime import date, datetime, time, timedelta
+from typing import Annotated
+from zoneinfo import ZoneInfo
+
+from msgspec import Meta
+
+from lowmere.core.grid.time import local_time
+from lowmere.core.protocol.savings import DaysSaving
+from lowmere.core.protocol.settings import Settings
+from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.routes import RequestContext, Routes
+from lowmere.store.client import Client
+from lowmere.store.feeder_log import read_evidence
+
+routes = Routes()
+
+AT_ONCE = 16  # reads, each of which waits for a majority of the store
+SEARCHED_ROUNDS = 24  # of a day whose last round had no sum
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/savings", role="viewer")
+async def list_savings(
+    call: RequestContext, feeder_id: str, days: Annotated[int, Meta(ge=1, le=30)] = 30
+) -> list[DaysSaving]:
+    """What a feeder's farms saved on each day up to yesterday, newest first.
+
+    Each figure is from the next day's last secure sum, with that sum's noise, and without its absent farms.
+    """
+    await named_feeders(call.client, feeder_id)
+    return [each for each in await _savings(call, [(feeder_id, ago) for ago in range(days)]) if each]
+
+
+@routes.get("/api/v1/savings", role="viewer")
+async def list_yesterdays_savings(call: RequestContext) -> dict[str, DaysSaving]:
+    """What each feeder's farms saved yesterday. A feeder that has had no secure sum today is left out."""
+    feeder_ids = await named_feeders(call.client, None)
+    found = await _savings(call, [(feeder_id, 0) for feeder_id in feeder_ids])
+    return {feeder_id: each for feeder_id, each in zip(feeder_ids, found, strict=True) if each}
+
+
+async def _savings(call: RequestContext, wanted: list[tuple[str, int]]) -> list[DaysSaving | None]:
+    """The saving that each feeder last summed, so many days ago."""
+    settings, found = await read_settings(call), list[DaysSaving | None]()
+    today = local_time(call.clock.now_s(), settings.timezone).date()
+    for first in range(0, len(wanted), AT_ONCE):
+        batch = [(feeder_id, today - timedelta(ago)) for feeder_id, ago in wanted[first : first + AT_ONCE]]
+        found += await asyncio.gather(*(_last_summed(call.client, settings, *each) for each in batch))
+    return found
+
+
+async def _last_summed(client: Client, settings: Settings, feeder_id: str, day: date) -> DaysSaving | None:
+    midnights = (datetime.combine(day + timedelta(n), time(), ZoneInfo(settings.timezone)) for n in (0, 1))
+    before, last = (settings.round_at(each.timestamp() - 0.001) for each in midnights)
+    for limit in (1, SEARCHED_ROUNDS) if last > max(before, 0) else ():
+        found = await read_evidence(client, feeder_id, max(before, 0) + 1, limit, True, last)
+        found.sort(key=lambda each: -each.round)
+        if (saving := next((each.saving for each in found if each.saving), None)) or not found:
+            return saving
+    return None
