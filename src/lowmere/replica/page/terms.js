@@ -67,5 +67,8 @@ export function showTerms({ why }, at) {
       ),
     ),
     h("p.note", columns.map((column) => `${column.note} `)),
+    why.branches.map(({ branch_id, binds, reason }) =>
+      h("p", `Branch ${branch_id}`, binds && h("b", " binds"), `: ${reason}.`),
+    ),
   );
 }
