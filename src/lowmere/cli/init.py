@@ -104,7 +104,9 @@ def init(
     except ValueError as error:
         raise UserError(str(error).replace("`$.", "`")) from None
     if max(timings.upload_window_s + timings.check_window_s, timings.patience_s) >= round_s:
-        raise UserError("a round must be longer than --patience-s, and than both windows together")
+        raise UserError(
+            "a round must be longer than --patience-s, and than --upload-window-s plus --check-window-s"
+        )
     epoch_s = time.time() // round_s * round_s
     settings = Settings(epoch_s, round_s, rule, timings, timezone=timezone, currency=currency)
     write_coop(folder, settings, rosters, servers, operator)

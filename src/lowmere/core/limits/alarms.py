@@ -28,7 +28,7 @@ def overloads(load_kw: Floats, load_alone: Terms, cap_kw: Floats, noise_kw: floa
         raised.append(Alarm(AlarmKind.OVERLOAD_FORECAST, text))
     if (is_over := load_alone.total_kw > cap_kw).any():
         first = slot_in_words(int(is_over.argmax()))
-        text = f"the forecast of load, with its reserve, fails the check with no charging, first at {first}"
+        text = f"forecast load and reserves are over the cap even with no charging, first at {first}"
         raised.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
     return tuple(raised)
 

@@ -1,7 +1,10 @@
 """The cap check of one round (P3): from farms' declarations and their sum to the limits and the evidence.
 
+The check finds two limits that fit under the cap. A farm may use the fallback allowance with no signal, so
+that must fit the week's worst day. Awards are released only by the live loop, so they must fit its mean day.
+
 The feeder and each of its branches are checked by the same code, each on its own farms' total.
-`constraint.py` has the arithmetic, and docs/concepts/cap-check.md the whole. Arrays are by slot.
+`constraint.py` has the arithmetic, and docs/concepts/cap-check.md explains it. Arrays are by slot.
 """
 
 import math

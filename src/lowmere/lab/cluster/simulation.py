@@ -120,7 +120,7 @@ class Simulation:
         self._hosts_per_node = math.ceil(len(self.hosts) / farm_nodes)
         if self._hosts_per_node * (farm_nodes - 1) >= len(self.hosts):
             raise UserError(
-                f"--farm-parts is {farm_nodes}, but {len(self.hosts)} farm processes leave one empty"
+                f"--farm-parts is {farm_nodes}, but with {len(self.hosts)} farm processes a part gets none"
             )
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
         manifest |= {

@@ -26,7 +26,7 @@ async def take_backup(call: RequestContext) -> web.Response:
     (before,) = await call.client.read(Get(layout.GAP))
     values = await read_store(call.client, VOTE_S)
     if marker_in(before).is_restoring or [before] != await call.client.read(Get(layout.GAP)):
-        raise Conflict("a restore is unfinished, so a backup would be too")
+        raise Conflict("a restore is unfinished; finish it before you take a backup")
     data = await asyncio.to_thread(pack, Backup(call.config.member.cluster_id, call.clock.now_s(), values))
     return web.Response(body=data, headers={"Cache-Control": "no-store"})
 

@@ -178,7 +178,9 @@ async def _review_feeder(call: RequestContext, feeder_id: str) -> tuple[FeederRe
     keys, now_s = layout.FeederKeys(feeder_id), call.clock.now_s()
     register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
     if register.feeder.feeder_id != feeder_id:
-        raise Conflict(f"the roster of feeder {feeder_id} is another's; restore a backup into an empty store")
+        raise Conflict(
+            f"the roster of feeder {feeder_id} names another feeder; restore a backup into an empty store"
+        )
     claims = await read_span(call.client, under(keys.claims))
     kept = kept_enrolments(register, claims, bytes.fromhex(call.config.enrolment_key))
     caps, stored_orders = await call.client.read(Get(keys.caps), Get(keys.orders))

@@ -85,7 +85,7 @@ async def remove_operator(call: RequestContext, name: str) -> Done:
     operators = await _operators(call)
     others = [each for each in operators if each.name != name]
     if len(others) == len(operators):
-        raise NotFound(f"nobody is called {name}")
+        raise NotFound(f"there is no login called {name}")
     if not any(each.role == "operator" for each in others):
         raise Conflict(f"{name} is the last operator; add another first")
     what = AuditEvent(f"removed the login of {name}", AuditKind.LOGIN_REMOVED, name)

@@ -136,7 +136,7 @@ async def set_terms(
 async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
     """Take a tariff's terms away. It keeps the prices that were loaded."""
     if not await _has_terms(call, tariff_id):
-        raise NotFound(f"tariff {tariff_id} has no terms")
+        raise NotFound(f"tariff {tariff_id} has no rates from `lowmere tariff set`")
     what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF)
     await call.commit(what, Delete(layout.tariff_terms(tariff_id)))
     return Done(f"Tariff {tariff_id} now has only the prices that are loaded.")
@@ -212,7 +212,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
     await refuse_if_outvoted(call.client)
     if not tariff_id.startswith(MARKET) and not await _has_terms(call, tariff_id):
         raise Conflict(
-            f"tariff {tariff_id} has no terms, so it would have no prices; see `lowmere tariff set`"
+            f"tariff {tariff_id} has no rates, so it would have no prices; see `lowmere tariff set`"
         )
     keys = await _coming_keys(call, tariff_id)
     what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"

@@ -179,7 +179,7 @@ def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
     found = [*(live.alarms + live.notices if live else ()), *(last.alarms + last.notices if last else ())]
     yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
     if feeder.version and 0 < feeder.farms <= min(feeder.silent, feeder.in_fallback):
-        yield Alarm(AlarmKind.NO_FARM_IN_TOUCH, "no farm is in touch, so no outcome or order reaches any")
+        yield Alarm(AlarmKind.NO_FARM_IN_TOUCH, "no farm is in touch, so none gets new limits or orders")
     for worker, reason in sorted(feeder.given_up_by.items()):
         if worker != feeder.owner:
             yield Alarm(AlarmKind.FEEDER_GIVEN_UP, f"{worker} gave it up, since {reason}")

@@ -15,4 +15,4 @@ class UnseenRoom(Struct, frozen=True):
         """One line with every part, and the advice if there is any."""
         parts = ", ".join(f"{label} {kw:.0f} kW" for label, kw in self.parts_kw.items()) or "nothing"
         text = f"at most {self.total_kw:.0f} kW, or {self.part_of_cap:.0%} of the cap ({parts})"
-        return text + ". Two feeder meters would free it, and would pay" * self.meters_would_pay
+        return text + ". Two feeder meters would free it, and would pay off" * self.meters_would_pay

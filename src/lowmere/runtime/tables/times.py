@@ -123,7 +123,7 @@ def zone_named(name: str | None) -> tzinfo | None:
     try:
         return ZoneInfo(name) if name else None
     except (KeyError, ValueError, OSError):
-        raise UserError(f"--timezone {name} is unknown; one that is known is Europe/Dublin") from None
+        raise UserError(f"--timezone {name} is unknown; give a name such as Europe/Dublin") from None
 
 
 class SkippedTime(ValueError):
