@@ -1,6 +1,5 @@
 """`lowmere backup`, `lowmere restore` and `lowmere recover`."""
 
-import asyncio
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -50,6 +49,8 @@ def restore(
     yes: Yes = False,
 ) -> None:
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""
+    import asyncio
+
     from lowmere.store.backup import unpack
     from lowmere.store.restore import Restored
 
@@ -75,6 +76,8 @@ def restore(
 
 def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
+    import asyncio
+
     from lowmere.replica.coordinator.config import read_replica_config
     from lowmere.store.etcd import recovery
 

@@ -1,5 +1,7 @@
 """The `lowmere` program. Commands import what they need when they run, so that a farm loads little."""
 
+import atexit
+import gc
 import json
 import os
 import sys
@@ -75,6 +77,7 @@ def main() -> None:
     """Runs the command line. A UserError is printed as one sentence, and sets the exit code."""
     # Arrays here are small, and processes many: a pool of threads in each would only get in the way.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # or Python's last collections take a tenth of a short command's time
     try:
         _run()
     except UserError as error:

@@ -1,6 +1,5 @@
 """`lowmere status`."""
 
-import asyncio
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -40,7 +39,7 @@ def status(
 
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
-    health = asyncio.run(_examine(replica)) if replica else _ask(api)
+    health = _examine(replica) if replica else _ask(api)
     needs_attention = bool(health.alarms) or any(each.is_over_cap for each in health.feeders)
     if feeder:
         detail = api.ask("GET", feeder_path(feeder), into=FeederDetail)
@@ -64,16 +63,21 @@ def _ask(api: ApiClient) -> Any:
         raise Unavailable(f"{error}\nOn a replica's machine, try `lowmere status replica.toml`.") from None
 
 
-async def _examine(replica: Path) -> "Health":
+def _examine(replica: Path) -> "Health":
+    import asyncio
+
     from lowmere.replica.coordinator.config import read_replica_config
     from lowmere.replica.monitoring.monitor import Monitor
     from lowmere.runtime.clock import WallClock
 
-    monitor = Monitor(read_replica_config(replica), WallClock())
-    try:
-        return await monitor.health()
-    finally:
-        await monitor.close()
+    async def look() -> "Health":
+        monitor = Monitor(read_replica_config(replica), WallClock())
+        try:
+            return await monitor.health()
+        finally:
+            await monitor.close()
+
+    return asyncio.run(look())
 
 
 def _lines(health: "Health") -> Iterator[str]:

@@ -82,7 +82,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
 
 def public_key(private_key: bytes) -> bytes:
     """The public half of a raw Ed25519 key."""
-    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+    return _loaded(private_key).public_key().public_bytes_raw()
 
 
 def mask_public_key(secret: bytes) -> bytes:
@@ -96,8 +96,13 @@ def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes
     return Invitation.create(enrolment_private, site_id, feeder_id, private_key).card(key)
 
 
+@lru_cache(maxsize=2)  # Loading costs as much as signing, and an invitation uses two keys twice.
+def _loaded(private_key: bytes) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(private_key)
+
+
 def _sign(private_key: bytes, purpose: str, *fields: str | bytes) -> bytes:
-    return Ed25519PrivateKey.from_private_bytes(private_key).sign(_statement(purpose, *fields))
+    return _loaded(private_key).sign(_statement(purpose, *fields))
 
 
 @lru_cache(maxsize=2048)  # Farms that share a process, as in a study, verify the same cards.
