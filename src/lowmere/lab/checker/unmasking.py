@@ -46,15 +46,16 @@ LOAD = slice(0, DAY)
 DAYS = slice(LOAD.stop, LOAD.stop + 7 * DAY // BLOCK)
 BIDS = slice(DAYS.stop, DAYS.stop + PRICES * BID_SPAN)
 PLANNED = slice(BIDS.stop, BIDS.stop + DAY)
+SAVING = slice(PLANNED.stop, PLANNED.stop + 2)  # and last, yesterday's gain and loss
 
 
 class TableLayout:
     """The sizes and ranges of a check's sum, and the context that binds its masks."""
 
     def __init__(self, feeder_id: str, check: Check) -> None:
-        self.length = PLANNED.stop
+        self.length = SAVING.stop
         self.kinds = np.full(self.length, NET_BOUND, np.uint8)
-        self.kinds[DAYS], self.kinds[PLANNED] = BOUND, DRAW
+        self.kinds[DAYS], self.kinds[PLANNED], self.kinds[SAVING] = BOUND, DRAW, DRAW
         self.digits = math.ceil(self.length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
         subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()
