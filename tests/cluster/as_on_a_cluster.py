@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.protocol.meter_messages import excess_steps
+from lowmere.core.protocol.meter_messages import answer_to
 from lowmere.lab.plant.feeder_load import STEP_S
 
 
@@ -52,9 +52,9 @@ def order_studies_as_a_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
     """The fleet may have one lone meter. Like a real one, it goes by the lower of its last two readings."""
     recent_kw = deque(maxlen=2)
 
-    def steps_of_the_lower(kw, compare):
+    def steps_of_the_lower(compare, kw):
         recent_kw.append(kw)
-        return excess_steps(min(recent_kw), compare)
+        return answer_to(compare, min(recent_kw))
 
     monkeypatch.setattr("lowmere.lab.study.live_feeder.FeederLoop", ClusterOrderedLoop)
-    monkeypatch.setattr("lowmere.lab.study.live_feeder.excess_steps", steps_of_the_lower)
+    monkeypatch.setattr("lowmere.lab.study.live_feeder.answer_to", steps_of_the_lower)

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.grid.site import Battery, Branch, Feeder, Site
 from lowmere.core.live.interface import CapsInForce
-from lowmere.core.protocol.meter_messages import Excess
+from lowmere.core.protocol.meter_messages import Excess, answer_to
 from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -59,7 +59,7 @@ class Rig:
 
     def _steer(self, reading) -> None:
         self.feedback.read_sum(NOW_S, reading)
-        self.feedback.tick(NOW_S)
+        self.feedback.decisions(NOW_S, np.ones(12, bool))
 
 
 def test_draws_are_summed_only_while_no_meter_can_send_a_reading():
@@ -95,3 +95,24 @@ def test_a_lone_meter_is_asked_about_the_sum_with_its_reserves_and_its_excess_is
         assert rig.told[-1].allowed_kw == pytest.approx(status.draw_kw + sum(status.reserves_kw.values()))
         assert rig.told[-1].allowed_kw > 660 + 100, "the absent farm is hidden under its reserve"
         assert rig.live_sum.read_excess(Excess(steps))
+
+
+def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum_lacks():
+    sites = tuple(replace(site, branch_id="mill", import_kw=300.0) for site in FEEDER.sites)
+    feeder, rig = replace(FEEDER, cap_kw=9000.0, sites=sites, branches=(Branch("mill", 2000.0),)), Rig()
+    rig.feedback.follow(CapsInForce(feeder, outlook_at(int(NOW_S // 900), 9000.0, (), ())))
+    enrolments = dict.fromkeys("ab", MeterEnrolment(key=b"1", branch_id="mill"))
+    rig.owner.follow_meters(Meters("f", enrolments, next(rig.revisions)))
+    summing, ticks = PlainSum(rig.feedback.ranges, 0.0, np.random.default_rng(0)), itertools.count()
+
+    def reserved_kw():
+        rig.live_sum.on_reading(summing.tick(next(ticks), NOW_S, np.r_[np.nan, np.full(11, 150.0)]))
+        return rig.feedback.status(NOW_S).constraints[0].reserved_kw
+
+    guarded_kw, asked = reserved_kw(), rig.told[-1]
+    assert not rig.live_sum.wants_readings and (asked.branch_id, asked.cap_kw) == ("mill", 2000)
+    assert {answer_to(asked, 11 * 150 + absent_kw) for absent_kw in (0, 100, 300)} == {Excess(0, True)}
+    assert rig.live_sum.read_excess(Excess(0, True), "a") and reserved_kw() == guarded_kw
+    assert rig.live_sum.read_excess(Excess(0, True), "b") and reserved_kw() < guarded_kw - 150
+    assert rig.live_sum.read_excess(Excess(0, False), "a") and reserved_kw() == guarded_kw
+    assert rig.told[-1].unguarded_kw is None, "more answers would trace the hidden load"

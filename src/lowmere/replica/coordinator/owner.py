@@ -261,7 +261,7 @@ class Owner:
         if 0 < meters.revision <= self._meters_revision:  # At 0 they have been deleted.
             return
         self._meters_revision = meters.revision
-        self.feedback.enrol(list(meters.joined))
+        self.feedback.enrol({meter_id: each.branch_id for meter_id, each in meters.joined.items()})
         self.live_sum.has_posted_meter = any(each.posts_to_api for each in meters.joined.values())
         self.live_sum.follow()
 
