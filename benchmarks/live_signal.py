@@ -126,10 +126,10 @@ class Coop:
         return decode(item.value, WorkerId), item.revision
 
     async def resumed_s(self, least_fence: int) -> np.ndarray:
-        """When each battery first had a signal of such an owner; infinite if not within GIVE_UP_S."""
+        """When each battery first had a signal of such an owner, and the gap before it; inf after GIVE_UP_S."""
         until_s = time.monotonic() + GIVE_UP_S
         while True:
-            fences, times_s = np.transpose((await self.counts()).resumed)
+            fences, *times_s = np.transpose((await self.counts()).resumed)
             if fences.min() >= least_fence or time.monotonic() > until_s:
                 return np.where(fences >= least_fence, times_s, np.inf)
             await asyncio.sleep(1.0)
@@ -183,10 +183,11 @@ async def measure_fault(coop: Coop, fault: str, as_leader: bool) -> None:
         worker.kill()
     else:
         replica.group.signal(signal.SIGKILL if fault == "kill-replica" else signal.SIGSTOP)
-    waits_s = await coop.resumed_s(fence + 1) - failed_s
+    resumed_s, gaps_s = await coop.resumed_s(fence + 1)
+    waits_s, gap_s = resumed_s - failed_s, np.quantile(gaps_s, 0.99, method="higher")
     first_s, median_s, p99_s, last_s = np.quantile(waits_s, [0, 0.5, 0.99, 1], method="higher")
     print(
-        f"{fault:15}{first_s:7.2f}{median_s:7.2f}{p99_s:7.2f}{last_s:7.2f}"
+        f"{fault:15}{first_s:7.2f}{median_s:7.2f}{p99_s:7.2f}{last_s:7.2f}{gap_s:9.2f}"
         f"{'yes' if leader == owner.replica else 'no':>8}{into_round_s:12.0f}{os.getloadavg()[0]:6.0f}",
         flush=True,
     )
@@ -208,7 +209,8 @@ async def main(given: argparse.Namespace) -> None:
             await measure_traffic(coop)
         await WallClock().sleep_until(coop.settings.epoch_s + BUSY_S / 3)
         print(f"Seconds from the fault until farms hold the new owner's signal, on {os.cpu_count()} cores:")
-        print(f"{'':15}{'first':>7}{'p50':>7}{'p99':>7}{'last':>7}{'leader':>8}{'into round':>12}{'load':>6}")
+        print(f"{'':15}{'first':>7}{'p50':>7}{'p99':>7}{'last':>7}{'p99 gap':>9}", end="")
+        print(f"{'leader':>8}{'into round':>12}{'load':>6}")
         for fault in given.faults * given.repeats:
             await measure_fault(coop, fault, given.as_leader)
 

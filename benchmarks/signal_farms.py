@@ -34,9 +34,8 @@ SAMPLE_S = 3.0
 class Counts(NamedTuple):
     """One process's farms, now."""
 
-    resumed: list[
-        tuple[int, float]
-    ]  # by battery: its owner's fence, and when it first held that one's signal
+    # By battery: its owner's fence, when it first held that one's signal, and how long after the last signal.
+    resumed: list[tuple[int, float, float]]
     ticks: int  # the most signals that one farm has had
     deal_bytes: int  # of the last deal and its stock, at one farm
     tcp: dict[int, tuple[int, int]]  # by port: each connection's bytes and segments, both ways
@@ -45,7 +44,7 @@ class Counts(NamedTuple):
 class TimedFarm(RoundClient):
     """Notes when it first holds a fresh signal from each owner."""
 
-    resumed, signals, deal_bytes, _fence = (0, math.nan), 0, 0, 0
+    resumed, signals, deal_bytes, _held_s = (0, math.nan, math.nan), 0, 0, math.nan
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         was_held, reply = self.machine.battery.signal.held, super().hear(message)
@@ -55,7 +54,9 @@ class TimedFarm(RoundClient):
         if isinstance(message, Signal | Pong):
             is_new = self.machine.battery.signal.held is not was_held
             if is_new and message.fence != self.resumed[0]:
-                self.resumed = message.fence, time.monotonic()
+                self.resumed = message.fence, time.monotonic(), time.monotonic() - self._held_s
+            if is_new:
+                self._held_s = time.monotonic()
         return reply
 
     async def keep_sampling(self, history: History) -> None:
