@@ -27,7 +27,7 @@ def test_a_co_op_runs_on_the_lowest_declared_versions(tmp_path):
     for command in (
         (ours / "uv", "venv", "--quiet", "--python", sys.executable, tmp_path / "venv"),
         (*install, "--resolution", "lowest-direct", ".[modbus,mqtt,nem12,sim]"),
-        (*install, "pytest", "pytest-asyncio", "pytest-timeout"),
+        (*install, "pytest", "pytest-asyncio", "pytest-timeout", "hypothesis"),
         (python.with_name("lowmere"), "farm", "import", "--help"),
         (python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "--basetemp", tmp_path / "inner", *TESTS),
     ):
