@@ -249,7 +249,7 @@ class Session:
     async def _watch(self, address: str, connection: Connection, deadline: asyncio.Timeout) -> None:
         """Ping when the connection is silent, and end it if it stays so."""
         limits, told_time_s = self._limits, _now_s()
-        limits.heard(_now_s())
+        limits.connected(_now_s())
         with contextlib.suppress(OSError):
             while True:
                 now_s, is_owed = _now_s(), not self.owner or self._handler.is_owed_a_message()
@@ -259,6 +259,7 @@ class Session:
                     continue
                 tells_time = now_s >= told_time_s + limits.patience_s  # which is work for the owner
                 told_time_s = now_s if tells_time else told_time_s
+                limits.pinged(now_s)
                 async with asyncio.timeout(max(limits.patience_s, answer_s)):
                     await connection.send(messages.Ping(self._wall_s() if tells_time else None))
                 if not await self._is_answered(address, now_s, answer_s):

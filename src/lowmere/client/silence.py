@@ -1,7 +1,8 @@
 """How long a farm's connection may be silent. It does no I/O, and reads no clock.
 
 A replica that is paused or has lost power closes nothing. So a farm pings when a message is overdue, and
-leaves if that gets no answer.
+leaves if that gets no answer. Messages are overdue at every farm at once when replicas are overloaded, so
+a slow answer makes the farm ping less, and wait longer.
 """
 
 import math
@@ -16,6 +17,8 @@ MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
 # fraction of the patience if that is more.
 LATE_S, LATE = 1.0, 0.2
 PING_BACKOFF = 1.2  # Each ping that brings only its answer makes the next one wait this much longer.
+# In multiples of the time that the last ping took: the least time until the next, and for its answer.
+REST_TRIPS, ANSWER_TRIPS = 50, 4
 GREETING_WAIT = 8  # for an owner's welcome, in multiples of the patience
 LONGEST_WAIT_S = 120.0
 
@@ -28,15 +31,27 @@ class SilenceLimits:
         self.heard_s = 0.0
         self._signalled_s = self._owed_s = -math.inf  # when a tick last came, and a message was last due
         self._pings = 0  # since anything but their answers came
+        self._pinged_s, self._is_answered, self._trip_s = -math.inf, True, 0.0  # of the last ping
         self._stretch = 1.0  # of every wait. The silence may be our own slow line, busy with a long message.
 
     def set_patience(self, patience_s: float) -> None:
         """Go by an owner's figure, within bounds."""
         self.patience_s = min(max(patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
 
+    def connected(self, now_s: float) -> None:
+        """Note a new connection."""
+        self._is_answered, self._trip_s = True, 0.0
+        self.heard(now_s)
+
+    def pinged(self, now_s: float) -> None:
+        """Note that a ping has been sent."""
+        self._pinged_s, self._is_answered = now_s, False
+
     def heard(self, now_s: float, *, is_tick: bool = False, is_pong: bool = False) -> None:
         """Note a message. Polls and live signals come at every tick, so they are a heartbeat at no cost."""
         self.heard_s, self._pings = now_s, min(self._pings + 1, 100) if is_pong else 0
+        if is_pong and not self._is_answered:
+            self._is_answered, self._trip_s = True, now_s - self._pinged_s
         if is_tick:
             self._signalled_s = now_s
 
@@ -59,4 +74,6 @@ class SilenceLimits:
         elif now_s > self._owed_s + self.patience_s:  # The line has carried all that was due.
             self._stretch = 1.0
         answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
-        return silence_s, min(answer_s * self._stretch, LONGEST_WAIT_S)
+        rested_s = self._pinged_s + min(REST_TRIPS * self._trip_s, 2 * self.patience_s)
+        answer_s = max(answer_s * self._stretch, min(ANSWER_TRIPS * self._trip_s, self.patience_s))
+        return max(silence_s, rested_s - self.heard_s), min(answer_s, LONGEST_WAIT_S)

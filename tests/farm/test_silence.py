@@ -1,0 +1,30 @@
+"""How often a farm pings while a message is overdue."""
+
+import pytest
+
+from lowmere.client.silence import SilenceLimits
+
+
+def pings_s(trip_s: float, for_s: float = 120) -> list[float]:
+    limits, now_s, sent_s = SilenceLimits(5.0), 0.0, []
+    limits.connected(now_s)
+    while now_s < for_s:
+        sent_s.append(now_s := limits.heard_s + limits.waits_s(now_s, is_owed_a_message=True)[0])
+        limits.pinged(now_s)
+        limits.heard(now_s := now_s + trip_s, is_pong=True)
+        limits.heard(now_s)
+    return sent_s
+
+
+def test_a_farm_pings_a_quick_relay_each_second_and_a_busy_one_once_a_tick():
+    assert len(pings_s(0.001)) == pytest.approx(120, abs=1)
+    assert len(pings_s(0.3)) == len(pings_s(1.5)) == 13
+
+
+def test_a_slow_answer_lengthens_the_wait_for_the_next_but_not_on_another_connection():
+    limits = SilenceLimits(5.0)
+    limits.pinged(0.0)
+    limits.heard(1.0, is_pong=True)
+    assert limits.waits_s(1.0, is_owed_a_message=True) == (9.0, 4.0)
+    limits.connected(2.0)
+    assert limits.waits_s(2.0, is_owed_a_message=True) == (1.0, 2.0)
