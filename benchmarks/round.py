@@ -5,7 +5,7 @@ import os
 import tempfile
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import patch
@@ -18,6 +18,7 @@ from benchmarks.arguments import add_silent, parser_for
 from lowmere.lab.cluster.lockstep import Lockstep
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATOR
 from lowmere.lab.run.summary import Summary
@@ -118,6 +119,7 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
+    parser.add_argument("--out", type=Path, help="keep the fleet and the run here, for `lowmere verify`")
     arguments = parser.parse_args(words)
     if arguments.rounds < 2:
         parser.error("--rounds must be at least 2")
@@ -142,7 +144,10 @@ def measure(given: argparse.Namespace) -> Measured:
     options = SimulationOptions(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
-    with tempfile.TemporaryDirectory() as folder:
+    if given.out:
+        write_fleet(fleet, given.out / "fleet")
+        fleet = read_fleet(given.out / "fleet")
+    with nullcontext(given.out / "run") if given.out else tempfile.TemporaryDirectory() as folder:
         meter = Meter(Path(folder), given.rounds)
         simulation = Simulation(fleet, Path(folder), options, faults)
         with timed_hours(meter, not given.no_ticks):

@@ -44,6 +44,10 @@ def parse() -> argparse.Namespace:
     planning.add_argument("--round-s", type=float, default=120, help="from 240, timings are the defaults")
     planning.add_argument("--unreliable", type=float, default=0.05, help="late, and as many reconnecting")
     planning.add_argument("--silent", type=float, default=0.005, help="connected, but not answering checks")
+    planning.add_argument(
+        "--pause", type=int, default=0, help="so many replicas, in round 2 from its deadline"
+    )
+    planning.add_argument("--uplink-mbit-s", type=float, help="the most that each farm sends")
     planning.add_argument("--seed", type=int, default=0, help="of the fleet and the faults")
     running = parser.add_argument_group("for the others")
     running.add_argument("--start", type=float, help=f"the Unix time of round 1, a multiple of {SAMPLE_S}")
@@ -73,6 +77,8 @@ def plan_of(given: argparse.Namespace) -> Plan:
         given.round_s,
         chances,
         given.seed,
+        given.uplink_mbit_s,
+        given.pause,
     )
 
 

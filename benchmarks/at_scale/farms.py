@@ -7,17 +7,20 @@ import math
 import multiprocessing
 import os
 import random
+import socket
 import time
 from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+import aiohappyeyeballs
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import uvloop
 
-from benchmarks.at_scale.plan import Run
+from benchmarks.at_scale.plan import Run, short_digest
 from lowmere.client.connection import dialler
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import Site
@@ -25,7 +28,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.live_sum.messages import Report
 from lowmere.core.protocol.messages import FromFarm, ToFarm
-from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.farm_host import NICENESS
@@ -38,6 +41,7 @@ from lowmere.runtime.clock import WallClock
 from lowmere.runtime.logs import log_to_stderr
 
 SAMPLE_S = 3.0
+SO_MAX_PACING_RATE = 47  # Linux's, in bytes a second
 TIMED = 4  # One farm in so many has each of its ticks timed, which keeps the records small.
 
 
@@ -65,6 +69,7 @@ class RecordedFarm(RoundClient):
         self.ticks: list[
             list[float]
         ] = []  # the fence, the tick, when it reported, and when a signal followed
+        self.versions: list[tuple[int, int]] = []  # each that it saved, with its policy's digest
         self.draw_kw, self.battery_kw = Counter[int](), Counter[int]()  # each round's mean
         past = int(time.time() // INTERVAL_S) - traces.first_interval
         history = traces.demand_kw[:past], traces.solar_kw[:past]
@@ -92,6 +97,7 @@ class RecordedFarm(RoundClient):
 
     def _note_saved(self, outcome: Outcome) -> None:
         self.saved_s.setdefault(outcome.round, time.time())
+        self.versions.append((outcome.version, short_digest(policy_sha256(outcome.policy))))
 
     async def run_devices(self, run: Run) -> None:
         """Give the controller its samples, and obey its commands."""
@@ -128,6 +134,17 @@ class RecordedFarm(RoundClient):
                 "battery_kw": self.battery_kw[round],
             }
             for round in range(1, run.plan.rounds + 1)
+        ]
+
+    def version_rows(self) -> list[dict[str, float]]:
+        return [
+            {
+                "feeder": self.traces.feeder,
+                "version": version,
+                "digest": digest,
+                "went_back": version < before,
+            }
+            for (before, _), (version, digest) in pairwise([(0, 0), *self.versions])
         ]
 
     def tick_rows(self, run: Run) -> list[dict[str, float]]:
@@ -194,9 +211,24 @@ def _host(run: Run, traces: list[Traces], data: Path, out: Path, name: str) -> N
             for task in tasks:
                 task.cancel()
 
+    if run.plan.uplink_mbit_s:
+        _limit_uplinks(run.plan.uplink_mbit_s)
     uvloop.run(run_all())
+    _write([row for farm in farms for row in farm.version_rows()], out / f"versions-{name}.parquet")
     _write([row for farm in farms for row in farm.round_rows(run)], out / f"farms-{name}.parquet")
     _write([row for farm in farms for row in farm.tick_rows(run)], out / f"ticks-{name}.parquet")
+
+
+def _limit_uplinks(mbit_s: float) -> None:
+    """Have the kernel pace each connection that this process opens."""
+    connect = aiohappyeyeballs.start_connection
+
+    async def paced(*arguments, **options) -> socket.socket:
+        opened = await connect(*arguments, **options)
+        opened.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, int(mbit_s * 1e6 / 8))
+        return opened
+
+    aiohappyeyeballs.start_connection = paced
 
 
 def _write(rows: list[dict[str, float]], path: Path) -> None:

@@ -26,6 +26,8 @@ class Plan(msgspec.Struct, frozen=True):
     round_s: float
     chances: Chances
     seed: int
+    uplink_mbit_s: float | None = None  # of each farm
+    paused: int = 0  # how many replicas stand still, from the second round's deadline until the third
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")
@@ -46,3 +48,8 @@ class Run:
         fleet = generate(self.plan.farms, self.plan.feeders, days=9, seed=self.plan.seed)
         first = int(self.start_s // INTERVAL_S) - HISTORY - CONGESTED_HOUR * INTERVALS_PER_HOUR
         return dataclasses.replace(fleet, first_interval=first)
+
+
+def short_digest(sha256: str) -> int:
+    """As much of a policy's digest as the records' numbers hold exactly."""
+    return int(sha256[:6], 16)

@@ -12,7 +12,7 @@ import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from benchmarks.at_scale.plan import Run
+from benchmarks.at_scale.plan import Run, short_digest
 from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.run.scenario import tariff_days
@@ -39,6 +39,10 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
     member = read_replica_config(config).member
     store = Client(member.local_client_url, member.tls.client())
     replica.start()
+    if 0 < number <= run.plan.paused:
+        later, settings = asyncio.get_running_loop().call_later, run.settings
+        later(settings.start_of(2) + settings.timings.upload_window_s - time.time(), replica.pause, True)
+        later(settings.start_of(3) - time.time(), replica.pause, False)
     try:
         if prices and number == 0:
             await persist(lambda _: put_tariff(store, prices))
@@ -74,6 +78,8 @@ async def _rounds(store: Client, feeder: int) -> list[dict[str, object]]:
             "feeder": feeder,
             "round": each.round,
             "published": each.version is not None,
+            "version": each.version or 0,
+            "digest": short_digest(each.policy_sha256 or "0"),
             "counted": len(each.counted),
             "checked": len(each.checked),
             "attempts": each.attempts,

@@ -47,6 +47,16 @@ def print_report(run: Run, out: Path) -> None:
             f"{np.median(battery):.1%} by batteries; {draw.max():.1%} on the fullest"
         )
         _print_costs(run, round, costs)
+    saved = _columns(out.rglob("versions-*.parquet"))
+    print(
+        f"{len(saved['version'])} outcomes saved: {saved['went_back'].sum():.0f} were older than the last, "
+        f"and {len(_policies(saved) - _policies(decided))} policies differ from the store's"
+    )
+
+
+def _policies(rows: Columns) -> set[tuple[float, ...]]:
+    rows = _where(rows, rows["version"] > 0)
+    return set(zip(*(rows[name].tolist() for name in ("feeder", "version", "digest")), strict=True))
 
 
 def _print_costs(run: Run, round: int, costs: list[dict]) -> None:
