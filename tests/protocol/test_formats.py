@@ -5,6 +5,7 @@ type, raise its `FORMAT` and give it a converter. To change a message between fa
 At a release, run `python tests/protocol/test_formats.py` to add that release's samples.
 """
 
+import datetime
 import json
 import typing
 import zlib
@@ -106,6 +107,7 @@ def sample(kind: inspect.Type, field: str = "") -> object:
         inspect.FloatType: number + 0.5,
         inspect.BoolType: number % 2 == 0,
         inspect.StrType: field,
+        inspect.DateType: datetime.date(2027, 1, 1),
     }
     return plain[type(kind)]
 

@@ -14,7 +14,7 @@ from tests.secagg.eavesdrop import Seen
 # Where things lie in a draw or a sum.
 LOAD, DAYS = slice(DAY), slice(DAY, DAY + WEEK_DAYS * DAY // BLOCK)
 BIDS = slice(DAYS.stop, DAYS.stop + STEPS * BID_SPAN)
-PLANNED = slice(BIDS.stop, None)
+PLANNED = slice(BIDS.stop, BIDS.stop + DAY)
 SCORES = slice(6, 10)
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
