@@ -130,6 +130,14 @@ class Keyring:
         except (InvalidTag, Refusal):
             return None
 
+    def pad_for(self, card: SignedMaskKey, name: bytes) -> int:
+        """A seed's one-time pad, which only that farm can make too. Raises Refusal for a bad card."""
+        return _pad(self._keys(card).sending, name)
+
+    def pad_from(self, card: SignedMaskKey, name: bytes) -> int:
+        """What that farm's `pad_for` gives for this one."""
+        return _pad(self._keys(card).receiving, name)
+
     def meet(self, cards: Sequence[SignedMaskKey]) -> None:
         """Agree keys with these farms ahead of time, which is the slow part of `mask` and `unwrap`."""
         for card in cards:
@@ -163,6 +171,10 @@ class Keyring:
 
 def _wrapping_key(shared: bytes, sender_key: bytes, keeper_key: bytes) -> bytes:
     return HKDF(SHA256(), _SECRET_BYTES, None, b"lowmere seed" + sender_key + keeper_key).derive(shared)
+
+
+def _pad(key: bytes, name: bytes) -> int:
+    return int.from_bytes(hmac.digest(key, b"pad" + name, "sha256")[:_SECRET_BYTES])
 
 
 def _wrap(key: bytes, seed: bytes, context: bytes) -> bytes:

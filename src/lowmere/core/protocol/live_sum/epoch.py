@@ -98,6 +98,7 @@ class Epoch:
         self._offers: list[Offer] = []  # for the next batch
         self._batches: dict[int, Batch] = {}
         self._passed: dict[tuple[str, int], int] = {}  # each stock's number, by its farm and name
+        self._stocked: set[str] = set()  # the farms of those
         self._seeds_sent: dict[tuple[str, int], int] = {}  # how many, by keeper and batch
         self._queried: list[Batch] = []  # since the last tick
         self._overdue: list[Batch] = []
@@ -110,7 +111,7 @@ class Epoch:
     @property
     def farms(self) -> int:
         """How many farms have a stock that has passed."""
-        return len({site_id for site_id, _ in self._passed})
+        return len(self._stocked)
 
     def greet(self, site_id: str, ready: Ready) -> None:
         """Send a farm all that it lacks: when the epoch is dealt, and whenever the farm connects."""
@@ -159,20 +160,24 @@ class Epoch:
     def add_sketch(self, keeper: str, sketch: StockSketch) -> None:
         """Take a keeper's first sketch of a batch, if it was asked for and has the right size."""
         batch = self._batches.get(sketch.first) if keeper in self.seats else None
-        if batch and not batch.has_heard(keeper) and batch.add(keeper, sketch.words, sketch.passed_on):
-            self._note_passed(batch)
+        if batch and not batch.has_heard(keeper):
+            had_passed = batch.passed.copy()
+            if batch.add(keeper, sketch.words, sketch.passed_on):
+                self._note_passed(batch, had_passed)
 
     def add_own_sketches(self, relay: str, answer: StockSketches) -> None:
         """Take a relay's sketches of a batch."""
         if batch := self._batches.get(answer.first):
+            had_passed = batch.passed.copy()
             batch.add_own(relay, answer.sketches)
-            self._note_passed(batch)
+            self._note_passed(batch, had_passed)
 
-    def _note_passed(self, batch: Batch) -> None:
-        for index in np.flatnonzero(batch.passed).tolist():
+    def _note_passed(self, batch: Batch, had_passed: NDArray[np.bool_]) -> None:
+        for index in np.flatnonzero(batch.passed & ~had_passed).tolist():
             offer = batch.offers[index]
             if offer.relay in self._numbers_at:
                 self._passed[offer.card.site_id, offer.pads.name] = batch.first + index
+                self._stocked.add(offer.card.site_id)
         for each in self.seats:
             self._pass_seeds(each, batch)
 
@@ -187,6 +192,7 @@ class Epoch:
                 del names[name]
                 self._passed.pop((site_id, name), None)
                 self._lost.add((site_id, name))
+        self._stocked = {site_id for site_id, _ in self._passed}
         return bereft
 
     def add_report(self, site_id: str, report: Report) -> None:

@@ -137,8 +137,10 @@ class OwnerLiveSum:
                 self._relays.local.from_farm(site_id, message)
                 self._hear_local_relay(now_s)
             case StockSketch() if dealt := self._epoch(message.epoch):
+                stocked = dealt.farms
                 dealt.add_sketch(site_id, message)
-                self._begin_polling(now_s, dealt)
+                if dealt.farms > stocked:
+                    self._begin_polling(now_s, dealt)
         return None
 
     def from_relay(self, now_s: float, relay: str, message: FromRelay) -> SumReading | None:
@@ -156,8 +158,10 @@ class OwnerLiveSum:
                         dealt.add_stock(now_s, relay, seat.card, stock.pads)
                 self._hear_local_relay(now_s)
             case StockSketches() if dealt := self._epoch(message.epoch):
+                stocked = dealt.farms
                 dealt.add_own_sketches(relay, message)
-                self._begin_polling(now_s, dealt)
+                if dealt.farms > stocked:
+                    self._begin_polling(now_s, dealt)
         return None
 
     def relay_lost(self, now_s: float, relay: str) -> None:

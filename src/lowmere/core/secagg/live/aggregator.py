@@ -14,6 +14,7 @@ from lowmere.core.secagg.field import WORD, P, Words
 from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.keepers import GROUPS
 from lowmere.core.secagg.live.shares import (
+    PASSED_BYTES,
     SEAL_BYTES,
     SHAPE,
     STOCKS_PER_FARM,
@@ -85,7 +86,7 @@ class Batch:
     def add(self, keeper: str, words: bytes, passed_on: bytes) -> bool:
         """Take a keeper's first answer, and pass the stocks that it settles. False if its size is wrong."""
         count, fellows = len(self.offers), len(self._group_of(keeper)) - 1
-        if (len(words), len(passed_on)) != (4 * SKETCH_WORDS * count, SEED_BYTES * fellows * count):
+        if (len(words), len(passed_on)) != (4 * SKETCH_WORDS * count, PASSED_BYTES * fellows * count):
             return False
         if not self.has_heard(keeper):
             self._sketches[keeper] = np.frombuffer(words, WORD).reshape(count, SKETCH_WORDS)
@@ -101,8 +102,8 @@ class Batch:
         for index in np.flatnonzero(self.passed & (self._sketches[keeper][:, 0] == UNREADABLE)).tolist():
             for fellow in (each for each in group if each != keeper and self.has_heard(each)):
                 others = [each for each in group if each != fellow]
-                start = (index * len(others) + others.index(keeper)) * SEED_BYTES
-                seeds.append((self.first + index, self._passed_on[fellow][start : start + SEED_BYTES]))
+                start = (index * len(others) + others.index(keeper)) * PASSED_BYTES
+                seeds.append((self.first + index, self._passed_on[fellow][start : start + PASSED_BYTES]))
         return seeds
 
     def _group_of(self, keeper: str) -> list[str]:

@@ -10,6 +10,7 @@ from lowmere.core.secagg.field import WORD, P, stream
 from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import (
+    PASSED_BYTES,
     SHAPE,
     Claim,
     Entry,
@@ -23,8 +24,6 @@ from lowmere.core.secagg.live.values import NOISE_WORDS, is_summable, noise_unit
 from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, check_groups
 from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge
 from lowmere.core.secagg.ranges import Integers
-
-_PASSED = b"passed on"
 
 NoiseWords = Callable[[int, int, int], Integers]  # NOISE_WORDS for a tick, a section and a group
 
@@ -41,9 +40,7 @@ class Keeper:
         self._seeded, self._group = seeded, terms.groups.index(group)
         self._fellows = [each.card for each in group if each != seat]
         for fellow in self._fellows:
-            keyring.wrap_for(
-                fellow, bytes(16), b""
-            )  # It refuses a bad card now, and not midway through a batch.
+            keyring.pad_for(fellow, b"")  # It refuses a bad card now, and not midway through a batch.
         self._claims: list[Claim] = []  # by the stock's number
         self._sketched: set[bytes] = set()  # seals
         self._farm_numbers: dict[str, int] = {}
@@ -52,9 +49,10 @@ class Keeper:
         self._shares, self._answered = PadShares(terms.first_tick, 0), -1
 
     def sketch(self, first: int, challenge: int, claims: Sequence[Claim]) -> tuple[bytes, bytes]:
-        """SKETCH_WORDS for each stock, numbered from `first`; and each seed, wrapped for each fellow.
+        """SKETCH_WORDS for each stock, numbered from `first`; and each seed, hidden for each fellow.
 
         A farm that gave one keeper no seed could otherwise stop that keeper from answering any tick.
+        A seed's pad is named by its seal, so none hides two seeds; and the seal shows a false one.
         """
         if first != len(self._claims) or first + len(claims) > MAX_FARMS:
             raise Refusal(f"the stocks are numbered from {first}, but must follow {len(self._claims)} others")
@@ -67,22 +65,22 @@ class Keeper:
             bound = binding(self.digest, claim.card.site_id, claim.range)
             seed = self._keyring.unwrap_from(claim.card, claim.seed, bound)
             if not seed or seal_of(bound, seed) != claim.seal or claim.seal in self._sketched:
-                passed.append(bytes(SEED_BYTES * len(self._fellows)))
+                passed.append(bytes(PASSED_BYTES * len(self._fellows)))
                 continue
             self._sketched.add(claim.seal)
             words[index] = at.sketch(self._keep(first + index, seed))
-            passed += [self._keyring.wrap_for(fellow, seed, _PASSED + bound) for fellow in self._fellows]
+            passed += [_xor(seed, self._keyring.pad_for(fellow, claim.seal)) for fellow in self._fellows]
         return words.tobytes(), b"".join(passed)
 
-    def take_seed(self, number: int, wrapped: bytes) -> None:
+    def take_seed(self, number: int, hidden: bytes) -> None:
         """Keep a seed that a fellow has passed on, if it is the one that its farm sealed."""
-        if number >= len(self._claims) or len(wrapped) != SEED_BYTES:
-            raise Refusal(f"a seed must have {SEED_BYTES} bytes, and be for a stock that was asked about")
+        if number >= len(self._claims) or len(hidden) != PASSED_BYTES:
+            raise Refusal(f"a seed must have {PASSED_BYTES} bytes, and be for a stock that was asked about")
         claim = self._claims[number]
         bound = binding(self.digest, claim.card.site_id, claim.range)
         for fellow in self._fellows:
-            seed = self._keyring.unwrap_from(fellow, wrapped, _PASSED + bound)
-            if seed and seal_of(bound, seed) == claim.seal:
+            seed = _xor(hidden, self._keyring.pad_from(fellow, claim.seal))
+            if seal_of(bound, seed) == claim.seal:
                 self._keep(number, seed)
 
     def answer(self, entry: Entry) -> list[int]:
@@ -124,6 +122,10 @@ class Keeper:
         self._seeds[number] = np.frombuffer(seed, np.uint8)
         self._shares.put(number, share, self._claims[number].range)
         return share
+
+
+def _xor(seed: bytes, pad: int) -> bytes:
+    return (int.from_bytes(seed) ^ pad).to_bytes(PASSED_BYTES)
 
 
 def _require_fresh(ages: Integers) -> None:

@@ -27,6 +27,7 @@ EPOCH_TICKS = 384  # an hour, and four minutes in which to deal the next
 SHAPE = Shape(EPOCH_TICKS, 2, BITS)
 SEAL_BYTES = 32
 NONCE_BYTES = 16
+PASSED_BYTES = 16  # one seed, as a keeper passes it on to a fellow
 MAX_SECTIONS = 256
 STOCKS_PER_FARM = 6  # in one epoch; it needs another after each restart
 _CARRIED = TOP_LEVEL + 1  # the bit that marks a carried report's cipher in an entry
@@ -150,8 +151,7 @@ class PadShares:
     def reserve(self, count: int) -> None:
         """Make room for the stocks numbered below `count`."""
         if (more := count - len(self._spans)) > 0:
-            more += count // 8
-            self._words = np.pad(self._words, ((0, more), (0, 0)))
+            self._words.resize((count, EPOCH_TICKS * BITS), refcheck=False)  # No view of it is ever kept.
             self._spans = np.pad(self._spans, (0, more), constant_values=-1)
 
     def put(self, number: int, share: Words, range: Range) -> None:
