@@ -115,7 +115,7 @@ class Branch(msgspec.Struct, frozen=True):
     meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
 
 
-class Feeder(msgspec.Struct, frozen=True):
+class Feeder(msgspec.Struct, frozen=True, cache_hash=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
 
     FORMAT: ClassVar[int] = 2

@@ -63,9 +63,8 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     if branch:
         floor_kw = floor_kw[[site.branch_id == branch.branch_id for site in feeder.installed_sites]]
         feeder = feeder.on_branch(branch)
-    sites, (import_kw, export_kw) = feeder.installed_sites, _connections_kw(feeder)
-    ids, rise = tuple(site.site_id for site in sites), 1 + feeder.safety * feeder.design_rise
-    listed = np.reshape([(site.battery.kwh, site.battery.kw) for site in sites], (-1, 2))
+    (ids, listed), (import_kw, export_kw) = _batteries(feeder), _connections_kw(feeder)
+    rise = 1 + feeder.safety * feeder.design_rise
     held = np.reshape([state.batteries.get(site_id, (0.0, 0.0)) for site_id in ids], (-1, 2))
     battery_kwh, battery_kw = np.maximum(listed, held, dtype=float).T
 
@@ -141,6 +140,11 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
 
 def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
     """By installed farm, the lowest draw that it can report. A `sunless` farm can report no export."""
+    return _floors_kw(feeder, tuple(sunless)).copy()
+
+
+@lru_cache(64)
+def _floors_kw(feeder: Feeder, sunless: tuple[str, ...]) -> Floats:
     if feeder.guard == "declared":
         return -_connections_kw(feeder)[1, :]
     import_kw, export_kw = _connections_kw(feeder, sunless)
@@ -158,6 +162,14 @@ def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
 def _listed_kw(feeder: Feeder) -> Floats:
     connections = [GridConnection.of(site).on_feeder(feeder.cap_kw) for site in feeder.installed_sites]
     return np.array(connections, float).reshape(-1, 2).T
+
+
+@lru_cache(64)
+def _batteries(feeder: Feeder) -> tuple[tuple[str, ...], Floats]:
+    """The installed farms, and each one's kWh and kW."""
+    sites = feeder.installed_sites
+    listed = np.reshape([(site.battery.kwh, site.battery.kw) for site in sites], (-1, 2))
+    return tuple(site.site_id for site in sites), listed
 
 
 def _connections_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
