@@ -9,16 +9,16 @@ older ones describe designs and files that have since been replaced. [The manual
 |---|---|
 | Every feeder is steered by one signal, whose grants fit measured room | [one signal](one-signal.md), [gain check](gain-check.md), [pooled probes](pooling-the-meters-probes.md), [two meters](two-meters.md) |
 | With no meters, farms add up their own draws under proved one-time pads | [the live sum](the-live-sum.md) |
-| A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](a-small-check.md), [the guard](the-guard.md), [a weeks fallback](a-weeks-fallback.md) |
+| A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](a-small-check.md), [the guard](the-guard.md), [one farm's word](one-farms-word.md), [a weeks fallback](a-weeks-fallback.md) |
 | Each farm has its own tariff, and a co-op can try it on its own files | [tariffs](tariffs.md), [their changed tests](replaced-tests-tariffs.md), [the trial](trial-on-meter-files.md) |
 | A price shares out scarce power | [bids](bids.md), [unused awards](awards-that-go-unused.md), [fairness](a-fair-share-of-the-room.md) |
 | A round is a fenced log in etcd: store first, then speak | [round log](round-log.md), [failover](failover.md), [ownership and connections](ownership-and-connections.md) |
 | Relays hold farms' connections and add up their shares | [relays that add](relays-that-add.md), [the tests that changed](replaced-tests-relays.md) |
 | A replica votes only on a disk that is known to be current | [start gate](start-gate.md), [resuming on a proved disk](resuming-on-a-proved-disk.md), [damaged disks](damaged-disks.md), [an outside copy](an-outside-copy.md) |
-| A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
+| A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [what a cheat keeps](what-a-cheating-replica-keeps.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
 | A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
 | Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
-| Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
+| Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [after the deadline](after-the-deadline.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
 | A farm hides just the time that the live sum lacked it | [three subtractions](three-subtractions.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
 | Plans carry leftover value, the price is learned, and a step weighs what it gains | [a better planner](a-better-planner.md), [learning the price](learning-the-price.md), [its changed tests](replaced-tests-weights.md) |

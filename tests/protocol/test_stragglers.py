@@ -3,7 +3,7 @@
 import pytest
 
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch
-from lowmere.core.protocol.owner.stragglers import LINGER_S
+from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, Stragglers
 from lowmere.core.protocol.records import Attempted
 from tests.protocol.world import SETTINGS, World, of_type
 
@@ -69,3 +69,39 @@ def test_a_silent_keeper_holds_the_round_only_briefly(has_a_false_proof):
     evidence = world.play()
     assert world.now == LINGER_S * has_a_false_proof
     assert evidence.version and len(evidence.checked) == 12 - has_a_false_proof
+
+
+@pytest.mark.parametrize(
+    ("back_s", "closes_s"), [(0.0, BRIEF_S), (0.4, 0.4 + BRIEF_S), (0.7, LINGER_S), (None, LINGER_S)]
+)
+def test_the_last_of_many_farms_is_given_up_soon_after_it_was_last_asked(back_s, closes_s):
+    world = World(50)
+    silence(world, {ONE}, MaskedShare)
+    world.run(1, until=Attempted)
+    world.deliver()
+    world.owner.participants.left(world.now, ONE)
+    assert world.owner.advance(world.now) is None
+    if back_s is not None:
+        world.now = back_s
+        world.owner.joined(world.now, world.identities[ONE].card)
+    assert len(world.play().checked) == 49 and world.now == closes_s
+
+
+def test_one_of_many_farms_that_is_a_little_slow_misses_only_its_first_check():
+    world = World(50)
+    assert [ONE in play_with_lag(world, round, 0.3).checked for round in range(1, 6)] == [False] + [True] * 4
+
+
+@pytest.mark.parametrize(
+    ("farms", "lags_s", "closes_s"),
+    [(1, [6], 9), (1, [6, 0], BRIEF_S), (50, [6], BRIEF_S), (50, [6, 6], 9), (50, [6, 0, 6], BRIEF_S)],
+)
+def test_a_farm_is_not_waited_for_after_one_shared_stall_or_once_it_is_prompt_again(farms, lags_s, closes_s):
+    stragglers = Stragglers()
+    for round, lag_s in enumerate(lags_s):
+        stragglers.begin(0.0, round, 1)
+        stragglers.closes_s(0.0, 900, ["0"], {"0"})
+        for farm in range(farms):
+            stragglers.answered(lag_s, str(farm), round, 1, 10.0)
+    stragglers.begin(0.0, len(lags_s), 1)
+    assert stragglers.closes_s(0.0, 900, ["0"], {"0"}) == closes_s

@@ -261,6 +261,7 @@ class Query(Message, frozen=True):
     cards: tuple[SignedMaskKey, ...]
     connections: tuple[GridConnection, ...]
     seeds: bytes
+    half: Annotated[int, Meta(ge=0, lt=GROUP_SIZE)] | None = None  # to send, as in halves.py; or the whole
 
 
 class Sketch(Message, frozen=True):

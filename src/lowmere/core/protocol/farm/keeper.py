@@ -19,6 +19,7 @@ from lowmere.core.protocol.summing import enforce_privacy_budget, sum_context
 from lowmere.core.protocol.validation import (
     validate_round,
 )
+from lowmere.core.secagg.halves import half_of
 from lowmere.core.secagg.keeper import KeeperSession
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import MAX_FARMS, Refusal
@@ -62,6 +63,7 @@ class FarmKeeper:
         if not all(card.feeder_id for card in cards):  # An unreadable seed could get a farm named.
             return Reaction()
         words = self._keeping[1].sketches(cards, query.connections, query.seeds)
+        words = words if query.half is None else half_of(words, query.half)
         save = None if trust.saved.keeper_answer == kept else replace(trust.saved, keeper_answer=kept)
         return Reaction(save, Sketch(query.round, query.attempt, query.part, words))
 

@@ -80,7 +80,7 @@ class Attempts:
         self._queried_s = self._judged_s = math.inf  # when keepers were asked, and when enough had answered
         self._log: RoundLog | None = None  # of the session's round
 
-    def joined(self, site_id: str, relay: str) -> None:
+    def joined(self, now: float, site_id: str, relay: str) -> None:
         """Ask a farm that has connected for all that is still wanted of it."""
         session = self.session
         self._sent_cards.pop(site_id, None)
@@ -89,6 +89,7 @@ class Attempts:
             return
         if not session.closed and site_id not in session.draws:
             session.missing.add(site_id)
+            self._stragglers.asked_again(now, site_id)
             self._outbox.send([site_id], session.check)
         for question in session.questions(site_id):
             self._ask(site_id, question)
@@ -122,9 +123,12 @@ class Attempts:
         """Take a keeper's answer. All members of a group are asked, so one that isn't needed is no fault."""
         if not (session := self.session_of(answer)):
             return None
-        if isinstance(answer, Sketch):
-            return session.add_sketch(site_id, answer)
-        return session.add_masks(site_id, answer)
+        if isinstance(answer, MaskTotal):
+            return session.add_masks(site_id, answer)
+        reason = session.add_sketch(site_id, answer)
+        while session.follow_ups:
+            self._ask(*session.follow_ups.pop())
+        return reason
 
     def _least_import_kw(self, site_id: str, draw: MaskedShare) -> float:
         """The import that a farm's draw must have room for: this round's listing, or its peak if lower."""
@@ -193,7 +197,8 @@ class Attempts:
 
     def _close_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Stop taking masked draws, once all are in or their time is up."""
-        closes_s = min(session.ends_s, self._stragglers.closes_s(now, len(session.draws), session.missing))
+        answered, present = len(session.draws), self.participants.present
+        closes_s = min(session.ends_s, self._stragglers.closes_s(now, answered, session.missing, present))
         if now >= closes_s and session.needs_missing_farms():
             closes_s = session.ends_s
         if not self._reached(now, min(closes_s, self.participants.wait_until(session.missing))):

@@ -199,7 +199,7 @@ class RoundMachine:
         self.participants.joined(now, card)
         self._returning.discard(card.site_id)
         self._bring_up_to_date(now, [card.site_id])
-        self._attempts.joined(card.site_id, relay)
+        self._attempts.joined(now, card.site_id, relay)
 
     def received(self, now: float, site_id: str, message: RoundFromFarm) -> None:
         """Take a farm's message, or answer it with `Rejected`."""

@@ -10,13 +10,16 @@ The masked values stay at the relays, which sketch and add them while the keeper
 import secrets
 from collections import Counter
 from itertools import filterfalse
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
 from lowmere.core.protocol.owner.partial_sums import PartialSums
 from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.owner.sketches import PartSketches
 from lowmere.core.protocol.relay.machine import Relays
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD, Words
@@ -26,8 +29,18 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import QUORUM, ProofJudge, ProofVerdict, agreed_total, reveal
 from lowmere.core.secagg.masks import SEED_BYTES
 from lowmere.core.secagg.proof import SKETCH_WORDS
+from lowmere.core.secagg.ranges import GridConnection
 
 FARMS_PER_QUERY = 512  # so that a keeper's answer fits in one message
+
+
+class _Part(NamedTuple):
+    """The farms of one query, and the answers to it."""
+
+    cards: tuple[SignedMaskKey, ...]
+    connections: tuple[GridConnection, ...]
+    seeds: NDArray[np.uint8]  # farm x keeper x byte
+    sketches: PartSketches
 
 
 class SecAggSession:
@@ -49,9 +62,10 @@ class SecAggSession:
         self._keepers = [keeper for group in self.groups for keeper in group]
         self._context = sum_context(config.feeder.feeder_id, check)
         self._challenge: int | None = None
-        self._parts: list[tuple[str, ...]] = []
+        self._parts: list[_Part] = []
+        self.follow_ups: list[tuple[str, Query]] = []  # questions that answers have given rise to
         self._sections = b""  # of the farms that passed, if the feeder has branches
-        self._sketches: dict[str, dict[int, bytes]] = {}  # by keeper and part
+        self._sketches: dict[str, Words] = {}  # farm x word, by keeper that has answered for every part
         self._verdict: tuple[int, ProofVerdict] | None = None  # and the number of keepers that it rests on
         self._totals: dict[str, LockedTotal] = {}
 
@@ -97,9 +111,16 @@ class SecAggSession:
     def challenge(self) -> None:
         """Draw the challenge. Call it only once the set is stored, so that no proof can be fitted to it."""
         self._challenge, sites = secrets.randbits(62), self.sites
-        self._parts = [
-            sites[first : first + FARMS_PER_QUERY] for first in range(0, len(sites), FARMS_PER_QUERY)
-        ]
+        for first in range(0, len(sites), FARMS_PER_QUERY):
+            cards, draws = zip(
+                *map(self.draws.__getitem__, sites[first : first + FARMS_PER_QUERY]), strict=True
+            )
+            seeds = np.frombuffer(b"".join([draw.seeds for draw in draws]), np.uint8)
+            connections, sketches = (
+                tuple([draw.connection for draw in draws]),
+                PartSketches(self.groups, len(draws)),
+            )
+            self._parts.append(_Part(cards, connections, seeds.reshape(len(draws), -1, SEED_BYTES), sketches))
         self.partial.ask(sites, self._challenge)
 
     def unsummable(self, failed: frozenset[str]) -> tuple[str, ...]:
@@ -121,11 +142,11 @@ class SecAggSession:
         """What this farm has been asked as a keeper and has yet to answer."""
         if self._challenge is None or keeper not in self._keepers:
             return []
-        check, answered = self.check, self._sketches.get(keeper, {})
+        check = self.check
         asked: list[Query | Unmask] = [
             self._query(keeper, part, self._challenge)
             for part in range(len(self._parts))
-            if part not in answered
+            if keeper not in self._parts[part].sketches.wholes
         ]
         if self.left_out is not None and keeper not in self._totals and len(self.passed) >= MIN_SUM:
             member = next(group.index(keeper) for group in self.groups if keeper in group)
@@ -144,11 +165,16 @@ class SecAggSession:
 
     def add_sketch(self, site_id: str, sketch: Sketch) -> Reason | None:
         """Take a keeper's sketch. Returns the reason if it is rejected."""
-        if site_id not in self._keepers or sketch.part >= len(self._parts):
+        if self._challenge is None or site_id not in self._keepers or sketch.part >= len(self._parts):
             return "unexpected"
-        if len(sketch.words) != 4 * SKETCH_WORDS * len(self._parts[sketch.part]):
+        if not (sketches := self._parts[sketch.part].sketches).fits(sketch.words):
             return "malformed"
-        self._sketches.setdefault(site_id, {}).setdefault(sketch.part, sketch.words)
+        for keeper in sketches.add(site_id, sketch.words):
+            self.follow_ups.append((keeper, self._query(keeper, sketch.part, self._challenge)))
+        for keeper in sketches.wholes.keys() - self._sketches.keys():
+            if all(keeper in part.sketches.wholes for part in self._parts):
+                data = b"".join(part.sketches.wholes[keeper] for part in self._parts)
+                self._sketches[keeper] = np.frombuffer(data, WORD).reshape(-1, SKETCH_WORDS)
         return None
 
     def add_masks(self, site_id: str, masks: MaskTotal) -> Reason | None:
@@ -165,17 +191,17 @@ class SecAggSession:
 
     def silent(self) -> list[str]:
         """The keepers that have not answered the present question."""
-        answered = self._sketched() if self.left_out is None else self._totals
+        answered = self._sketches if self.left_out is None else self._totals
         return [keeper for keeper in self._keepers if keeper not in answered]
 
     def verdict(self) -> ProofVerdict | None:
         """What the sketches show; None until the relays and two keepers of each group have answered."""
-        sketched = self._sketched()
+        sketched = self._sketches
         groups = [[keeper for keeper in group if keeper in sketched] for group in self.groups]
         if min(map(len, groups)) < QUORUM or self.partial.awaited():
             return None
         if not self._verdict or self._verdict[0] != len(sketched):
-            words = [{keeper: self._words(keeper) for keeper in group} for group in groups]
+            words = [{keeper: sketched[keeper] for keeper in group} for group in groups]
             self._verdict = len(sketched), ProofJudge(self.sites, self.partial.sketches()).judge(words)
         return self._verdict[1]
 
@@ -185,7 +211,7 @@ class SecAggSession:
 
     def is_divided(self, group: list[str]) -> bool:
         """Whether the keepers of an undecided group have differed, on sketches or on totals."""
-        sketched = self._sketched().intersection(group)
+        sketched = self._sketches.keys() & group
         return len(self._totals.keys() & group) > 1 or sketched != self._backers(group)
 
     def reveal(self) -> Floats:
@@ -208,21 +234,17 @@ class SecAggSession:
         """
         assert self._verdict
         verdict, number = self._verdict[1], self.groups.index(group)
-        is_in = [each not in verdict.left_out for each in self.sites] if verdict.left_out else slice(None)
-        accepted = verdict.sketches[number][is_in]
-        sketched = self._sketched().intersection(group)
-        return {keeper for keeper in sketched if np.array_equal(self._words(keeper)[is_in], accepted)}
-
-    def _sketched(self) -> set[str]:
-        return {keeper for keeper, parts in self._sketches.items() if len(parts) == len(self._parts)}
-
-    def _words(self, keeper: str) -> Words:
-        data = b"".join(words for _, words in sorted(self._sketches[keeper].items()))
-        return np.frombuffer(data, WORD).reshape(-1, SKETCH_WORDS)
+        return {
+            keeper
+            for keeper in self._sketches.keys() & group
+            if all(
+                self.sites[word // SKETCH_WORDS] in verdict.left_out
+                for word in np.flatnonzero(self._sketches[keeper] != verdict.sketches[number])
+            )
+        }
 
     def _query(self, keeper: str, part: int, challenge: int) -> Query:
-        check, context, start = self.check, self._context, SEED_BYTES * self._keepers.index(keeper)
-        cards, draws = zip(*map(self.draws.__getitem__, self._parts[part]), strict=True)
+        check, context, (cards, connections, seeds, sketches) = self.check, self._context, self._parts[part]
         return Query(
             check.round,
             check.attempt,
@@ -232,6 +254,7 @@ class SecAggSession:
             challenge,
             part,
             cards,
-            tuple([draw.connection for draw in draws]),
-            b"".join([draw.seeds[start : start + SEED_BYTES] for draw in draws]),
+            connections,
+            seeds[:, self._keepers.index(keeper)].tobytes(),
+            sketches.half_wanted(keeper),
         )

@@ -1,12 +1,15 @@
 """How long a check waits for its last farms. Nothing here bears on safety: the rest are reserved for."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Container
 
 NEARLY_ALL = 0.9  # of the farms that were asked; or all but one
 LINGER_S = 0.75  # after that, at least. journal/the-last-farm.md has what other figures cost.
 TAIL = 0.25  # and at least this part of the time that they took, since a large feeder's answers queue up
+# Once only this part is missing, the wait is as long again as the others took, but no shorter than this.
+LAST_FEW, BRIEF_S = 0.02, 0.25
 SLACK, FADING = 1.5, 0.8  # A farm's worst lag is allowed for with this margin, and fades so with each check.
+MOST_NEWLY_SLOW = 3  # More in one check are taken for a shared stall, until they are slow in the next too.
 
 
 class Stragglers:
@@ -17,29 +20,52 @@ class Stragglers:
 
     def __init__(self) -> None:
         self._lags_s: dict[str, float] = {}  # by which a farm's draws have come after nearly all others
+        self._latest_s: dict[str, float] = {}  # the same, in the last check alone
+        self._were_slow: set[str] = set()  # in the check before that
         self._check = 0, 0  # the last one's round and attempt
-        self._asked_s, self._nearly_all_s = 0.0, math.inf
+        self._asked_s, self._nearly_all_s, self._last_few_s = 0.0, math.inf, math.inf
+        self._asked_again_s: dict[str, float] = {}  # by farm that has connected since
 
     def begin(self, now: float, round: int, attempt: int) -> None:
         """Note that a check has been sent."""
         self._check, self._asked_s, self._nearly_all_s = (round, attempt), now, math.inf
-        self._lags_s = {
-            farm: FADING * lag_s for farm, lag_s in self._lags_s.items() if SLACK * lag_s > LINGER_S
-        }
+        self._last_few_s, self._asked_again_s = math.inf, {}
+        latest_s, known = self._latest_s, self._lags_s.keys() | self._were_slow
+        lags_s = {farm: FADING * lag_s for farm, lag_s in self._lags_s.items() if SLACK * lag_s > BRIEF_S}
+        is_shared = len(latest_s.keys() - known) > MOST_NEWLY_SLOW
+        for farm in latest_s.keys() & known if is_shared else latest_s:
+            lags_s[farm] = max(latest_s[farm], lags_s.get(farm, 0.0))
+        self._lags_s, self._latest_s, self._were_slow = lags_s, {}, set(latest_s)
+
+    def asked_again(self, now: float, site_id: str) -> None:
+        """Note that the check has been sent to a farm on a new connection."""
+        self._asked_again_s[site_id] = now
 
     def answered(self, now: float, site_id: str, round: int, attempt: int, longest_s: float) -> None:
         """Note a farm's draw, even if it is too late. A lag over `longest_s` is not worth waiting for."""
-        if (round, attempt) == self._check and 0 < (lag_s := now - self._nearly_all_s) < longest_s:
-            self._lags_s[site_id] = max(lag_s / FADING, self._lags_s.get(site_id, 0.0))
+        if (round, attempt) != self._check:
+            return
+        if SLACK * (lag_s := now - self._nearly_all_s) <= BRIEF_S:
+            self._lags_s.pop(site_id, None)
+        elif lag_s < longest_s:
+            self._latest_s.setdefault(site_id, lag_s)
 
-    def closes_s(self, now: float, answered: int, missing: Collection[str]) -> float:
+    def closes_s(self, now: float, answered: int, missing: Collection[str], present: Container[str]) -> float:
         """When to stop waiting for the `missing` farms; inf until nearly all have answered."""
         if len(missing) > max((1 - NEARLY_ALL) * (answered + len(missing)), 1):
-            self._nearly_all_s = math.inf
+            self._nearly_all_s = self._last_few_s = math.inf
             return math.inf
         self._nearly_all_s = min(self._nearly_all_s, now)
         lag_s = max((lag_s for site_id, lag_s in self._lags_s.items() if site_id in missing), default=0.0)
-        return max(lingered_s(self._asked_s, self._nearly_all_s), self._nearly_all_s + SLACK * lag_s)
+        closes_s = lingered_s(self._asked_s, self._nearly_all_s)
+        if len(missing) > LAST_FEW * (answered + len(missing)):
+            self._last_few_s = math.inf
+        else:
+            self._last_few_s = min(self._last_few_s, now)
+            if all(site_id in present for site_id in missing):  # One that is connecting needs longer.
+                since_s = max([self._last_few_s, *(self._asked_again_s.get(each, 0.0) for each in missing)])
+                closes_s = min(closes_s, since_s + max(BRIEF_S, self._nearly_all_s - self._asked_s))
+        return max(closes_s, self._nearly_all_s + SLACK * lag_s)
 
 
 def lingered_s(asked_s: float, enough_s: float) -> float:
