@@ -7,7 +7,8 @@ import os
 import pickle
 import signal
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from copy import deepcopy
 from functools import partial
@@ -30,7 +31,7 @@ from lowmere.learning.interface import Model
 from lowmere.runtime.clock import INTERVAL_S
 
 T = TypeVar("T")
-Mail = list[tuple[Sequence[str], bytes]]  # encoded messages, and who each is for
+Mail = list[tuple[list[str], bytes]]  # encoded messages, and who each is for
 
 
 class FarmAnswer(NamedTuple):
@@ -94,6 +95,10 @@ class FarmBatch:
         """As `ForkedBatches.tell`."""
         method(self, *arguments)
 
+    def post(self, now_s: float, mail: Mail) -> Iterator[list[FarmAnswer]]:
+        """As `ForkedBatches.post`."""
+        return iter([self.deliver(now_s, mail)])
+
     def begin(self, round: int, faults: Faults) -> None:
         """Give each farm its faults for a round."""
         for site_id, farm in self.farms.items():
@@ -132,23 +137,38 @@ class FarmBatch:
 class ForkedBatches:
     """The processes that hold a study's farms."""
 
-    def __init__(self, pipes: Sequence[Connection], rows: Floats) -> None:
-        self._pipes, self.rows = pipes, rows
+    def __init__(self, pipes: Sequence[Connection], rows: Floats, process_of: Mapping[str, int]) -> None:
+        self._pipes, self.rows, self._process_of = pipes, rows, process_of
+
+    def post(self, now_s: float, mail: Mail) -> Iterator[list[FarmAnswer]]:
+        """Have each process `deliver` its own farms' mail. Read all the answers before the next call."""
+        sorted_mail: list[Mail] = [[] for _ in self._pipes]
+        for site_ids, data in mail:
+            by_process = defaultdict(list)
+            for site_id in site_ids:
+                by_process[self._process_of[site_id]].append(site_id)
+            for process, own in by_process.items():
+                sorted_mail[process].append((own, data))
+        posted = [(pipe, own) for pipe, own in zip(self._pipes, sorted_mail, strict=True) if own]
+        for pipe, own_mail in posted:
+            _send([pipe], FarmBatch.deliver, (now_s, own_mail), True)
+        return (_answer(pipe) for pipe, _ in posted)
 
     def call(self, method: Callable[..., T], *arguments: object) -> Iterator[T]:
         """Call a method of FarmBatch in every process at once. Read all the answers before the next call."""
-        self._send(method, arguments, True)
+        _send(self._pipes, method, arguments, True)
         return map(_answer, self._pipes)
 
     def tell(self, method: Callable[..., None], *arguments: object) -> None:
         """The same with no answer, and so with no wait."""
-        self._send(method, arguments, False)
+        _send(self._pipes, method, arguments, False)
 
-    def _send(self, *request: object) -> None:
-        data = pickle.dumps(request)
-        for pipe in self._pipes:
-            with suppress(ConnectionError):  # Its last answer says why it ended.
-                pipe.send_bytes(data)
+
+def _send(pipes: Sequence[Connection], *request: object) -> None:
+    data = pickle.dumps(request)
+    for pipe in pipes:
+        with suppress(ConnectionError):  # Its last answer says why it ended.
+            pipe.send_bytes(data)
 
 
 def _answer(pipe: Connection) -> Any:
@@ -187,7 +207,7 @@ def farm_batches(
             processes.append(context.Process(target=_serve, args=arguments))
             processes[-1].start()
             theirs.close()
-        yield ForkedBatches(pipes, rows)
+        yield ForkedBatches(pipes, rows, {each.card.site_id: i % count for i, each in enumerate(identities)})
     finally:
         gc.unfreeze()
         for process in processes:

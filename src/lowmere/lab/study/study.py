@@ -184,7 +184,7 @@ class Study:
         for live in self.live.values():
             mail[:0], live.to_tell = [([site_id], encode(absence)) for site_id, absence in live.to_tell], []
         now_s = interval * INTERVAL_S
-        answers = batches.call(FarmBatch.deliver, now_s, mail) if mail else ()
+        answers = batches.post(now_s, mail) if mail else ()
         for site_id, messages, reconnects in chain.from_iterable(answers):
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
