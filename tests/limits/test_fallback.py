@@ -127,6 +127,15 @@ def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
     assert bought[DAY:] == pytest.approx(np.tile(0.8 * CHEAP_FIRST + 0.2 * 0.25, 3), abs=0.005)
 
 
+@pytest.mark.parametrize(("factor", "are_used"), [(1.5, True), (100, False)])
+def test_a_farm_in_contact_plans_by_no_usual_prices_that_a_past_spike_has_raised(factor, are_used):
+    usual = UsualPrices()
+    days = [Prices(NOW + n * DAY, pack(CHEAP_FIRST * factor ** (n == 2)), flat(0.0), 0) for n in range(8)]
+    for hour in range(7 * 24):
+        usual.hear(outlook_at(NOW + 4 * hour, 1000.0, days, ()))
+    assert usual.are_plausible == are_used
+
+
 def test_a_corrected_tariff_leaves_nothing_in_the_usual_prices():
     usual, sound = UsualPrices(), Prices(NOW - DAY, pack(np.tile(CHEAP_FIRST, 3)), pack([0.0] * 3 * DAY), 0)
     usual.hear(outlook_at(NOW, 1000.0, [replace(sound, import_price=pack([1.5] * 3 * DAY))], ()))

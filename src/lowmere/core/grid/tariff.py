@@ -12,7 +12,8 @@ from lowmere.core.grid.site import DAY
 HORIZON = DAY  # intervals that a check looks ahead
 LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
-PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
+PRICE_FADE = 6 / 7  # a day: a farm's usual prices are those of about the last week
+PLAUSIBLE = 1.3  # times the highest import price in an outlook: the most that a usual one may be
 
 CapSpan = tuple[int, int, float]  # a temporary cap's first interval, the one after its last, and its kW
 
@@ -125,11 +126,13 @@ def reference_price(outlook: RoundInputs | None, import_price: Floats) -> float:
 class UsualPrices:
     """A fading mean of the prices that a farm has heard, by slot.
 
-    A cut-off farm plans by it, since on a market the last day heard may be unlike any that follows.
+    A plan goes by it beyond the announced prices, since on a market the last day may be unlike the next.
     """
 
     def __init__(self) -> None:
         self._last: RoundInputs | None = None
+        self._extended: RoundInputs | None = None
+        self.are_plausible = False  # beside the last prices heard. A spike or a mistaken tariff fades slowly.
         # Of import prices, export prices, and their weights: before the last outlook, and through its end.
         self._settled = self._sums = np.zeros((3, DAY))
 
@@ -140,9 +143,15 @@ class UsualPrices:
         if self._last:
             self._settled = _with_prices(self._settled, self._last, min(_end(self._last), outlook.first))
         self._last, self._sums = outlook, _with_prices(self._settled, outlook, _end(outlook))
+        highest, self._extended = np.fmax.reduce(unpack(outlook.import_price), initial=0.0), None
+        self.are_plausible = bool((self._sums[0] < PLAUSIBLE * highest * self._sums[2]).all())
 
     def after(self, outlook: RoundInputs) -> RoundInputs:
         """The last outlook heard with one more day of the usual prices, which `prices` then repeats."""
+        self._extended = self._extended or self._with_a_usual_day(outlook)
+        return self._extended
+
+    def _with_a_usual_day(self, outlook: RoundInputs) -> RoundInputs:
         if outlook.repeating or not self._sums[2].all():
             return outlook
         bought, sold = np.roll(self._sums[:2] / self._sums[2], -_end(outlook), axis=1)
@@ -161,10 +170,18 @@ def _end(outlook: RoundInputs) -> int:
 
 def _with_prices(sums: Floats, outlook: RoundInputs, end: int) -> Floats:
     """The fading sums of `UsualPrices`, with the outlook's prices before interval `end`."""
-    sums = sums.copy()
+    kept, added = _fading(outlook, end)
+    return kept * sums + added
+
+
+@lru_cache(maxsize=32)
+def _fading(outlook: RoundInputs, end: int) -> tuple[Floats, Floats]:
+    """By slot, the part of the sums that those prices leave, and what they add."""
+    kept, added = np.ones(DAY), np.zeros((3, DAY))
     for first in range(outlook.first, end, DAY):
         count = min(DAY, end - first)
         if tariff := prices(outlook, first, count):
             slots = (first + np.arange(count)) % DAY
-            sums[:, slots] = PRICE_FADE * sums[:, slots] + [*tariff, np.ones(count)]
-    return sums
+            kept[slots] *= PRICE_FADE
+            added[:, slots] = PRICE_FADE * added[:, slots] + [*tariff, np.ones(count)]
+    return kept, added

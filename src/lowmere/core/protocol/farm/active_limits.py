@@ -95,7 +95,8 @@ class LimitSelector:
             policy = replace(policy, parameters=STARTING_POLICY.parameters)
         if self.is_charging_held or not self._trust.limit:
             limit = limit.closed()
-        if (fallback := self.in_fallback(moment) or self.is_under_unchecked_cut(moment)) and outlook:
+        fallback = self.in_fallback(moment) or self.is_under_unchecked_cut(moment)
+        if outlook and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
         bids = self._trust.saved.bids.get(outcome.round)
         return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)
