@@ -2,16 +2,18 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from lowmere.core.control.planner import BatteryParams, PlanInputs, follow, marginal_values
-from lowmere.core.grid.arrays import slots_from, unpack
+from lowmere.core.control.dispatch import room_taken_kw
+from lowmere.core.control.planner import BatteryParams, Plan, PlanInputs, follow, marginal_values
+from lowmere.core.grid.arrays import pack, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.summed import LAYOUT
-from lowmere.learning.price import MOST, dithered, dual_ascent
+from lowmere.learning.price import MOST, dual_ascent
 from lowmere.learning.rules import rule_named
 from tests.limits.coop import Coop
 
-IS_CHEAP = np.arange(DAY) // 8 == 5
+IS_CHEAP, ONES = np.arange(DAY) // 8 == 5, np.ones(DAY)
 
 
 def with_cheap_hours_ahead(rule="default", **round):
@@ -50,24 +52,26 @@ def test_another_rules_price_is_bounded(wanted, published):
     assert unpack(with_cheap_hours_ahead(rule).limit.learned_price).max() == published
 
 
-def test_no_price_keeps_a_plan_from_its_own_part_of_the_room():
-    battery, net_kw, ones = BatteryParams(400.0, 200.0, 0.95, 0.0), np.full((1, DAY), 30.0), np.ones(DAY)
-
-    def cheap_charging_kw(congestion):
-        tariff = np.where(IS_CHEAP, 0.05, 0.3)
-        inputs = PlanInputs(tariff, 0 * ones, 130 * ones, 0 * ones, congestion * ones, 70 * ones)
-        return follow(marginal_values(net_kw, inputs, battery, DAY), net_kw[0], inputs, battery, 0.0)[0][
-            IS_CHEAP
-        ]
-
-    assert cheap_charging_kw(0.0) == pytest.approx(100)
-    assert cheap_charging_kw(9.0) == pytest.approx(40)
+@pytest.mark.parametrize(("congestion", "charging_kw"), [(0.0, 100), (9.0, 40)])
+def test_the_price_keeps_a_plan_from_the_grid_but_not_from_its_own_surplus(congestion, charging_kw):
+    battery, net_kw = BatteryParams(400.0, 200.0, 0.95, 0.0), np.where(IS_CHEAP, -40.0, 30.0)[None]
+    inputs = PlanInputs(np.where(IS_CHEAP, 0.05, 0.3), 0 * ONES, 60 * ONES, 0 * ONES, congestion * ONES)
+    power_kw, _ = follow(marginal_values(net_kw, inputs, battery, DAY), net_kw, inputs, battery, 0.0)
+    assert power_kw[0, IS_CHEAP] == pytest.approx(charging_kw)
 
 
-def test_farms_differ_on_which_of_two_equally_congested_hours_is_cheaper():
-    seen = np.array([dithered(0.2 * IS_CHEAP, f"farm-{row}") for row in range(200)])
-    assert 0.4 < (seen[:, 40] < seen[:, 44]).mean() < 0.6
-    assert not seen[:, ~IS_CHEAP].any()
+def test_plans_do_not_herd_into_the_cheaper_of_two_congested_hours():
+    coop = with_cheap_hours_ahead()
+    price = (0.2 * IS_CHEAP + 0.01 * (np.arange(DAY) // 4 == 10))[slots_from(-coop.now - 4)]
+    coop.held = dict.fromkeys(coop.held, (coop.policy, replace(coop.limit, learned_price=pack(price))))
+    planned_kw = sum(unpack(bids.planned_kw) for bids in coop.run().bids.values())[slots_from(coop.now)]
+    assert 0.4 < planned_kw[40:44].sum() / planned_kw[IS_CHEAP].sum() < 0.6
+
+
+def test_a_heavy_day_adds_to_the_room_taken_only_as_far_as_the_farm_charges():
+    plan = Plan(np.array([[90.0, 90, 90, 90, 20]]), None, None)
+    taken_kw = room_taken_kw(plan, np.array([[-30.0, 0, 10, 60, 10]]), usual_kw=np.full(5, 50.0))
+    assert taken_kw.tolist() == [0, 0, 20, 100, 0]
 
 
 def test_a_year_of_overload_is_forgotten_within_a_day_of_room():

@@ -27,7 +27,7 @@ class ScenarioPlanner(Model):
 
     leftover: bool = True  # value leftover energy as earlier plans did
     calendar: bool = True  # tell kinds of day apart, and follow the local clock
-    recency: float = 0.4  # how far the scenarios move towards yesterday
+    recency: float = 0.6  # how far the scenarios move towards yesterday
     spread: float = 1.15  # how far apart they lie, against the past days
 
     def scenarios(self, parameters: Floats, situation: Situation) -> Floats:

@@ -11,7 +11,7 @@ from lowmere.learning.interface import Model, Yesterday
 from lowmere.learning.update import ALPHA, MAX_STEP, LocalUpdate
 
 PERTURBATION = 0.2
-REPLAN = 16  # intervals between plans in a rerun; a real farm plans in every one
+REPLAN = 24  # intervals between plans in a rerun; a real farm plans in every one
 FULL_STEP_GAIN = 0.01  # a difference in score that earns the largest step
 # Scores go in the clear (P5). Exact ones would show a day's draw in its dearest hours.
 SCORE_GRAIN = 0.1
@@ -89,9 +89,10 @@ class Rerun:
         limit_kw = day.import_limit_kw(self._model.pace(parameters))
         for start, situation in zip(range(0, DAY, REPLAN), self._situations, strict=True):
             plan = self._model.plan(parameters, situation, self._inputs(start, limit_kw), REPLAN)
-            steps = slice(start, start + REPLAN)
-            power_kw[steps], stored_kwh = follow(
-                plan.values, day.net_kw[steps], plan.inputs, self._battery, stored_kwh
+            # As on a real day, the congestion price shapes the plan but stops no charging.
+            steps, inputs = slice(start, start + REPLAN), PlanInputs(*plan.inputs[:-1])
+            (power_kw[steps],), (stored_kwh,) = follow(
+                plan.values, day.net_kw[None, steps], inputs, self._battery, stored_kwh
             )
         return power_kw, stored_kwh
 
@@ -99,9 +100,7 @@ class Rerun:
         day, ahead = self._yesterday, slice(start, start + DAY)
         bought, sold = (price[ahead] for price in day.tariff)
         penalty = day.heeds_penalty * day.penalty[ahead]
-        return PlanInputs(
-            bought, sold, limit_kw[ahead], day.required_discharge[ahead], penalty, day.own_limit_kw[ahead]
-        )
+        return PlanInputs(bought, sold, limit_kw[ahead], day.required_discharge[ahead], penalty)
 
     def _bill(self, draw_kw: Floats) -> float:
         bought, sold = self._yesterday.tariff

@@ -10,8 +10,9 @@ s when e kWh are stored, one interval earlier:
     v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      where they can be discharged for a gain
 
 The kWh are as many as the battery's kW, the import limit and the farm's load allow in that interval. Energy
-is stored from the farm's surplus at the export price, or from the grid at the import price. Beyond the farm's
-own part of the feeder's room, it costs the congestion price too. The battery goes by the scenarios' mean.
+is stored from the farm's surplus at the export price, or from the grid at the import price plus the
+congestion price. That is only an estimate, so the scenarios see from none to twice as much of it. The battery
+goes by the scenarios' mean.
 
 In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
@@ -28,6 +29,7 @@ CELLS = 64  # a marginal value is kept for each 64th of the battery
 TIE = 1e-7  # between equal prices act now: later is less certain
 _STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
 MIXING = 0.05  # the chance, in each interval, that the day turns into another scenario
+_GOLDEN = 0.618  # Its multiples' fractions lie evenly between 0 and 1, however many there are.
 _PAD = CELLS + 2  # cells on each side of a row, which stand for less than empty and more than full
 _BEYOND = 1e30  # the value of a kWh in those
 
@@ -39,8 +41,7 @@ class PlanInputs(NamedTuple):
     export_price: Floats
     import_limit_kw: Floats
     required_discharge: Floats
-    congestion_price: Floats = np.zeros(DAY)  # added to the price of charging beyond `own_limit_kw`
-    own_limit_kw: Floats = np.zeros(DAY)  # the draw that takes only the farm's own part of the room
+    congestion_price: Floats = np.zeros(DAY)  # added to the price of charging from the grid
 
 
 class BatteryParams(NamedTuple):
@@ -86,33 +87,34 @@ def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ign
     with none the lowest import price, and at most `_best_gain`.
     """
     rows, values, mean = np.empty((len(net_kw), CELLS)), np.empty((steps, CELLS)), np.empty(CELLS)
-    later = np.full(CELLS + 2 * _PAD, -_BEYOND)
-    later[:_PAD] = _BEYOND
+    later = np.full((len(net_kw), CELLS + 2 * _PAD), -_BEYOND)
+    later[:, :_PAD] = _BEYOND
     mean[:] = inputs.import_price.min()
     _fill_last(rows, mean if leftover is None else leftover, net_kw, inputs, battery)
     # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
     dearest = inputs.import_price.max()
     required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
     for step in range(DAY - 1, -1, -1):
-        mean[:] = 0.0
-        for scenario in range(len(rows)):
-            for cell in range(CELLS):
-                mean[cell] += rows[scenario, cell] * (1 / len(rows))
+        _mix(rows, mean, later)
         if step < steps:
             for cell in range(CELLS):
                 values[step, cell] = mean[cell]
         surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
-        costs = grid_cost + inputs.congestion_price[step] / battery.efficiency, grid_cost, surplus_cost, gain
+        limits = inputs.import_limit_kw[step], inputs.required_discharge[step]
+        congestion = inputs.congestion_price[step] / battery.efficiency
         for scenario in range(len(rows)):
-            for cell in range(CELLS):
-                later[_PAD + cell] = rows[scenario, cell] + MIXING * (mean[cell] - rows[scenario, cell])
-            filled, own, stored, drained, required = _moves(net_kw[scenario, step], inputs, step, battery)
-            _trade(rows[scenario], later, (filled, own, stored, drained), costs)
+            filled, stored, drained, required = _moves(net_kw[scenario, step], limits, battery)
+            turns = 0.5 + scenario * _GOLDEN
+            cost = grid_cost + 2 * (turns - int(turns)) * congestion
+            if stored > 0:
+                _buy_or_store(rows[scenario], later[scenario], (filled, cost), (stored, surplus_cost))
+            else:
+                _buy_or_spend(rows[scenario], later[scenario], (filled, cost), (drained, gain))
             if required < 0:
                 for cell in range(CELLS):
-                    later[_PAD + cell] = rows[scenario, cell]
+                    later[scenario, _PAD + cell] = rows[scenario, cell]
                 for cell in range(CELLS):
-                    rows[scenario, cell] = _spent(later, cell, required, required_gain)
+                    rows[scenario, cell] = _spent(later[scenario], cell, required, required_gain)
     return values
 
 
@@ -126,13 +128,34 @@ def _fill_last(rows, leftover, net_kw, inputs, battery):  # type: ignore[no-unty
 
 
 @numba.njit(cache=True, fastmath=True)
-def _trade(row, later, moves, prices):  # type: ignore[no-untyped-def]
-    """Fills `row` with the values before an interval. Inside its caller, the loop is not vectorised."""
-    (filled, own, stored, drained), (congested_cost, grid_cost, surplus_cost, gain) = moves, prices
+def _mix(rows, mean, later):  # type: ignore[no-untyped-def]
+    """Fills `mean` with the rows' mean, and `later` with the rows moved towards it."""
     for cell in range(CELLS):
-        bought = min(_bought(later, cell, own, grid_cost), _bought(later, cell, stored, surplus_cost))
-        bought = min(bought, _bought(later, cell, filled, congested_cost))
-        row[cell] = bought + _spent(later, cell, drained, gain) - later[_PAD + cell]
+        mean[cell] = 0.0
+    for scenario in range(len(rows)):
+        for cell in range(CELLS):
+            mean[cell] += rows[scenario, cell] * (1 / len(rows))
+    for scenario in range(len(rows)):
+        for cell in range(CELLS):
+            later[scenario, _PAD + cell] = rows[scenario, cell] + MIXING * (mean[cell] - rows[scenario, cell])
+
+
+@numba.njit(cache=True, fastmath=True)
+def _buy_or_spend(row, later, buying, spending):  # type: ignore[no-untyped-def]
+    """Fills `row` with the values before an interval. Inside its caller, the loop is not vectorised."""
+    (filled, cost), (drained, gain) = buying, spending
+    for cell in range(CELLS):
+        row[cell] = (
+            _bought(later, cell, filled, cost) + _spent(later, cell, drained, gain) - later[_PAD + cell]
+        )
+
+
+@numba.njit(cache=True, fastmath=True)
+def _buy_or_store(row, later, buying, storing):  # type: ignore[no-untyped-def]
+    """The same, for an interval in which the farm has a surplus."""
+    (filled, cost), (stored, surplus_cost) = buying, storing
+    for cell in range(CELLS):
+        row[cell] = min(_bought(later, cell, filled, cost), _bought(later, cell, stored, surplus_cost))
 
 
 @numba.njit(cache=True, inline="always")
@@ -162,16 +185,16 @@ def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True, inline="always")
-def _moves(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """In cells: the most to charge (in all, in its own room, from surplus) and discharge; what must be."""
-    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
+def _moves(net_kw, limits, battery):  # type: ignore[no-untyped-def]
+    """In cells: the most to charge, in all and from surplus; the discharge that may be, and that must be."""
+    import_limit_kw, required_discharge = limits
+    room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
     load_kw = min(battery.kw, max(net_kw, 0.0))
-    required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
+    required_kw = min(load_kw, required_discharge * max(net_kw, 0.0))
     cells_in = CELLS / battery.kwh / INTERVALS_PER_HOUR * battery.efficiency
     cells_out = cells_in / battery.efficiency**2
     return (
         min(room_kw * cells_in, CELLS),
-        min(min(room_kw, max(inputs.own_limit_kw[step] - net_kw, 0.0)) * cells_in, CELLS),
         min(min(room_kw, max(-net_kw, 0.0)) * cells_in, CELLS),
         -min((load_kw - required_kw) * cells_out, CELLS),
         -min(required_kw * cells_out, CELLS),
@@ -201,8 +224,8 @@ def _spent(later, cell, move, gain):  # type: ignore[no-untyped-def]
 @numba.njit(cache=True)
 def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
     held = 0
-    while held < CELLS and cells[held] > price:
-        held += 1
+    for cell in range(CELLS):
+        held += cells[cell] > price
     return kwh * held / CELLS
 
 
@@ -240,34 +263,20 @@ def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # typ
 
 
 @numba.njit(cache=True)
-def best_move(cells, stored_kwh, net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """The battery's kW through one whole interval of steady load, as a plan or a rerun imagines it."""
-    targets = targets_at(cells, inputs, step, battery)
-    limit_kw, congestion = inputs.import_limit_kw[step], inputs.congestion_price[step]
-    if congestion > 0 and targets.from_grid_kwh > stored_kwh:
-        cost = (inputs.import_price[step] + congestion) / battery.efficiency
-        worth_kwh = _worth_holding_kwh(cells, cost - TIE, battery.kwh) - stored_kwh
-        worth_kw = net_kw + worth_kwh * INTERVALS_PER_HOUR / battery.efficiency
-        limit_kw = min(limit_kw, max(inputs.own_limit_kw[step], worth_kw))
-    return move_kw(targets, stored_kwh, net_kw, limit_kw, battery, 1.0)
-
-
-@numba.njit(cache=True)
 def follow(values, net_kw, inputs, battery, stored_kwh):  # type: ignore[no-untyped-def]
-    """The battery's kW at each step of a plan, if the load is `net_kw`, and the kWh that are then left."""
-    power_kw = np.zeros(len(net_kw))
-    for step in range(min(len(net_kw), len(values))):
-        power_kw[step] = move_kw = best_move(values[step], stored_kwh, net_kw[step], inputs, step, battery)
-        flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
-        stored_kwh += flow_kw / INTERVALS_PER_HOUR
-    return power_kw, stored_kwh
+    """The battery's kW under a plan's `values`, and the kWh that are then left, if each load is steady.
 
-
-@numba.njit(cache=True)
-def planned_power_kw(values, net_kw, inputs, battery, stored_kwh):  # type: ignore[no-untyped-def]
-    """The battery's kW, scenario x interval, under a plan that has values for all DAY steps."""
-    power_kw = np.empty_like(net_kw)
-    for scenario in range(len(net_kw)):
-        for step, kw in enumerate(follow(values, net_kw[scenario], inputs, battery, stored_kwh)[0]):
+    `net_kw` and the kW are scenario x step, and the kWh are by scenario.
+    """
+    power_kw, left_kwh = np.zeros(net_kw.shape), np.full(len(net_kw), float(stored_kwh))
+    for step in range(min(net_kw.shape[1], len(values))):
+        free, limit_kw = targets_at(values[step], inputs, step, battery), inputs.import_limit_kw[step]
+        cost = (inputs.import_price[step] + inputs.congestion_price[step]) / battery.efficiency
+        from_grid_kwh = _worth_holding_kwh(values[step], cost - TIE, battery.kwh)
+        targets = Targets(free.keep_kwh, free.from_surplus_kwh, from_grid_kwh, *free[3:])
+        for scenario in range(len(net_kw)):
+            kw = move_kw(targets, left_kwh[scenario], net_kw[scenario, step], limit_kw, battery, 1.0)
+            flow_kw = kw * battery.efficiency if kw > 0 else kw / battery.efficiency
             power_kw[scenario, step] = kw
-    return power_kw
+            left_kwh[scenario] += flow_kw / INTERVALS_PER_HOUR
+    return power_kw, left_kwh

@@ -21,12 +21,16 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import BID_SPAN, OPEN
 
 # The ladder's prices, as parts of the day's mean import price. At the first a farm bids its battery's whole
-# kW. At the next three it bids for the same energy, to be bought in 15, 30 and 60 minutes.
+# kW. At the next three it bids for energy that is to be bought in 15, 30 and 60 minutes.
 PRICES = np.array([0.0, 0.0, 0.0, 0.0, 0.03, 0.1, 0.2, 0.35, 0.5, 0.7])
 STEPS = NO_SALE = len(PRICES)
+# The part of the expected congestion price that is added to each. Without it, an hour that is always dear
+# clears where the ceilings are lowest, and they share its room instead of the bids.
+LIFTS = np.linspace(0, 1, STEPS).clip(max=0.5)
 # The most that a farm may bid at each price but the first, in even shares of the headroom. They bound what
 # a farm gains by overbidding: see journal/a-fair-share-of-the-room.md.
 CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8
+YIELDS = 0.05  # of its day's saving: the most that a farm gives up in an hour, by bidding under a ceiling
 ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award
 REACH = 4.0  # times its bid: the most that a fall in its load can raise the award to
 PRICE_GAIN = 0.3  # the weight of the newest day in an hour's usual price
@@ -59,12 +63,17 @@ def ceilings(headroom: Floats) -> Floats:
     return np.vstack([np.full_like(headroom, OPEN), np.outer(CEILINGS, headroom).clip(0, OPEN)])
 
 
+def most_bids_kw(site: Site, now: int, claim_kwh: Floats, headroom: Floats) -> Floats:
+    """Step x interval: the most that this farm may bid."""
+    most_kw: Floats = ceilings(headroom[slots_from(now)[:BID_SPAN]]) * claim_kwh[:BID_SPAN]
+    return most_kw.clip(max=site.battery.kw)
+
+
 def bounded_bids(
     site: Site, week: Week, now: int, claim_kwh: Floats, headroom: Floats, wanted_kw: Floats
 ) -> Bids:
     """What the farm wants (step x interval), cut to its ceilings. `claim_kwh` is bounded, and by interval."""
-    most_kw = ceilings(headroom[slots_from(now)[:BID_SPAN]]) * claim_kwh[:BID_SPAN]
-    bid_kw = np.fmin(np.fmax(wanted_kw, 0.0), most_kw.clip(max=site.battery.kw))  # NaN counts as 0.
+    bid_kw = np.fmin(np.fmax(wanted_kw, 0.0), most_bids_kw(site, now, claim_kwh, headroom))  # NaN is 0.
     usual_kw = (week.demand_kw - week.solar_kw)[:, :BID_SPAN].mean(0)
     return Bids(now, pack(bid_kw), pack(usual_kw), float(site.battery.kw))
 
@@ -85,9 +94,15 @@ def at_step(rows: Floats, step: Floats) -> Floats:
     return np.array([np.interp(step[i], np.arange(STEPS + 1), rows[:, i]) for i in range(BID_SPAN)])
 
 
-def price_at(step: Floats) -> Floats:
-    """The congestion price at these steps of the ladder, as a part of the day's mean import price."""
-    return np.asarray(np.interp(step, np.arange(STEPS), PRICES))
+def ladder(expected_price: Floats) -> Floats:
+    """Step x interval: the prices that are bid at. All prices are parts of the day's mean import price."""
+    return PRICES[:, None] + np.outer(LIFTS, expected_price)
+
+
+def price_at(step: Floats, expected_price: Floats | float = 0.0) -> Floats:
+    """The `ladder`'s price at these steps."""
+    price, lift = (np.interp(step, np.arange(STEPS), each) for each in (PRICES, LIFTS))
+    return np.asarray(price + lift * expected_price)
 
 
 def with_price(usual_price: bytes, step: Floats, now: int) -> bytes:

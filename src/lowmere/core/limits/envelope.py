@@ -29,7 +29,7 @@ from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBAC
 # 0.03 a day, and in none at 0.05. See journal/a-weeks-fallback.md.
 FALLBACK_GROWTH = 0.05
 PLANNED_SHARES = 1.2  # A plan counts on being awarded this many even shares of the headroom.
-OWN_SHARES = 0.8  # and on this many even at a sale's highest price. A learned price starts from one share.
+PLANNED_PRICE = 0.75  # With no learned price, it counts on this part of past sales' price.
 ROUNDING = 1e-6  # of a cap: caps and their scales travel as 32-bit floats
 ALL_CLOSED, ALL_ZERO = pack(np.full(DAY, CLOSED)), pack(np.zeros(DAY))
 
@@ -74,7 +74,7 @@ class OperatingEnvelope(NamedTuple):
     allowance_kw: Floats  # the highest draw that charging may cause with no grant
     planned_limit_kw: Floats  # the same as a plan expects it, with the awards to come
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
-    own_limit_kw: Floats = np.zeros(DAY)  # the part of `planned_limit_kw` that a plan expects at any price
+    even_kw: Floats = np.zeros(DAY)  # the farm's even share of the room for sale
 
 
 def envelope_for(
@@ -105,9 +105,12 @@ def envelope_for(
     if demand_rise is not None:
         return OperatingEnvelope(limit_kw, limit_kw, discharge)
     even_kw = headroom * bounded_claim_kwh(site, claim_kwh)
-    planned_kw = np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
-    own_kw = np.maximum(week.baseline_kw + (1.0 if limits.learned_price else OWN_SHARES) * even_kw, 0)
-    return OperatingEnvelope(limit_kw, planned_kw, discharge, own_kw)
+    return OperatingEnvelope(limit_kw, planned_limit_kw(site, week, even_kw, pace), discharge, even_kw)
+
+
+def planned_limit_kw(site: Site, week: Week, even_kw: Floats, pace: float) -> Floats:
+    """The draw that a plan counts on, given the farm's even share of the room."""
+    return np.minimum(np.maximum(week.baseline_kw + pace * PLANNED_SHARES * even_kw, 0), site.import_kw)
 
 
 @lru_cache(maxsize=16)
@@ -125,6 +128,15 @@ def _for_every_farm(
     if demand_rise is not None:  # Once the limits' forecast is old, only the share says when to discharge.
         discharge = np.where(age < DISCHARGE_LIFE, discharge, 0.0)
     return left, closed_kw, discharge, np.maximum(unpack(limits.headroom)[slots], 0)
+
+
+def expected_price(limits: CapLimits | None, now: int) -> Floats:
+    """The congestion price that farms count on, by interval from `now`, as a part of the mean price."""
+    if limits and limits.learned_price:
+        return unpack(limits.learned_price)[slots_from(now)]
+    if limits and limits.usual_price:
+        return PLANNED_PRICE * unpack(limits.usual_price)[slots_from(now)]
+    return np.zeros(DAY)
 
 
 def award_kw(site: Site, limits: SafetyLimits, bids: Bids | None, now: int, load_kw: float) -> float | None:

@@ -11,7 +11,7 @@ from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
 from lowmere.core.limits.check import CapResult, CheckResult
-from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
+from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits, expected_price
 from lowmere.core.limits.inequality import TERM_WORDS, Part, Terms, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence
@@ -85,7 +85,8 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     note = _NO_SUM if not verdict.summed_kw else _FALLBACK if evidence.policy else _REFUSED
     fallback = StoredCheck("fallback", note, verdict.allowance, verdict.terms, verdict.reserve_kw)
     even_award = ALL_CLOSED if limit.cleared else limit.headroom  # It is given only where nothing was sold.
-    prices = price_at(unpack(limit.cleared)).tolist()
+    steps = unpack(limit.cleared)
+    prices = price_at(steps, expected_price(limit, limit.issued)[: len(steps)]).tolist()
     awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
     found = broken_down(fallback, evidence, wording)
     return found and replace(found, why=_why_closed(verdict, checked_caps_kw(evidence))), broken_down(

@@ -8,13 +8,15 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.control.demand_curve import demand_curve_kw
+from lowmere.core.control.demand_curve import DemandCurve
 from lowmere.core.control.dispatch import (
     Forecast,
     above_backup_kwh,
     day_ahead,
     has_battery,
-    planned_charging_kw,
+    planned_power_kw,
+    planned_saving,
+    room_taken_kw,
 )
 from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.control.leftover import LeftoverValue
@@ -27,7 +29,7 @@ from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
-from lowmere.core.limits.bids import PRICES, STEPS, Bids, bounded_bids
+from lowmere.core.limits.bids import STEPS, YIELDS, Bids, bounded_bids, ladder, most_bids_kw
 from lowmere.core.limits.envelope import (
     ALL_CLOSED,
     OperatingEnvelope,
@@ -35,6 +37,8 @@ from lowmere.core.limits.envelope import (
     award_kw,
     bounded_claim_kwh,
     envelope_for,
+    expected_price,
+    planned_limit_kw,
     share_scale,
 )
 from lowmere.core.limits.peaks import declaration
@@ -44,10 +48,8 @@ from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.model import ScenarioPlanner
-from lowmere.learning.price import dithered
 from lowmere.learning.update import LocalUpdate, flaw
 
-PLANNED_PRICE = 0.75  # A plan counts on this part of the usual congestion price.
 SUNNY = 1.5, 3.0  # times the week's mean export: the least and the most that is expected on a clear day
 
 
@@ -145,24 +147,27 @@ def local_update(
         reading = (float(demand_kw[then]), float(solar_kw[then])) if step < DAY else None
         return _situation(farm, now - DAY + step, days_kw, reading, outlook)
 
-    def envelope(pace: float) -> OperatingEnvelope:
-        return envelope_for(site, week, now, claim_kwh, policy.allowance, limit, pace=pace)
-
-    usual = envelope(1.0)
-    price = _congestion_price(site, limit, now) * reference_price(outlook, tariff[0])
+    usual = envelope_for(site, week, now, claim_kwh, policy.allowance, limit)
+    scale = (limit.penalty if limit else 0.0) * reference_price(outlook, tariff[0])
     yesterday = Yesterday(
         situation,
         net_kw=week.demand_kw[-1] - week.solar_kw[-1],
         stored_kwh=above_backup_kwh(site, stored_kwh),
         tariff=tariff,
-        penalty=np.tile(limit.penalty * price if limit else price, 2),
-        import_limit_kw=lambda pace: np.tile(envelope(pace).planned_limit_kw, 2),
-        required_discharge=np.tile(usual.required_discharge, 2),
-        own_limit_kw=np.tile(usual.own_limit_kw, 2),
+        penalty=_twice(scale * expected_price(limit, now)),
+        import_limit_kw=lambda pace: _twice(
+            planned_limit_kw(site, week, usual.even_kw, pace) if limit else usual.planned_limit_kw
+        ),
+        required_discharge=_twice(usual.required_discharge),
+        own_limit_kw=_twice(np.maximum(week.baseline_kw + usual.even_kw, 0)),
         heeds_penalty=not farm.planning.is_greedy,
     )
     update = farm.model.train(parameters, yesterday, rng)
     return no_step if flaw(update) else replace(update, **declared._asdict())  # A flaw is held as a fault.
+
+
+def _twice(day: Floats) -> Floats:
+    return np.concatenate([day, day])
 
 
 def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
@@ -175,18 +180,23 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
     reading = None if read_in is None else history.at(read_in)
     tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
-    if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
-        envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
-        situation = _situation(farm, now, week[:2], reading, active.outlook)
-        plan = farm.model.plan(parameters, situation, inputs, DAY)
-        planned_kw = planned_charging_kw(site, plan, stored_kwh)[slots_from(-now)]
-        plan = plan._replace(values=plan.values[:BID_SPAN])
-        extra_price = reference_price(active.outlook, tariff[0]) * PRICES
-        wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
-        wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
     headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
+    if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
+        envelope = _envelope(farm, week, now, active.policy, active.limit)
+        inputs = _plan_inputs(active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
+        situation = _situation(farm, now, week[:2], reading, active.outlook)
+        plan = farm.model.plan(parameters, situation, inputs, DAY)
+        power_kw = planned_power_kw(site, plan, stored_kwh)
+        planned_kw = room_taken_kw(plan, power_kw, week.baseline_kw)[slots_from(-now)]
+        curve = DemandCurve(plan, BID_SPAN, BatteryParams.of(site), stored_kwh - site.backup_kwh)
+        extra_price = ladder(expected_price(active.limit, now)[:BID_SPAN])
+        wanted_kw = curve.wanted_kw(reference_price(active.outlook, tariff[0]) * extra_price)
+        wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
+        most_kw = most_bids_kw(site, now, claim_kwh, headroom)
+        wanted_kw = np.maximum(
+            wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
+        )
     bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
     return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
 
@@ -255,24 +265,12 @@ def _plan(
         shares_kw = farm.site.share_kw * unpack(active.limit.share_scale)[slots_from(interval)]
         envelope = envelope._replace(planned_limit_kw=np.minimum(envelope.planned_limit_kw, shares_kw))
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
-    inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
+    inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)
     situation = _situation(farm, interval, week[:2], reading, active.outlook)
     return farm.model.plan(unpack(policy.parameters), situation, inputs, steps), envelope
 
 
-def _congestion_price(site: Site, limit: SafetyLimits | None, now: int) -> Floats:
-    """The congestion price that a plan counts on, by interval from `now`, as a part of the mean price."""
-    if limit and limit.learned_price:
-        price = dithered(unpack(limit.learned_price), site.site_id)
-    elif limit and limit.usual_price:
-        price = PLANNED_PRICE * unpack(limit.usual_price)
-    else:
-        return np.zeros(DAY)
-    return price[slots_from(now)]
-
-
 def _plan_inputs(
-    site: Site,
     outlook: RoundInputs | None,
     tariff: tuple[Floats, Floats],
     envelope: OperatingEnvelope,
@@ -281,7 +279,7 @@ def _plan_inputs(
     sold: int,
 ) -> PlanInputs:
     """The tariff and envelope from interval `now`. After the first `sold`, congestion adds to the prices."""
-    extra_price = _congestion_price(site, limit, now) * reference_price(outlook, tariff[0])
+    extra_price = expected_price(limit, now) * reference_price(outlook, tariff[0])
     extra_price[:sold] = 0
     export_price = tariff[1]
     if limit and limit.export_room:
@@ -290,12 +288,7 @@ def _plan_inputs(
         kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
     return PlanInputs(
-        tariff[0],
-        export_price,
-        envelope.planned_limit_kw,
-        envelope.required_discharge,
-        extra_price,
-        envelope.own_limit_kw,
+        tariff[0], export_price, envelope.planned_limit_kw, envelope.required_discharge, extra_price
     )
 
 
