@@ -145,6 +145,20 @@ BUGS = {
         "bids = bids and replace(bids, kw=pack(0.5 * unpack(bids.kw)))",
         {Invariant.AWARD},
     ),
+    "a farm returns more than its award": Bug(
+        "lost signal",
+        "core/protocol/farm/returned_award.py",
+        "returned = {round:",
+        "parts = RETURN_PARTS",
+        {Invariant.RETURNED},
+    ),
+    "more is passed on than was returned": Bug(
+        "lost signal",
+        "core/live/returned_awards.py",
+        "decision = decision._replace(sale_round",
+        "part *= 1.02",
+        {Invariant.PASSED_ON},
+    ),
     "the connection is ignored": Bug(
         "shock",
         FARM,

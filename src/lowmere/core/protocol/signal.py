@@ -33,6 +33,7 @@ _PURPOSE = b"lowmere signal"
 def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
     """The unsigned signal for a decision that the owner made at this uptime. Rounding only lowers grants."""
     export = math.ceil(decision.export_cut * WHOLE), math.floor(decision.export_increment * WHOLE)
+    passed_on = math.floor(decision.passed_on * WHOLE)
     return Signal(
         fence,
         issued=math.floor(uptime_s * STEPS_PER_S),
@@ -44,6 +45,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
         export=None if decision.export_cut == NO_LEASE else export,
+        passed_on=(decision.sale_round, passed_on) if passed_on else None,
     )
 
 
@@ -154,4 +156,6 @@ class SignalReceiver:
             signal.releases_awards,
             signal.export[0] / WHOLE if signal.export else NO_LEASE,
             signal.export[1] / WHOLE if signal.export and not is_misdated else 0.0,
+            float(signal.passed_on[0]) if signal.passed_on else 0.0,
+            signal.passed_on[1] / WHOLE if signal.passed_on else 0.0,
         )

@@ -8,11 +8,11 @@ At every step:
     owner    decides the next signal, which its recipients hear unless they are deaf or away
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from lowmere.core.control.grant import NO_SIGNAL
+from lowmere.core.control.grant import LIFE_S, NO_SIGNAL
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
@@ -48,8 +48,9 @@ class LiveFeeder:
         self._sum: PlainSum | None = None
         self._absences = Absences()
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
+        self.ask_for_awards: Callable[[list[str], float], None] = lambda site_ids, now_s: None
         # Each rounds and dates one of a tick's signals, for all the farms that get it.
-        self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(feeder.section_count)]
+        self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(2 * feeder.section_count)]
         self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
         self.states = new_states(len(self.sites))
         self.states["response_s"] = response_s = STEP_S + battery_lag_s(feeder, faults)
@@ -103,6 +104,9 @@ class LiveFeeder:
             if receiver.needs_sync(now_s):
                 receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[recipients & self._can_hear[step]] = receiver.held
+        # A farm that holds a fresh signal would not answer, and only this process knows which do.
+        if decisions and (asked := controller.asked & (self._heard[:, 0] + LIFE_S <= now_s)).any():
+            self.ask_for_awards([self.sites[row].site_id for row in np.flatnonzero(asked)], now_s)
         if is_draw and summed and controller.meters_branch:
             self._compare(now_s, summed, readings, rows)
         return controller.status(now_s)

@@ -360,7 +360,7 @@ class RoundMachine:
         return self._log
 
     def _report_check(self) -> None:
-        self._news.append(RoundChecked(self._publisher.trusted_state))
+        self._news.append(RoundChecked(self._publisher.trusted_state, self._publisher.round))
 
     def _announcement(self, now: float, log: RoundLog) -> Open:
         opened = log.opened
