@@ -184,6 +184,16 @@ def test_a_large_import_connection_costs_no_solar_and_hides_no_export(tmp_path, 
     assert 0.7 < peak(study(fleet, tmp_path, faults)) < 1
 
 
+def test_a_feeder_with_a_branch_keeps_its_signal_while_a_large_farms_range_is_narrowed(tmp_path):
+    fleet = sunny_with_a_large_farm()
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, branch_id="mill" * (n % 2)) for n, site in enumerate(feeder.sites))
+    feeder = replace(feeder, sites=sites, branches=(Branch("mill", BRANCH_KW),))
+    run = study(dataclasses.replace(fleet, feeders=(feeder,)), tmp_path)
+    assert peak(run) < 1 and run.rows("signal")[-1]["reserve_above_ranges_kw"]
+    assert all(row["signalled"] > 0.9 for row in run.rows("signal"))
+
+
 def test_farms_that_have_never_heard_an_outcome_export_nothing(tmp_path):
     faults = {"events": [{"round": 1, "do": "cut_off", "sites": 1.0, "rounds": 4}]}
     assert peak(study(sunny(), tmp_path, faults)) <= 0

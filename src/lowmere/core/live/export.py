@@ -43,6 +43,8 @@ class ExportController:
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
         ranges = Ranges.of_draws(farms.floor_kw, farms.import_kw)
+        if feeder.branches:
+            ranges = ranges._replace(sections=np.array(feeder.sections, np.int64))
         self._span_kw, self.narrowing.narrow = ranges.high_kw - ranges.low_kw, narrowed(feeder, ranges)
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
             self._steered_kw, self._ledger = steered_kw, None
