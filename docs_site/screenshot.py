@@ -1,4 +1,4 @@
-"""Retakes docs/images/page.png from a short simulation: `python -m docs_site.screenshot`. Needs Chromium."""
+"""Retakes docs/images/page.png from two simulated days: `python -m docs_site.screenshot`. Needs Chromium."""
 
 import re
 import shutil
@@ -11,7 +11,8 @@ from playwright.sync_api import sync_playwright
 
 ROOT = Path(__file__).parents[1]
 LOWMERE = Path(sys.executable).with_name("lowmere")
-CHEAP_HOUR = r"/\d{4}-\d\d-\d\d 22:[2-5]/"  # on the page's clock, when batteries fill the feeder
+# In the page's text. Batteries then fill the feeder, and the first day's saving is known.
+SECOND_EVENING = r"/\d{4}-\d\d-\d\d 22:[2-5][^]*Round 47: decided/"
 
 
 def photograph(address: str) -> None:
@@ -20,16 +21,16 @@ def photograph(address: str) -> None:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         page = browser.new_page(viewport={"width": 1366, "height": 1030})
         page.goto(address)
-        is_time = f"() => {CHEAP_HOUR}.test(document.querySelector('header').innerText)"
-        page.wait_for_function(is_time, timeout=600_000, polling=250)
+        is_time = f"() => {SECOND_EVENING}.test(document.body.innerText)"
+        page.wait_for_function(is_time, timeout=1_800_000, polling=250)
         page.screenshot(path=ROOT / "docs/images/page.png")
 
 
 if __name__ == "__main__":
     with TemporaryDirectory() as folder:
-        generate = [LOWMERE, "fleet", "fleet", "--sites=30", "--start-hour=18", "--seed=1"]
+        generate = [LOWMERE, "fleet", "fleet", "--sites=20", "--seed=1"]
         subprocess.run(generate, cwd=folder, check=True)
-        simulate = [LOWMERE, "simulate", "fleet", "--rounds=6", "--out=run"]
+        simulate = [LOWMERE, "simulate", "fleet", "--rounds=48", "--out=run"]
         with subprocess.Popen(
             simulate, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as run:
