@@ -1,6 +1,14 @@
-"""The round, as its owner runs it: open, collect, seal, merge, check, decide, push.
+"""One feeder's hourly round, as run by the worker that owns the feeder.
 
-phases.py gives the order of the steps. `RoundMachine` takes them, with uploads.py and attempts.py.
+    open      announce the round, with its base version, prices, caps and deadline
+    collect   store each farm's first update, and send it a receipt                      uploads.py
+    seal      close the set of updates, so that late ones are never merged (P2)
+    merge     make a candidate policy from them                                          publisher.py
+    check     add up the farms' masked loads and bids by secure aggregation              attempts.py
+    decide    publish the candidate if that sum fits the cap, or else refuse it (P3)     publisher.py
+
+A majority of replicas store each step before any farm hears of it, so a new owner can go on from the stored
+entries. Farms are sent the outcome once a majority has signed it. phases.py has the table of transitions.
 """
 
 import math
