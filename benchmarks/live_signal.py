@@ -126,7 +126,7 @@ class Coop:
         return decode(item.value, WorkerId), item.revision
 
     async def resumed_s(self, least_fence: int) -> np.ndarray:
-        """When each battery first had a signal of such an owner, and the gap before it; inf after GIVE_UP_S."""
+        """When each battery first had a signal of such an owner, and the gap before it; inf if never."""
         until_s = time.monotonic() + GIVE_UP_S
         while True:
             fences, *times_s = np.transpose((await self.counts()).resumed)

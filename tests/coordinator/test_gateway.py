@@ -12,7 +12,7 @@ import uvloop
 
 from lowmere.farm.config import read_farm_config
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.replica.coordinator import gateway
+from lowmere.replica.coordinator import admission, gateway
 from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, MAX_UNPROVEN, UNPROVEN_PER_NAME
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.runtime.pki.authority import new_key, write_key
@@ -149,6 +149,42 @@ def test_a_key_that_the_register_has_not_accepted_may_send_little(port):
         writer.write(UPGRADE.replace(b"Host", headers + b"Host"))
         with contextlib.suppress(ConnectionError):
             assert await reader.read(12) == b""
+
+    port.run(scenario)
+
+
+def test_a_crowd_at_one_address_loses_no_handshake_to_itself_but_makes_way_for_another(port, monkeypatch):
+    for name, value in (
+        ("MAX_HANDSHAKES", 4),
+        ("CROWDED_HANDSHAKE_S", 0),
+        ("STALLED_S", 600),
+        ("HANDSHAKE_S", 600),
+    ):
+        monkeypatch.setattr(admission, name, value)
+
+    async def scenario():
+        crowd = [port.minted(f"name-{number}") for number in range(40)]
+        assert all(is_open(connection) for _, connection in await asyncio.gather(*map(port.connect, crowd)))
+        with contextlib.ExitStack() as stack:
+            for _ in range(4):
+                stack.enter_context(socket.create_connection((LOOPBACK, port.replica.farm_port)))
+            for _ in range(5):
+                await port.connect(source="127.0.0.2")
+
+    port.run(scenario)
+
+
+def test_no_handshake_is_spent_on_a_dial_that_was_given_up_while_it_waited(port):
+    async def scenario():
+        greeting = ssl.MemoryBIO()
+        with pytest.raises(ssl.SSLWantReadError):
+            port.farm.tls.client().wrap_bio(
+                ssl.MemoryBIO(), greeting, server_hostname=LOOPBACK
+            ).do_handshake()
+        with socket.create_connection((LOOPBACK, port.replica.farm_port)) as line:
+            line.sendall(greeting.read())
+        await port.connect()
+        assert port.tls.session_stats()["accept"] == 1
 
     port.run(scenario)
 

@@ -137,6 +137,10 @@ class Socket(asyncio.Transport):
 
     pause_reading = resume_reading = setsockopt
 
+    def getsockopt(self, *option: int) -> bytes:
+        """TCP's state, as Linux numbers it: CLOSE_WAIT or ESTABLISHED."""
+        return bytes([8 if b"" in self._unread else 1])
+
     def setblocking(self, blocks: bool) -> None:
         pass
 

@@ -4,7 +4,7 @@
     anonymous    it has yet to show who it is      the address with the most makes way for others
     identified   by a certificate or a login       each identity keeps only its newest few
 
-The farms' port (`coordinator/admission.py`), the API's (`admin/api/connections.py`) and the supervisor's
+The farms' port (`coordinator/admission.py`), the API's (`api/connections.py`) and the supervisor's
 (`etcd/connections.py`) differ in their pace, and in when a connection counts as identified.
 """
 
@@ -14,10 +14,11 @@ import socket
 import time
 from abc import ABC, abstractmethod
 from collections import Counter, deque
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 from typing import Any, Generic, NoReturn, TypeVar
 
 ACCEPTS_PER_TURN = 64  # of the event loop
+_ESTABLISHED = b"\1"  # the first byte of Linux's TCP_INFO
 
 
 class AcceptQueue:
@@ -47,6 +48,19 @@ class AcceptQueue:
         while not self._waiting:
             self._arrived.clear()
             await self._arrived.wait()
+
+    @property
+    def addresses(self) -> Collection[str]:
+        """Those that have a connection waiting."""
+        return self._waiting.keys()
+
+    def drop_abandoned(self) -> None:
+        """Close connections at the head of the line whose clients have hung up."""
+        while self._waiting:
+            address, queue = next(iter(self._waiting.items()))
+            if queue[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED:
+                return
+            self._take(address).close()
 
     def take(self) -> tuple[str, socket.socket]:
         """The address whose turn it is, and its oldest connection."""
@@ -110,8 +124,9 @@ class ConnectionLimiter(ABC, Generic[C]):
                 while True:
                     await self._queue.wait()
                     await self._make_room()
-                    connection = self._start(tasks, *self._queue.take())
-                    self._anonymous[connection.http] = connection
+                    if self._queue.addresses:
+                        connection = self._start(tasks, *self._queue.take())
+                        self._anonymous[connection.http] = connection
 
     @abstractmethod
     async def _make_room(self) -> None:
