@@ -61,6 +61,41 @@ async def test_a_witness_that_hangs_holds_nothing_up_and_a_lone_member_needs_non
     assert await copies.last_written() == await Copies("k").last_written() == 1
 
 
+async def test_only_the_last_witness_is_asked_until_it_lets_a_read_down(monkeypatch):
+    monkeypatch.setattr("lowmere.store.witness.USUAL_S", 600)
+    copies, asked = Copies("k", b="k", c=None), []
+
+    async def call(path, request, kind, deadline_s, url):
+        asked.append(url)
+        return await copies.call(path, request, kind, deadline_s, url)
+
+    witnesses = Witnesses(call)
+    for usual, others in ("b", {"c": "k"}), ("c", {"b": "k"}):
+        await witnesses.read(READ, 0)
+        copies.writes.update(others)
+        asked.clear()
+        await witnesses.read(READ, 0)
+        assert asked == ["", usual]
+        copies.writes[usual] = None
+
+
+@pytest.mark.parametrize("fault", ["hangs", "is damaged", "is removed"])
+async def test_a_read_is_confirmed_though_the_last_witness_fails(fault):
+    copies = Copies("kx", b="kx")
+    await (witnesses := Witnesses(copies.call)).read(READ, 0)
+    copies.hung = "b" * (fault == "hangs")
+    copies.writes = {"": "kxk", "b": None if fault == "is removed" else "kx", "c": "kxk"}
+    assert (await witnesses.read(READ, 0)).header.revision == 3
+
+
+async def test_a_member_that_misses_a_write_refuses_though_it_has_been_confirmed_before():
+    copies = Copies("kx", b="kx", c="kx")
+    await (witnesses := Witnesses(copies.call)).read(READ, 0)
+    copies.writes.update(b="kxk", c="kxk")
+    with pytest.raises(CopiesDiffer):
+        await witnesses.read(READ, 0)
+
+
 async def test_a_witness_that_has_yet_to_answer_clients_is_waited_for():
     copies = Copies("k", b=None)
     asyncio.get_running_loop().call_later(0.01, lambda: copies.writes.update(b="k"))

@@ -14,6 +14,7 @@ from lowmere.store.replies import Members, StoreUnavailable, TxnReply
 
 TRIES = 5  # A write between two members' answers can make them judge the conditions differently.
 AGAIN_S = 0.1  # A voter that has just started counts in the quorum a moment before it answers clients.
+USUAL_S = 0.05  # after our own answer, for that of the last witness; then all the others are asked too
 
 T = TypeVar("T")
 Request = dict[str, list[Any]]  # a transaction that only reads, as the gateway takes it
@@ -30,12 +31,19 @@ class Witnesses:
     def __init__(self, call: Call) -> None:
         self._call = call
         self._requests: set[asyncio.Task[Any]] = set()
+        self._usual = ""  # the URL of the voter that confirmed the last read
 
     async def read(self, request: Request, deadline_s: float) -> TxnReply:
         """The member's own reply. Raises StoreUnavailable unless another voter agrees, or there is none."""
         until_s, mine = time.monotonic() + deadline_s, self._start(self._txn(request, deadline_s))
         asks: dict[asyncio.Task[TxnReply], str] = {}  # under way, and to which URL
         differ: set[str] = set()
+        if usual := self._usual:
+            asks[self._start(self._confirmed_by(usual, request, mine, deadline_s))] = usual
+            await mine
+            done, _ = await asyncio.wait(asks, timeout=USUAL_S)
+            if done and (confirmed := await self._first_confirmed(asks, differ, until_s)):
+                return confirmed
         while True:
             listed: Members = await self._call("cluster/member/list", {}, Members, deadline_s, "")
             others = [
@@ -45,8 +53,9 @@ class Witnesses:
             asks |= {self._start(self._confirmed_by(url, request, mine, deadline_s)): url for url in urls}
             reply = await mine
             if not others:
+                self._usual = ""
                 return reply
-            if confirmed := await _first_confirmed(asks, differ, until_s):
+            if confirmed := await self._first_confirmed(asks, differ, until_s):
                 return confirmed
             if asks:
                 continue
@@ -93,25 +102,25 @@ class Witnesses:
         if not task.cancelled():
             task.exception()  # so that it is not logged
 
-
-async def _first_confirmed(
-    asks: dict[asyncio.Task[TxnReply], str], differ: set[str], until_s: float
-) -> TxnReply | None:
-    """Takes out the asks as they end. None once all have, or once one that failed is due to be made again."""
-    again_s = None
-    while asks:
-        done, _ = await asyncio.wait(asks, timeout=again_s, return_when=asyncio.FIRST_COMPLETED)
-        if not done:
-            break
-        for ask in done:
-            url = asks.pop(ask)
-            try:
-                return ask.result()
-            except CopiesDiffer:
-                differ.add(url)
-            except StoreUnavailable:
-                again_s = AGAIN_S if time.monotonic() < until_s else None
-    return None
+    async def _first_confirmed(
+        self, asks: dict[asyncio.Task[TxnReply], str], differ: set[str], until_s: float
+    ) -> TxnReply | None:
+        """Takes out the asks as they end. None once all have, or once one that failed is due again."""
+        again_s = None
+        while asks:
+            done, _ = await asyncio.wait(asks, timeout=again_s, return_when=asyncio.FIRST_COMPLETED)
+            if not done:
+                break
+            for ask in done:
+                url = asks.pop(ask)
+                try:
+                    confirmed, self._usual = ask.result(), url
+                    return confirmed
+                except CopiesDiffer:
+                    differ.add(url)
+                except StoreUnavailable:
+                    again_s = AGAIN_S if time.monotonic() < until_s else None
+        return None
 
 
 def _keys_of(request: Request, revision: int = 0) -> Request:

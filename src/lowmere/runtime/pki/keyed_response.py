@@ -1,13 +1,24 @@
 """An HTTP answer that says whose key sent it."""
 
 import asyncio
+import ssl
 from typing import Self
+from weakref import WeakKeyDictionary
 
 import aiohttp
 from aiohttp.connector import Connection
 
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.tls import peer_key
+
+_FINGERPRINTS: WeakKeyDictionary[ssl.SSLObject, bytes] = WeakKeyDictionary()
+
+
+def _fingerprint_of(transport: asyncio.Transport) -> bytes:
+    """The peer's key's. TLS 1.3 can't change it within a session, so its certificate is parsed once."""
+    if (session := transport.get_extra_info("ssl_object")) not in _FINGERPRINTS:
+        _FINGERPRINTS[session] = fingerprint(peer_key(transport))
+    return _FINGERPRINTS[session]
 
 
 class KeyedResponse(aiohttp.ClientResponse):
@@ -20,7 +31,7 @@ class KeyedResponse(aiohttp.ClientResponse):
         """Notes the server's key, and then reads the response's headers."""
         if (transport := connection.transport) and transport.get_extra_info("ssl_object"):
             try:
-                self.server_key, self.transport = fingerprint(peer_key(transport)), transport
+                self.server_key, self.transport = _fingerprint_of(transport), transport
             except ValueError:  # The server has just sent an alert, as when it refuses our certificate.
                 raise aiohttp.ClientConnectionError("the server ended the TLS session") from None
         await super().start(connection)
