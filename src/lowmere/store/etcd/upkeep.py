@@ -1,6 +1,7 @@
 """What a supervisor does for its member's copy of the store, beside its turns."""
 
 import asyncio
+import itertools
 import logging
 import time
 from collections.abc import Callable
@@ -19,6 +20,7 @@ TURN_S = 2.0
 # A member applies no write while it hashes, at about 1 GB a second. So a large store is hashed seldom.
 HASHED_BYTES_PER_S = 10**6
 HURRY = 20  # times as often during a rejoin, which a damaged voter holds up
+FOLLOWER_TURNS = 10  # The leader compares copies at every turn. The rest stand in for it at one in so many.
 
 
 class Upkeep:
@@ -36,6 +38,7 @@ class Upkeep:
         self.checked_revision = 0  # up to which the running member's database has passed a check
         self._differs_since = 0  # the revision at which it was first seen to differ from another
         self._compared_s, self._compared_revision = time.monotonic(), 0
+        self._turns = itertools.count(1)
 
     def forget(self) -> None:
         """Notes that the member has stopped."""
@@ -60,13 +63,14 @@ class Upkeep:
         assert me.member_list
         if len(peers := me.member_list.peers) == 1:
             return False
-        is_in_step = await copies.are_in_step({peer.name: self._admin(peer.name) for peer in peers})
         others = (await link.survey((peer for peer in peers if peer.name != me.name), me.cluster_id)).values()
         if self._differs_since or any(each.checked_revision > self._compared_revision for each in others):
             return True  # We have seen a difference, or another has.
         hurry = HURRY if any(each.state == "catching_up" for each in others) else 1
+        if hurry == 1 and any(each.is_leader for each in others) and next(self._turns) % FOLLOWER_TURNS:
+            return False
         is_time = (time.monotonic() - self._compared_s) * HASHED_BYTES_PER_S * hurry >= me.size_bytes
-        return is_time or not is_in_step
+        return is_time or not await copies.are_in_step({peer.name: self._admin(peer.name) for peer in peers})
 
     async def _compare(self, me: Status, link: SupervisorClient) -> None:
         member_list = self._status().member_list
