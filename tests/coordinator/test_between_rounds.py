@@ -115,6 +115,15 @@ async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(sce
     assert unpack(outlook.import_price)[FIRST - outlook.first] == 0.5
 
 
+@in_virtual_time
+async def test_a_change_to_another_feeder_costs_one_read(scene):  # noqa: F811
+    await asyncio.sleep(1.5 - scene.monotonic() % 1)  # between two renewals of the lease
+    reads = scene.reads
+    scene.owner.notice()
+    await asyncio.sleep(0.1)
+    assert scene.reads == reads + 1
+
+
 @pytest.mark.parametrize("is_new_owner", [False, True])
 @in_virtual_time
 async def test_increments_fit_the_headroom_whichever_farms_are_connected(scene, is_new_owner):  # noqa: F811

@@ -103,12 +103,14 @@ async def read_feeder_config(
     )
 
 
-async def read_prices_and_caps(
-    client: Client, feeder_id: str, interval: int, deadline_s: float
-) -> tuple[PriceBook, tuple[TemporaryCap, ...]]:
-    """The tariffs and the temporary caps that make a feeder's `RoundInputs` from `interval`."""
-    gets = [Get(layout.FeederKeys(feeder_id).caps), *_book_reads(_round_days(interval))]
-    caps, *book = (await client.txn((), gets, deadline_s=deadline_s)).items
+def price_and_cap_reads(feeder_id: str, interval: int) -> list[Get]:
+    """The reads of the tariffs and temporary caps that make a feeder's `RoundInputs` from `interval`."""
+    return [Get(layout.FeederKeys(feeder_id).caps), *_book_reads(_round_days(interval))]
+
+
+def prices_and_caps_in(found: Sequence[list[Item]]) -> tuple[PriceBook, tuple[TemporaryCap, ...]]:
+    """What `price_and_cap_reads` found, decoded."""
+    caps, *book = found
     return _book_in(*book), value_of(caps, tuple[TemporaryCap, ...], ())
 
 

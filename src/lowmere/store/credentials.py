@@ -21,7 +21,7 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.pki.tokens import can_be_bound, holder_of, is_bound, new_token
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
+from lowmere.store.client import Client, Get, Item, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys
 
 # A farm that has heard nothing for FALLBACK_LIFE never charges. The hour more is for clocks that differ.
@@ -196,6 +196,11 @@ class Meters:
 async def read_meters(client: Client, feeder_id: str, deadline_s: float | None = None) -> Meters:
     """A feeder's meters; there are none if there is no such feeder."""
     (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).meters)], (), deadline_s)).items
+    return meters_in(feeder_id, items)
+
+
+def meters_in(feeder_id: str, items: list[Item]) -> Meters:
+    """The meters that a read of their key found."""
     return Meters(feeder_id, value_of(items, dict[str, MeterEnrolment], {}), revision_of(items))
 
 

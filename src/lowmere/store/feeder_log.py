@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar, cast
 
@@ -22,6 +22,7 @@ from lowmere.core.protocol.signer import Digest
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import (
     Client,
+    Condition,
     Delete,
     Get,
     Item,
@@ -88,9 +89,19 @@ class FeederLog:
 
         So no version can follow a pause that was confirmed.
         """
-        (items,) = await self.read(Get(self._keys.orders))
-        self._orders_revision = revision_of(items)
-        return overrides_in(items)
+        return (await self.orders_with((), ()))[0]
+
+    async def orders_with(
+        self, conditions: Sequence[Condition], gets: Sequence[Get]
+    ) -> tuple[Overrides, bool, list[list[Item]]]:
+        """As `orders`; and from the same read, whether the conditions hold, and what `gets` find."""
+        gets = [Get(self._keys.owner), Get(self._keys.orders), *gets]
+        result = await persist(partial(self._client.txn, conditions, gets, gets))
+        owners, orders, *items = result.items
+        if revision_of(owners) != self._fence:
+            raise Fenced
+        self._orders_revision = revision_of(orders)
+        return overrides_in(orders), result.succeeded, items
 
     async def absences(self) -> Absences:
         """When the last owner's live sums lacked each farm."""
@@ -137,10 +148,6 @@ class FeederLog:
                 return
             conditions = [RevisionIs(keys.owner, self._fence), unchanged(keys.digest, items)]
             await persist(partial(self._client.txn, conditions, [Put(keys.digest, digest)], ()))
-
-    async def confirm_fence(self, wait_s: float) -> None:
-        """Returns if the fence was still ours at some moment during the call. One try; it may be Fenced."""
-        await self._read(wait_s, Get(self._keys.owner))
 
     async def append(self, entry: Entry, settings: Settings) -> None:
         """Returns once a majority has stored the entry, however long that takes."""

@@ -25,8 +25,8 @@ async def _nothing(*arguments: object) -> None:
     pass
 
 
-async def _read_no_caps(*arguments, read=operator_changes.read_prices_and_caps) -> tuple:
-    return (await read(*arguments))[0], ()
+def _read_no_caps(*arguments, read=operator_changes.prices_and_caps_in) -> tuple:
+    return read(*arguments)[0], ()
 
 
 def _take_refusal_lightly(session, address, refusal, take=Session._take_refusal) -> None:
@@ -66,7 +66,7 @@ PLANTED = {
     "a_new_cap_waits_for_the_next_round": Bug(
         "a_cap_is_lowered_between_rounds",
         "CAP_IN_FORCE",
-        (operator_changes, "read_prices_and_caps", _read_no_caps),
+        (operator_changes, "prices_and_caps_in", _read_no_caps),
     ),
     "a_paused_farm_takes_its_clock_for_wrong": Bug(
         "a_farm_is_paused_across_an_opening", "RECOVERY", (round_client, "FRESH_S", math.inf)

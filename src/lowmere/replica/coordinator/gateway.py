@@ -25,6 +25,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.meter_messages import ToMeter
 from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
+from lowmere.replica.coordinator.coalescing import Coalescer
 from lowmere.replica.coordinator.greeting import read_message
 from lowmere.replica.coordinator.link import MAX_BATCH_BYTES, Wire
 from lowmere.runtime.pki.authority import public_der
@@ -93,7 +94,9 @@ class PeerSocket:
         transport: asyncio.Transport,
         bad_peers: RateLimitedLog,
         admit: Callable[[], None],
+        on_message: Callable[[], None],
     ) -> None:
+        self._on_message = on_message
         self.admit = admit  # Call it once the register has accepted the key.
         self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
@@ -120,6 +123,7 @@ class PeerSocket:
         while True:
             await self._throttle()
             message = await self._websocket.receive()
+            self._on_message()
             if message.type is WSMsgType.PING:
                 self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
             elif message.type is not WSMsgType.PONG:
@@ -264,7 +268,9 @@ async def serve(
         if not transport or not certificate or not _is_plain(request, websocket):
             return _turn_away(request, bad_peers)
         admit = partial(limiter.admit, request.protocol)
-        connection = PeerSocket(common_name(certificate), websocket, transport, bad_peers, admit)
+        connection = PeerSocket(
+            common_name(certificate), websocket, transport, bad_peers, admit, coalescer.note_message
+        )
         if is_link and not (workers and workers.is_listed(connection.fingerprint)):
             transport.abort()
             return web.Response(status=403)
@@ -296,7 +302,9 @@ async def serve(
         most_waiting,
         is_registered,
     )
+    coalescer: Coalescer = Coalescer(limiter.peers, limiter.has_queue)
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(coalescer.run())
         tasks.create_task(limiter.drop_closing())
         await limiter.serve(host, port)
 

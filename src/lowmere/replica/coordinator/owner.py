@@ -34,6 +34,7 @@ from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.coordinator.clock_check import ClockCheck
 from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
+from lowmere.replica.coordinator.fence_reader import FenceReader
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.live_sum import LiveSum
 from lowmere.replica.coordinator.operator_changes import OperatorChanges
@@ -81,6 +82,7 @@ class Owner:
         *,
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
+        fences: FenceReader | None = None,
         tell_meters: Callable[[Compare | None], None] = lambda compare: None,
         on_change: Callable[[], None] = lambda: None,
     ) -> None:
@@ -96,7 +98,7 @@ class Owner:
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock = client, own, clock
-        self._log = FeederLog(client, feeder_id, fence)
+        self._log, self._fences = FeederLog(client, feeder_id, fence), fences or FenceReader(client)
         self.connections: dict[str, Peer] = {}
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
@@ -108,7 +110,7 @@ class Owner:
         read = partial(read_clocks, clock)
         self.clock_check = ClockCheck(feeder_id, read, self.roster_sync, guard, compare_clocks)
         self._changes = OperatorChanges(
-            feeder_id, client, self._log, self.roster_sync, self.clock_check, self.follow_meters, self._flush
+            feeder_id, self._log, self.roster_sync, self.clock_check, self.follow_meters, self._flush
         )
         parts = self._log, own, clock, self.clock_check, self._changes, self.connections
         self._driver = RoundDriver(feeder_id, *parts, fault_hook, self._now, self._flush)
@@ -126,10 +128,9 @@ class Owner:
             machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.measured)
             await self._changes.take_orders(machine)
             await self._begin(machine)
-            await self._changes.take_prices_and_caps(machine)
-            await self._changes.take_meters()
+            await self._changes.take(machine)
             self.live_sum.absences = await self._log.absences()
-            lease = Lease(self._log.confirm_fence, self.clock_check.read)
+            lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
             self.signals = signals = SignalSender(
                 self.feeder_id, self.fence, self._own.key, self.feedback, lease, self._clock, self.connections
             )

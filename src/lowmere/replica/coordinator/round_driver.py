@@ -68,7 +68,8 @@ class RoundDriver:
 
     async def _take_news(self, machine: RoundMachine) -> None:
         """Act on all that the operator has changed. Anything that happens afterwards sets `wakeup`."""
-        await self._changes.take(machine)
+        while self._changes.are_unread:
+            await self._changes.take(machine)
         self.wakeup.clear()
 
     async def _take_news_until(self, counting: asyncio.Task[T], machine: RoundMachine) -> T:

@@ -6,6 +6,7 @@ this instead. It is no etcd lease: nothing waits for it to end, and a new owner 
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping
 from itertools import compress
 
@@ -48,7 +49,9 @@ class Lease:
         while True:
             await persist(self._renew)
             on_renewed()
-            await asyncio.sleep(RENEW_S)
+            # At whole seconds, so that all of a worker's owners ask together. A timer may be a little early.
+            now_s = asyncio.get_running_loop().time()
+            await asyncio.sleep(RENEW_S * math.ceil(now_s / RENEW_S + 0.01) - now_s)
 
     async def _renew(self, wait_s: float) -> None:
         asked = self._read_clocks()

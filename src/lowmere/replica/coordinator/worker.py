@@ -15,6 +15,7 @@ from lowmere.replica.coordinator import placement
 from lowmere.replica.coordinator.clock_guard import ClockGuard
 from lowmere.replica.coordinator.clock_judge import AFRESH_BEATS, ClockJudge
 from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.coordinator.fence_reader import FenceReader
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, HeartbeatSender, assign
 from lowmere.replica.coordinator.meters import MeterServer
@@ -78,6 +79,7 @@ class Worker:
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client(), None, self._kept)
         self._heartbeats = HeartbeatSender(self._client, self._id)
+        self._fences = FenceReader(self._client)
         self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
@@ -224,6 +226,7 @@ class Worker:
             self._fault_hook,
             compare_clocks=self._compare_clocks,
             guard=ClockGuard(self._clock_judge.jumps, self._is_clock_disputed),
+            fences=self._fences,
             tell_meters=partial(self._meters.tell, feeder_id),
             on_change=self._claim,
         )

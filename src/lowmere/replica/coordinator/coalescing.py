@@ -1,0 +1,37 @@
+"""Makes a relay with many farms wake less often, as interrupt coalescing does for a network card.
+
+Farms' messages come one at a time. Waking for one costs several times as much as handling it, and so does the
+batch of one that is then sent to the owner. See journal/fewer-wake-ups.md.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import NoReturn
+
+PAUSE_S_PER_PEER = 10e-6
+SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.001, 0.02
+QUIET_TURNS = 4  # of the event loop, in which the last message has been passed on
+
+
+class Coalescer:
+    """Stops the event loop briefly once it has caught up, so that the next messages are read together."""
+
+    def __init__(self, peers: Callable[[], int], has_other_work: Callable[[], bool]) -> None:
+        self._peers, self._has_other_work = peers, has_other_work
+        self._has_heard = asyncio.Event()
+        self.note_message = self._has_heard.set
+
+    async def run(self) -> NoReturn:
+        """Pause after each burst of messages, until cancelled. A loop that is busy never pauses."""
+        while True:
+            await self._has_heard.wait()
+            if (pause_s := min(PAUSE_S_PER_PEER * self._peers(), LONGEST_PAUSE_S)) < SHORTEST_PAUSE_S:
+                await asyncio.sleep(1.0)
+                self._has_heard.clear()
+                continue
+            self._has_heard.clear()
+            for _ in range(QUIET_TURNS):
+                await asyncio.sleep(0)
+            if not (self._has_heard.is_set() or self._has_other_work()):
+                time.sleep(pause_s)

@@ -1,0 +1,56 @@
+"""Work that is shared between farms or feeders: a relay's pauses, and a worker's reads of its fences."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from lowmere.replica.coordinator.coalescing import LONGEST_PAUSE_S, Coalescer
+from lowmere.replica.coordinator.fence_reader import FenceReader
+from lowmere.store.feeder_log import Fenced
+from lowmere.store.layout import FeederKeys
+from tests.coordinator.pipes import settle
+from tests.coordinator.test_signal_sender import Scene
+from tests.coordinator.test_stored_versions import in_virtual_time
+
+
+@pytest.mark.parametrize(
+    ("peers", "has_queue", "expected_s"),
+    [(10**5, False, [LONGEST_PAUSE_S]), (10**5, True, []), (50, False, [])],
+)
+async def test_only_a_relay_with_many_farms_pauses_and_only_with_nothing_to_do(
+    monkeypatch, peers, has_queue, expected_s
+):
+    pauses_s = []
+    monkeypatch.setattr("lowmere.replica.coordinator.coalescing.time", SimpleNamespace(sleep=pauses_s.append))
+    coalescer = Coalescer(lambda: peers, lambda: has_queue)
+    running = asyncio.create_task(coalescer.run())
+    for _ in range(50):
+        coalescer.note_message()
+        await asyncio.sleep(0)
+    assert not pauses_s
+    await settle()
+    running.cancel()
+    assert pauses_s == expected_s
+
+
+@in_virtual_time
+async def test_owners_share_a_read_and_only_one_that_lost_its_feeder_is_fenced():
+    reader = FenceReader(store := Scene())
+    fences = {name: store.put(FeederKeys(name).owner, b"") for name in "abc"}
+    store.put(FeederKeys("b").owner, b"")
+    asks = (reader.confirm(name, fence, 1.0) for name, fence in fences.items())
+    answers = await asyncio.gather(*asks, return_exceptions=True)
+    assert [answer and type(answer) for answer in answers] == [None, Fenced, None] and store.reads == 1
+
+
+@in_virtual_time
+async def test_a_fence_is_never_confirmed_by_a_read_that_began_before_the_question():
+    reader = FenceReader(store := Scene())
+    fence, store.answer_s = store.put(FeederKeys("a").owner, b""), 0.5
+    earlier = asyncio.create_task(reader.confirm("a", fence, 1.0))
+    await asyncio.sleep(0.1)
+    store.put(FeederKeys("a").owner, b"")
+    with pytest.raises(Fenced):
+        await reader.confirm("a", fence, 1.0)
+    await earlier
