@@ -8,7 +8,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.clock_guard import ClockReading
 from lowmere.replica.coordinator.clock_judge import ClockJudge, FarmsVerdict
 from lowmere.replica.coordinator.heartbeat import ClusterView
-from lowmere.replica.coordinator.ownership import Assign, Holding, Leave, decide
+from lowmere.replica.coordinator.ownership import Assign, Holding, Leave, decide, store_patience_s
 from lowmere.replica.coordinator.placement import Resignation, WorkerId
 
 A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
@@ -40,6 +40,19 @@ def test_a_feeder_is_handed_over_only_between_rounds(is_idle):
     view = replace(VIEW, sizes={"f": 10, "g": 10}, owners={"f": A, "g": A}, fences={"f": 7, "g": 8})
     actions = decide(A, view, {"f": Holding(7, is_idle), "g": Holding(8, is_idle)})
     assert actions == [Assign("g", 8, B)] * is_idle
+
+
+@pytest.mark.parametrize(("workers", "calm_s", "moves"), [(2, 3, 0), (2, 300, 1), (30, 0, 1)])
+def test_large_feeders_move_only_after_a_calm_unless_one_worker_has_far_too_many(workers, calm_s, moves):
+    live = frozenset([A, *(WorkerId("b", index, "b:1", "b") for index in range(workers - 1))])
+    sizes = {"f": 10_000, "g": 10_000}
+    view = replace(VIEW, sizes=sizes, live=live, owners={"f": A, "g": A}, fences={"f": 7, "g": 8})
+    assert len(decide(A, view, {"f": Holding(7, True), "g": Holding(8, True)}, calm_s)) == moves
+
+
+def test_only_a_large_cluster_sits_out_half_a_minute_with_no_quorum():
+    large = replace(VIEW, sizes={str(number): 1000 for number in range(100)})
+    assert store_patience_s(VIEW) == 5 and store_patience_s(large) > 30
 
 
 def test_an_outvoted_worker_gives_way_until_its_clock_is_set():

@@ -91,6 +91,24 @@ async def test_only_the_owner_answers_a_ping_that_dates_signals(scene):
     ]
 
 
+async def test_farms_keep_their_connections_while_no_replica_has_a_quorum(scene, monkeypatch):
+    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    for worker in scene.workers.values():
+        worker._view = None
+        for owner in worker.owners():
+            worker._leave(owner.feeder_id)
+        worker._claim()
+    await settle()
+    for relay in scene.network.relays.values():
+        relay._beat_s = 0
+        watch = asyncio.create_task(relay.keep_watch())
+        await settle()
+        watch.cancel()
+    assert all(farm.is_open and not farm.is_in for farm in scene.farms)
+    await scene.beats(7)
+    assert all(farm.is_in for farm in scene.farms)
+
+
 async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):
     alone = min(set("abc") - {scene.owner().replica})
     scene.network.block(*((worker, alone) for worker in "abc" if worker != alone))

@@ -45,6 +45,7 @@ OUTDATED_S = 10.0  # before a process that is too old for the store tries again
 HEARTBEAT_S = 1.0  # of the signer or a relay, to the replica's main process
 HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
+RELAY_NICENESS = 3  # In a storm of handshakes, etcd and the workers go first.
 # A full collection walks every connection and stops the event loop, so collections are made rare. Few objects
 # here are in cycles. See journal/relays-that-add.md.
 COLLECTOR_THRESHOLDS = 20_000, 10, 10
@@ -62,6 +63,7 @@ async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
 
 async def relay_on_wall_clock(config: ReplicaConfig, index: int) -> None:
     """The body of a relay's process."""
+    os.nice(RELAY_NICENESS)
     await Relay(config, index).run()
 
 

@@ -4,6 +4,7 @@ The worker gives it each view of the cluster, and carries out the actions that c
 costs only time, since every change of owner is conditional on the feeder's fence.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
@@ -14,9 +15,13 @@ from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView
 from lowmere.replica.coordinator.placement import WorkerId
 
 PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS  # with no answer from the store; long enough to sit out an election
+PATIENCE_S_PER_FARM = 0.0005  # or this, since every farm of a feeder that is left must be dealt to again
 WRITE_S = 1.0  # for a change of owner to be stored
 SLOW_WRITE_S = 10.0  # for that or a heartbeat, once the usual waits have proved too short
 MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which must not move feeders.
+# After a worker has come or gone, feeders stay put for this long, since each move costs a feeder a new deal.
+CALM_S_PER_FARM = 0.002
+OVERLOADED = 3  # times the mean load. Such a worker, as the first to start may be, hands over at once.
 
 
 class Holding(NamedTuple):
@@ -42,8 +47,10 @@ class Assign(NamedTuple):
     worker: WorkerId
 
 
-def decide(me: WorkerId, view: ClusterView, held: Mapping[str, Holding]) -> list[Leave | Assign]:
-    """What this worker should do now, in order."""
+def decide(
+    me: WorkerId, view: ClusterView, held: Mapping[str, Holding], calm_s: float = math.inf
+) -> list[Leave | Assign]:
+    """What this worker should do now, in order. The same workers have been live for `calm_s`."""
     left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
     kept = held.keys() - left
     actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
@@ -51,11 +58,22 @@ def decide(me: WorkerId, view: ClusterView, held: Mapping[str, Holding]) -> list
     for feeder_id, worker in placement.place(view.sizes, owners, view.live, view.resigned).items():
         if feeder_id not in kept and worker == me:
             actions.append(Assign(feeder_id, view.fences.get(feeder_id, 0), me))
-    if kept and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned)):
+    farms, ours = sum(view.sizes.values()), sum(view.sizes.get(feeder_id, 0) for feeder_id in kept)
+    may_move = calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms
+    if (
+        kept
+        and may_move
+        and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned))
+    ):
         feeder_id, taker = move
         if feeder_id in kept and held[feeder_id].is_idle:
             actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
     return actions
+
+
+def store_patience_s(view: ClusterView) -> float:
+    """How long a worker keeps its feeders with no answer from the store. Any quorum may take them sooner."""
+    return max(PATIENCE_BEATS * view.timings.beat_s, PATIENCE_S_PER_FARM * sum(view.sizes.values()))
 
 
 def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holding) -> bool:

@@ -132,8 +132,9 @@ class Relay:
         while True:
             await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
             self._kept.refresh()
+            has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
             for feeder in self._feeders.values():
-                feeder.ownerless_beats += 1
+                feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
                 for farm in list(feeder.farms) if self._is_abandoned(feeder) else ():
                     self._send_away(farm)
 
@@ -276,13 +277,15 @@ class Relay:
         self._hang_up(farm)
 
     def _is_abandoned(self, feeder: _Feeder) -> bool:
-        """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too."""
+        """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too.
+
+        If most replicas have no quorum, none has. Farms then stay, or all would shake hands for nothing.
+        """
         claims = [worker.claims for worker in self._workers.values() if worker.claims]
         is_in_minority = len({claim.worker.replica for claim in claims}) < self._kept.replicas.majority
         if feeder.owner:
             return is_in_minority and all(claim.has_missed_a_beat for claim in claims)
-        has_quorum = any(claim.has_quorum for claim in claims)
-        return is_in_minority or not has_quorum or feeder.ownerless_beats > OWNERLESS_BEATS
+        return is_in_minority or feeder.ownerless_beats > OWNERLESS_BEATS
 
     # Workers.
 
@@ -340,7 +343,7 @@ class Relay:
         }
         worker.link.is_local = claims.worker.replica == self._place[0]
         if place == self._place:  # Another's word would outlast its revocation.
-            self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting
+            self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting or self._most_waiting
         if is_first:
             if earlier := self._workers.pop(place, None):
                 self._lose(earlier)
