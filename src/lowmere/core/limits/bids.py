@@ -67,7 +67,7 @@ def ceilings(headroom: Floats) -> Floats:
 def most_bids_kw(site: Site, now: int, claim_kwh: Floats, headroom: Floats) -> Floats:
     """Step x interval: the most that this farm may bid."""
     most_kw: Floats = ceilings(headroom[slots_from(now)[:BID_SPAN]]) * claim_kwh[:BID_SPAN]
-    return most_kw.clip(max=site.battery.kw)
+    return np.asarray(most_kw.clip(max=site.battery.kw))
 
 
 def bounded_bids(
