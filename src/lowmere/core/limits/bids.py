@@ -67,7 +67,7 @@ def ceilings(headroom: Floats) -> Floats:
 def most_bids_kw(site: Site, now: int, claim_kwh: Floats, headroom: Floats) -> Floats:
     """Step x interval: the most that this farm may bid."""
     most_kw: Floats = ceilings(headroom[slots_from(now)[:BID_SPAN]]) * claim_kwh[:BID_SPAN]
-    return np.asarray(most_kw.clip(max=site.battery.kw))
+    return most_kw.clip(max=site.battery.kw)
 
 
 def bounded_bids(
@@ -97,7 +97,7 @@ def at_step(rows: Floats, step: Floats) -> Floats:
 
 def ladder(expected_price: Floats) -> Floats:
     """Step x interval: the prices that are bid at. All prices are parts of the day's mean import price."""
-    return PRICES[:, None] + np.outer(LIFTS, expected_price)
+    return np.asarray(PRICES[:, None] + np.outer(LIFTS, expected_price))
 
 
 def price_at(step: Floats, expected_price: Floats | float = 0.0) -> Floats:
