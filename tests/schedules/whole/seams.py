@@ -42,6 +42,10 @@ def simulated(loop: NetworkLoop, store: Store, start_s: float) -> Iterator[None]
         write(database, *records)
         os.utime(database.path, (wall_s(), wall_s()))
 
+    async def accept_tls(accepted: object, tls: object, protocol: object) -> object:
+        """OpenSSL can't read a socket that is only in memory."""
+        return (await loop.connect_accepted_socket(lambda: protocol, accepted, ssl=tls))[0]
+
     stand_ins = {
         "time": (time, _like(time, time=wall_s, monotonic=uptime_s, clock_gettime=uptime_s)),
         "os": (os, _like(os, urandom=lambda count: _entropy().randbytes(count))),
@@ -77,6 +81,7 @@ def simulated(loop: NetworkLoop, store: Store, start_s: float) -> Iterator[None]
     ]
     patches += [
         patch("aiohappyeyeballs.start_connection", loop.dial),
+        patch("lowmere.replica.coordinator.admission.accept_tls", accept_tls),
         patch("lowmere.farm.usual_boot.BOOT_ID", boot_id),
         patch.object(FarmDatabase, "write", write_and_date),
         patch.object(SupervisorClient, "survey", store.survey),

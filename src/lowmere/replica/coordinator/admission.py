@@ -16,6 +16,7 @@ from typing import Any, NoReturn
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
+from lowmere.runtime.pki.tls_transport import accept_tls
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
 HANDSHAKES_PER_BATCH = 8
@@ -167,14 +168,10 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
     async def _shake_hands(self, connection: InboundConnection, accepted: socket.socket) -> None:
         """Do the handshake, and identify the peer. No error may get out: it would end the worker."""
         try:
-            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: connection.http, accepted, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
-            )
-            connection.transport = transport
+            async with asyncio.timeout(HANDSHAKE_S):
+                connection.transport = transport = await accept_tls(accepted, self._tls, connection.http)
             holder = _name_in(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
         except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
-            if not connection.transport:
-                accepted.close()
             self._close(connection)
             return
         self._progressed_s = time.monotonic()
