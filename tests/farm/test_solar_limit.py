@@ -2,8 +2,11 @@
 
 import math
 
+import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.step import IDLE, Bounds
+from lowmere.core.grid.samples import DeviceSample
 from tests.farm.rig import Rig
 
 
@@ -26,6 +29,20 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     assert sent[1:] == [(math.inf, math.inf, 15), (30, 5, 15)] and not rig.program.loop.troubles
     await rig.run(3)
     assert rig.program.loop.troubles == {"solar": "it took no limit: does not answer"}
+
+
+async def test_sun_that_returns_after_curtailment_does_not_add_to_the_award(tmp_path):
+    def awarded_30_kw(interval, active):
+        demand_kw, solar_kw = battery.history.at(interval)
+        return IDLE._replace(bounds=Bounds(0.0, demand_kw - solar_kw + 30.0))
+
+    await (rig := Rig(tmp_path)).boot()
+    battery = rig.program.loop.battery
+    battery.can_curtail, battery._step_inputs = True, awarded_30_kw
+    for solar_kw in [20.0] * 10 + [35.0] * 3:
+        rig.time_s += 3
+        command = rig.program.round_client.turn(DeviceSample(20 - solar_kw, solar_kw, 0.0, 20.0))
+        assert command.bounds.award_kw - (20 - solar_kw) == pytest.approx(30)
 
 
 async def test_a_farm_with_a_hybrid_is_not_asked_whether_it_has_panels(tmp_path):

@@ -103,6 +103,9 @@ class EpochSums:
         self._expect_all(Invariant.LIVE_RANGE, ~is_known | self._fits[numbers], numbers, tick, "")
         if not (self._is_sound[numbers] & (sent == marked & TOP_LEVEL)).all():
             return []
+        if any(len(totals) <= sections.max() for totals in answers.values()):
+            self._expect(Invariant.LIVE_NOISE, False, tick, "an answer lacks a branch's total")
+            return []
         shares = self._shares[:, numbers, slots]
         due = {section: shares[:, sections == section].sum(1) for section in set(sections.tolist())}
         noises_kw = {

@@ -9,6 +9,7 @@ import math
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import BatteryResponse
+from lowmere.core.control.export import AT_LIMIT
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
@@ -65,6 +66,7 @@ class BatteryController:
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
+        self._curtailed_in = -1  # the last interval in which its solar was at its limit
 
     @property
     def site(self) -> Site:
@@ -191,6 +193,11 @@ class BatteryController:
             demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
             self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh))
             inputs = self.plan(moment, interval)
+            if sample.solar_kw > AT_LIMIT * state["solar_limit_kw"] and self.export_share_kw is not None:
+                self._curtailed_in = interval
+            if self._curtailed_in == interval:
+                load_kw = sample.demand_kw - sample.solar_kw
+                inputs = inputs._replace(bounds=_at_load(inputs.bounds, self._planned_load_kw, load_kw))
         verdict = turn(state, *given, inputs, self.signal.held)
         wanted_kw = float(state["setpoint_kw"])
         state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
@@ -209,3 +216,18 @@ class BatteryController:
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
         return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT)
+
+
+def _at_load(bounds: Bounds, planned_kw: float, load_kw: float) -> Bounds:
+    """The bounds, lowered as far as the load is under the mean that they were planned for.
+
+    They are on top of that mean, which curtailment has raised. Sun that returns must not add to their room.
+    """
+
+    def lowered(limit_kw: float, by_kw: float) -> float:
+        return min(limit_kw, max(limit_kw - by_kw, 0.0))
+
+    return bounds._replace(
+        allowance_kw=lowered(bounds.allowance_kw, planned_kw - max(load_kw, 0.0)),
+        award_kw=lowered(bounds.award_kw, planned_kw - load_kw),
+    )
