@@ -34,6 +34,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Measurements and checks
 
+- [100,000 farms, steered live](a-hundred-thousand-farms-live.md)
 - [An independent check of relays and branches](an-independent-check-of-relays-and-branches.md)
 - [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
 - [An independent check of the roll-out](an-independent-check-of-the-roll-out.md)
@@ -44,18 +45,18 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)
 - [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
 - [An independent check of the live loop](check-of-the-live-loop.md)
+- [Checking the Modbus profiles, and the charge's unit](checking-the-modbus-profiles.md)
 - [Checks of the promises, up to 0.4.1](checks-of-the-promises.md)
 - [What the range proofs cost, and what one farm can still do](cost-of-the-proofs.md)
 - [What the demo shows, and against which rival](demo.md)
-- [The final check, on one machine](final-check.md)
 - [The final check on separate machines](final-check-on-separate-machines.md)
+- [The final check, on one machine](final-check.md)
 - [Flower beside Lowmere, and what a farm and a fleet cost](flower.md)
 - [What grows in a year](long-life.md)
 - [An independent check of operating, enrolment and restores](operations-check.md)
 - [Performance before the closed loop](performance-before-the-closed-loop.md)
 - [The round at 900 farms, with relays](performance-with-relays.md)
 - [Random faults on the real cluster](random-faults.md)
-- [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
 - [Tests replaced when the inverter took over the backup](replaced-tests-battery.md)
 - [Tests that the small cap check replaced](replaced-tests-cap-check.md)
 - [Tests of the checkers that the closed loop replaced](replaced-tests-checkers.md)
@@ -65,9 +66,11 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Tests changed with the meters' pooled probes](replaced-tests-meter-probes.md)
 - [Tests that were replaced with the operator's views and the stored format](replaced-tests-operator-views.md)
 - [Tests changed with the operator's page, and beside it](replaced-tests-page.md)
+- [Weakened tests, made strict again](replaced-tests-restored.md)
 - [Tests that became scenarios of the whole loop](replaced-tests-scenarios.md)
 - [Tests replaced when the live sum came](replaced-tests-secure-sums.md)
 - [Tests of `tests/cluster` that the closed loop changed](replaced-tests-simulation.md)
+- [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
 - [From 900 farms to 100,000](scale.md)
 - [On separate machines](separate-machines.md)
 - [Making the code smaller](size.md)
@@ -115,8 +118,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
 - [A forged rise of a held share outlasted a confirmation](a-forged-rise.md)
 - [A founder could say that a backup was needed](a-founder-that-asked-for-a-backup.md)
-- [A frozen meter that one step in load did not show](a-frozen-meter.md)
 - [A frozen meter was believed once it was left alone](a-frozen-meter-left-alone.md)
+- [A frozen meter that one step in load did not show](a-frozen-meter.md)
 - [A gap just before a routine cancelled today's rise](a-gap-before-a-routine.md)
 - [Behind a frozen gateway, the battery ran blind](a-gateway-that-froze-every-figure.md)
 - [A restart between a gauge's reports let the backup be spent](a-gauge-across-a-restart.md)
@@ -224,9 +227,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A silent solar inverter was recorded as no sun](a-silent-solar-inverter.md)
 - [A simulation waited for a farm that the operator had revoked](a-simulation-that-awaited-a-revoked-farm.md)
 - [One slow clock gave a stored version up](a-slow-owner-and-a-stored-version.md)
-- [Batteries that had stopped unheard of all started at once](a-slow-start.md)
 - [The slow start cancelled the regulator's cut](a-slow-start-that-outlasted-a-cut.md)
 - [The slow start waited although its room was there](a-slow-start-that-waited-for-nothing.md)
+- [Batteries that had stopped unheard of all started at once](a-slow-start.md)
 - [A spike on an earlier day cancelled today's rise](a-spike-that-cancelled-a-rise.md)
 - [An empty replica ended a quorum that had come back](a-stale-mark-and-an-empty-disk.md)
 - [An inverter's standby draw was counted as charge](a-standby-draw-in-the-count.md)
@@ -240,6 +243,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
 - [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
+- [A takeover in mid-rise](a-takeover-in-mid-rise.md)
 - [A replica with a wrong clock judged a tariff by it](a-tariff-judged-by-a-wrong-clock.md)
 - [A test that compared two rounds' limits](a-test-that-compared-two-rounds-limits.md)
 - [A test that counted heartbeats](a-test-that-counted-heartbeats.md)
@@ -250,6 +254,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`farm import` still stored a thousandth of the demand](a-thousandth-of-the-demand.md)
 - [`tariff load` crashed on a time that has no date in UTC](a-time-with-no-date.md)
 - [A running total with one gap was imported as demand](a-total-with-a-gap.md)
+- [A trial for the gauge](a-trial-for-the-gauge.md)
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
@@ -367,9 +372,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
 - [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)
 - [The operator's page](operators-page.md)
-- [The operator's orders](orders.md)
 - [`resume` failed for over 510 feeders at once](orders-to-many-feeders.md)
 - [Orders while a round is unsigned](orders-while-unsigned.md)
+- [The operator's orders](orders.md)
 - [The ordinary round](ordinary-round.md)
 - [The round's phases, and repeats in the coordinator](phases-and-repeats.md)
 - [The policy: a local planner with a few learned parameters](policy.md)
@@ -403,8 +408,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Simulating the live loop](simulating-the-live-loop.md)
 - [The simulator](simulator.md)
 - [Cheating replicas read single days from the sum (open)](single-days-and-cheating-replicas.md)
-- [Slow batteries, and loads that switch](slow-batteries.md)
 - [Slow batteries were counted as back before they could have started](slow-batteries-after-a-fault.md)
+- [Slow batteries, and loads that switch](slow-batteries.md)
 - [A smaller shift under a lower allowance](smaller-shifts-under-a-lower-allowance.md)
 - [In fallback, every short spike of load was answered with an export](spikes-answered-with-exports.md)
 - [Farms that were first summed hid spikes that left with others](spikes-that-newcomers-hid.md)
@@ -421,6 +426,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The design event was not laid on a weekly peak](the-design-event-on-a-weekly-peak.md)
 - [The design event breached on homes](the-design-event-on-homes.md)
 - [The design event on a weekly peak at farms with batteries](the-design-event-on-the-worst-day.md)
+- [The fleet's money, and why an hour is closed](the-fleets-money.md)
 - [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
 - [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)
 - [A lapse released the firm allowance to idle batteries, with no fall in price to warn of it](the-part-of-firm-that-fits.md)
