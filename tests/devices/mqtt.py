@@ -96,15 +96,15 @@ class MqttFarm:
         self._command = (0.0, 0.0)  # kW, and the Unix time at which it ends
 
     def __enter__(self):
-        subscribed = threading.Event()
+        self.subscribed = threading.Event()
         self._client = Client(CallbackAPIVersion.VERSION2, protocol=MQTTv5)
         self._client.on_connect = lambda client, *_: client.subscribe("#", qos=1)
-        self._client.on_subscribe = lambda *_: subscribed.set()
+        self._client.on_subscribe = lambda *_: self.subscribed.set()
         self._client.on_message = lambda client, data, message: self._hear(message)
         self._client.reconnect_delay_set(0.2, 0.2)
         self._client.connect(LOOPBACK, self._port)
         self._client.loop_start()
-        assert subscribed.wait(30), "the broker did not take our subscription"
+        assert self.subscribed.wait(30), "the broker did not take our subscription"
         self._thread = threading.Thread(target=self._report, daemon=True)
         self._thread.start()
         return self

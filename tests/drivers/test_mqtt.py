@@ -42,6 +42,12 @@ async def drained(farm):
     farm.heard.remove(*heard_on(farm, "mark"))
 
 
+async def caught_up(driver, farm):
+    """Likewise, a driver that shows a new charge has heard all that was sent before it."""
+    farm.percent += 1
+    await read_until(driver, lambda sample: sample.stored_kwh == approx(2 * farm.percent))
+
+
 async def test_readings_and_setpoints_follow_the_configured_paths_units_and_signs(farm):
     farm.demand_kw, farm.solar_kw, farm.percent = 61.5, 12.25, 37.5
     async with opened(farm.driver_table) as driver:
@@ -100,7 +106,7 @@ async def test_a_power_older_than_control_allows_for_is_silent_whatever_the_tabl
     async with opened(table, clock=clock) as driver:
         await read_until(driver, all_heard)
         farm.silent = {"meter"}
-        await asyncio.sleep(0.5)
+        await caught_up(driver, farm)
         clock.seconds = 10
         assert (await driver.read()).grid_kw == 20
         clock.seconds = 10.5
@@ -157,7 +163,7 @@ async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
         farm.publish("reserve", '{"min_soc": 5}')
         assert await driver.set_reserve(41) == 10
         farm.publish("reserve", '{"min_soc": 21}')
-        await asyncio.sleep(0.5)
+        await caught_up(driver, farm)
         assert await driver.set_reserve(41) == 42
         await drained(farm)
         assert [message.payload for message in heard_on(farm, "reserve/set")] == [b"21", b"21"]

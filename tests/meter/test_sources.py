@@ -131,6 +131,11 @@ class Publisher:
     async def send(self, retain=False, **payload):
         await asyncio.to_thread(self._client.publish, "head", json.dumps(payload), retain)
 
+    async def restart_broker(self):
+        self._client.subscribed.clear()
+        self.broker.start()
+        assert await asyncio.to_thread(self._client.subscribed.wait, 30)
+
     async def first_sample(self, source, **payload):
         """Keeps sending until the source has subscribed, and then lets it fall silent."""
         seen = []
@@ -205,8 +210,7 @@ async def test_mqtt_comes_back_after_the_broker_does(opened, publisher):
     with pytest.raises(OSError, match="no connection to the MQTT broker"):
         while not await source.read():
             await asyncio.sleep(0.05)
-    publisher.broker.start()
-    await asyncio.sleep(1)  # for the publisher, which refuses to send while it is not connected
+    await publisher.restart_broker()
     assert (await publisher.first_sample(source, kw=5)).kw == 5
 
 
