@@ -19,6 +19,8 @@ import msgspec
 import uvloop
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, stored_after
+from lowmere.core.live.ledger import warm_up_ledger
+from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.core.protocol.settings import Settings, Timings
@@ -160,6 +162,9 @@ class Simulation:
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
         """
         raise_open_file_limit()
+        if not self._remote:  # On a first run, every worker and relay would compile these for itself.
+            warm_up_live_sum()
+            warm_up_ledger()
         try:
             runner = uvloop.run(self._run(on_round))
         except asyncio.CancelledError:
