@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo docs merge-table test test-all lint lock clean
+.PHONY: setup demo docs merge-table test test-all test-without-clusters durations lint lock clean
 
 # Bytecode is compiled here, since a replica is four processes and PYTHONDONTWRITEBYTECODE may be set.
 setup: .venv/installed
@@ -49,21 +49,29 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Cluster tests have real deadlines and fail when starved, so each gets 4 cores, and nothing else runs
-# beside them. They come last, when numba's cache is warm. CONTRIBUTING.md explains the markers.
+# Cluster tests have real deadlines and fail when starved. They use 0.7 of a core on average, so each gets 1.6,
+# and nothing else runs beside them. They come last, when numba's cache is warm. See journal/quick-checks.md.
 CORES ?= $(shell scripts/count-cores)
-WORKERS ?= $(shell echo $$(( $(CORES) < 16 ? $(CORES) : 16 )))
-CLUSTER_WORKERS ?= $(shell echo $$(( $(CORES) < 4 ? 1 : $(CORES) / 4 )))
-PYTEST = OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q --dist worksteal --durations 5
+WORKERS ?= $(shell echo $$(( $(CORES) < 32 ? $(CORES) : 32 )))
+CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 5 / 8 )))
+# With bytecode saved, the tests' assertions are rewritten once, and not by every worker of every run.
+PYTEST = OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q --dist loadgroup --no-loadscope-reorder \
+	--durations 5 $(PYTEST_OPTIONS)
 
 test: lint
 	$(PYTEST) -n $(WORKERS) -m "not (cluster or slow or tools)"
-	$(PYTEST) -n 0 -m smoke
+	$(PYTEST) -n 0 -m smoke tests/cluster
 
-test-all: lint
+test-all: setup
+	$(MAKE) --no-print-directory -j 2 --output-sync lint test-without-clusters
+	$(PYTEST) -n $(CLUSTER_WORKERS) -m cluster
+
+test-without-clusters: setup
 	scripts/install-test-tools
 	$(PYTEST) -n $(WORKERS) -m "not cluster"
-	$(PYTEST) -n $(CLUSTER_WORKERS) -m cluster
+
+durations:
+	$(MAKE) test-all PYTEST_OPTIONS=--record-durations
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --all-extras --generate-hashes \
