@@ -164,13 +164,20 @@ async def test_a_signal_goes_out_about_every_ten_seconds_however_often_the_meter
     assert scene.farms[NO_BATTERY].signals() == []
 
 
+@pytest.fixture
+def empty_batteries(scene):
+    for farm in scene.world.farms.values():
+        farm.battery.stored_kwh = 0.0
+
+
+@pytest.mark.usefixtures("empty_batteries")
 @in_virtual_time
 async def test_a_deaf_farms_award_is_passed_on_to_the_others_and_no_signal_releases_it(scene):
     scene.farms[ONE].is_deaf = True
-    await scene.meter(330)
+    await scene.meter(3700, 5.0)  # into round 2, the first whose bids have ceilings
     deaf, other = (scene.farms[each].signals()[-1] for each in (ONE, "farm-05"))
-    returned = scene.world.farms[ONE].trust.saved.bids[1].returned_parts / 32
-    assert other.releases_awards and other.passed_on == (1, int(WHOLE * returned / 10))
+    returned = scene.world.farms[ONE].trust.saved.bids[2].returned_parts / 32
+    assert other.releases_awards and other.passed_on == (2, int(WHOLE * returned / 10))
     assert not deaf.releases_awards and not deaf.passed_on
 
 

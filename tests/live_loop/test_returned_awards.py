@@ -7,7 +7,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site
 from lowmere.core.grid.tariff import RoundInputs
@@ -16,7 +15,8 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, Decision, RoundChecked
 from lowmere.core.live.returned_awards import ReturnedAwards
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.messages import AwardQuery, AwardReturned, MaskedShare, from_farm
+from lowmere.core.protocol.messages import AwardQuery, AwardReturned, MaskedShare, Pong, from_farm
+from lowmere.core.protocol.signal import signal_of
 from tests.live_loop.feeder_model import BOTH
 from tests.live_loop.test_grant import ALLOWANCE_KW, AWARD_KW, BOUNDS, LOAD_KW, Farm
 from tests.protocol.test_farm import ONE, at, bounds
@@ -26,6 +26,7 @@ SITES = tuple(
     Site(f"farm-{n}", 50.0, Battery(100.0, 10.0 * (n + 1), 0.95, 0.0), 200.0, 0.0) for n in range(10)
 )
 EVERYONE = np.ones(len(SITES), bool)
+RELEASING = Decision(0.0, 0.1, 0.0, 0.0, 5.0, 0.0, True)
 
 # The farm that returns its award.
 
@@ -61,7 +62,7 @@ def test_a_returned_award_stays_returned_after_a_reboot_and_the_next_round_bring
     returned = world.tell(ONE, AwardQuery())
     world.farms[ONE] = world.boot(ONE)
     world.tell(ONE, world.head.outcome)
-    world.farms[ONE].battery.signal.held = HeardSignal(at(2).uptime_s)
+    world.farms[ONE].battery.signal.take(at(2).uptime_s, signal_of(RELEASING, 1, 0.0))
     assert bounds(world, at(2)).award_kw == bounds(world, at(2)).allowance_kw
     assert world.tell(ONE, AwardQuery()) == returned
     world.play(3)
@@ -69,9 +70,17 @@ def test_a_returned_award_stays_returned_after_a_reboot_and_the_next_round_bring
     assert bounds(world, at(3)).sale_round == 3
 
 
-def test_a_farm_with_a_fresh_signal_says_nothing():
+def test_a_farm_whose_readings_have_changed_since_the_check_returns_nothing():
     world = after_a_sale()
-    world.farms[ONE].battery.signal.held = HeardSignal(at(2).uptime_s)
+    world.farms[ONE].battery.history.record(FIRST - DAY, np.linspace(15, 16, DAY), np.zeros(DAY))
+    assert world.tell(ONE, AwardQuery()) is None
+
+
+@pytest.mark.parametrize("stalled_s", [0.0, 120.0])
+def test_a_farm_that_hears_signals_keeps_its_award_though_its_line_has_stalled(stalled_s):
+    world = after_a_sale()
+    world.farms[ONE].battery.signal.synchronised(Pong(at(2).uptime_s, 1, stalled_s))
+    world.farms[ONE].battery.signal.take(at(2).uptime_s, signal_of(RELEASING, 1, 0.0))
     assert world.tell(ONE, AwardQuery()) is None
 
 
@@ -130,7 +139,7 @@ def test_each_branch_gains_no_more_than_its_own_farms_first_returned_in_this_rou
         awards.take(sites[farm].site_id, round, parts / 32)
         parts_of[farm] = parts_of[farm] or (round == 7) * parts / 32
     for section in np.arange(10) < 5, np.arange(10) >= 5:
-        sent = list(awards.applied_to(section, Decision(0.0, 0.1, 0.0, 0.0, 5.0, 0.0, True)))
+        sent = list(awards.applied_to(section, RELEASING))
         gained_kw = sum(decision.passed_on * battery_kw @ farms for farms, decision in sent)
         assert gained_kw == approx(
             min(parts_of * battery_kw @ section, battery_kw @ (section & (parts_of == 0)))

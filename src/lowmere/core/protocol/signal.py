@@ -71,7 +71,7 @@ class SignalReceiver:
         """`keys` are the listed replicas' signing keys."""
         self._feeder_id, self._keys = feeder_id, list(keys)
         self.held = NO_SIGNAL  # the newest that could be dated; it may have lapsed
-        self._held_fence = 0
+        self._held_fence, self._arrived_s = 0, -math.inf
         self._sync: _Sync | None = None
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
         self._newest: dict[int, int] = {}  # by fence: when the last one that it heard was issued
@@ -93,7 +93,7 @@ class SignalReceiver:
         self._newest[signal.fence] = signal.issued
         if len(self._newest) > _KNOWN_OWNERS:
             del self._newest[next(iter(self._newest))]
-        self._undated = uptime_s, signal
+        self._undated, self._arrived_s = (uptime_s, signal), uptime_s
         self._date()
 
     def synchronised(self, pong: Pong) -> None:
@@ -102,6 +102,10 @@ class SignalReceiver:
             self._sync = _Sync(pong.fence, pong.echo_s, offset_s)
             self._date()
             self._seems_slow = False
+
+    def is_hearing(self, uptime_s: float) -> bool:
+        """Whether a valid signal has come lately, however old. A line that stalled brings old ones first."""
+        return uptime_s < self._arrived_s + LIFE_S
 
     def needs_sync(self, uptime_s: float) -> bool:
         """Whether signals are coming, and a ping is needed to date them."""

@@ -35,7 +35,7 @@ class Signal(Message, frozen=True, tag="S"):
 
 
 class AwardQuery(Message, frozen=True, tag="Q"):
-    """Follows a signal. It asks a farm that holds no fresh one to return its award."""
+    """Follows a signal. It asks a farm that is hearing none to return its award."""
 
 
 class AwardReturned(Message, frozen=True):

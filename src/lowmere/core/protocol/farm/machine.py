@@ -141,7 +141,7 @@ class FarmMachine:
         return reaction
 
     def _answer_for_award(self, moment: Clocks) -> Reaction:
-        has_signal = self.battery.fresh_signal(moment.uptime_s) is not None
+        has_signal = self.battery.signal.is_hearing(moment.uptime_s)
         return return_award(self.trust, self.limits.active_limits(moment), self.battery.history, has_signal)
 
     def _note_refusal(self, why: str) -> None:

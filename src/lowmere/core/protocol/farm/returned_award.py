@@ -25,6 +25,8 @@ from lowmere.core.protocol.farm.state import Reaction
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal_messages import RETURN_PARTS, AwardReturned
 
+AMPLE_STEP = 1  # of the ladder: up to here a sale leaves hardly any farm wanting more
+
 
 def return_award(trust: Trust, active: ActiveLimits, history: MeterHistory, has_signal: bool) -> Reaction:
     """Give up the award in force, if it has no signal and others could gain. A new owner is told again."""
@@ -34,7 +36,7 @@ def return_award(trust: Trust, active: ActiveLimits, history: MeterHistory, has_
     if has_signal or not (sale := _sale(site, active)) or not site.battery.kw:
         return Reaction()
     limit, bids = sale
-    is_scarce = unpack(limit.cleared)[:INTERVALS_PER_HOUR].any()
+    is_scarce = unpack(limit.cleared)[:INTERVALS_PER_HOUR].max() > AMPLE_STEP
     parts = math.floor(RETURN_PARTS * _unused_kw(site, limit, bids, history) / trust.listed.battery.kw)
     if parts <= 0 or not is_scarce:
         return Reaction()
@@ -64,6 +66,8 @@ def _unused_kw(site: Site, limit: SafetyLimits, bids: Bids, history: MeterHistor
     """Its own surplus sun is left out too, since it may store that with no signal."""
     week = history.week_before(bids.first)
     load_kw = (week.demand_kw - week.solar_kw)[:, :BID_SPAN]
+    if not np.allclose(load_kw.mean(0), unpack(bids.usual_kw), atol=1e-3):
+        return 0.0  # These are not the readings that it was checked on.
     rooms_kw = np.minimum(bids.rooms_kw(load_kw), site.import_kw - load_kw)
     from_grid_kw = (rooms_kw + load_kw.clip(max=0)).mean(1)
     checked_kw = at_step(np.vstack([from_grid_kw, np.zeros(BID_SPAN)]), unpack(limit.cleared))
