@@ -79,6 +79,7 @@ SCENARIOS = {
     "no meter": Scenario(False, large_kw=300.0),
     "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
     "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
+    "deaf farms": Scenario(True, rounds=2, deaf=0.3),
     "shock": Scenario(True, shock_kw=50.0),
     "late meters": Scenario(True, delay_s=30.0),
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
@@ -146,18 +147,21 @@ BUGS = {
         {Invariant.AWARD},
     ),
     "a farm returns more than its award": Bug(
-        "lost signal",
+        "deaf farms",
         "core/protocol/farm/returned_award.py",
         "returned = {round:",
         "parts = RETURN_PARTS",
         {Invariant.RETURNED},
     ),
     "more is passed on than was returned": Bug(
-        "lost signal",
+        "deaf farms",
         "core/live/returned_awards.py",
         "decision = decision._replace(sale_round",
         "part *= 1.02",
         {Invariant.PASSED_ON},
+    ),
+    "a farm takes more than was passed on": Bug(
+        "deaf farms", FARM, STEPPING, on_signals("passed_on=float(held.passed_on > 0)"), {Invariant.AWARD}
     ),
     "the connection is ignored": Bug(
         "shock",
