@@ -70,13 +70,17 @@ PRYING = provocation(
     "tick % 20 or [self._send(list(self.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
     "self._numbers[n:], ages[n:], self._ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
 )
+# Half of the farms hear a message after the run's last tick, and so record that tick.
+ASKING_LAST = provocation(
+    "core/live/feeder_loop.py", "return [each for group in found", "self.asked[::2] |= now_s % 3600 >= 3590"
+)
 FALSE_PADS = provocation(
     "core/protocol/live_sum/farm.py",
     "shared = pads.shared(",
     f"pads.pads = pads.pads + 2**12 * (self.card.site_id == {HOSTILE!r})",
 )
 SCENARIOS = {
-    "no meter": Scenario(False, large_kw=300.0),
+    "no meter": Scenario(False, (), (ASKING_LAST,), large_kw=300.0),
     "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
     "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
     "deaf farms": Scenario(True, rounds=2, deaf=0.3),

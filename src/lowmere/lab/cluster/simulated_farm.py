@@ -111,6 +111,7 @@ class SimulatedFarm:
 
     def end_hour(self) -> control.Hour | None:
         """What the farm did in the hour. None if it took no step, and saved no version."""
+        self._recorder.flush()
         if not (dispatches := self._plant.take_hour()) and not self._adoptions:
             return None
         dispatches = dispatches or (Dispatch(0.0, None, fallback=True),) * INTERVALS_PER_HOUR

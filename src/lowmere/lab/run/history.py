@@ -306,12 +306,16 @@ class HistoryRecorder:
 
     def _add(self, event: AnyEvent) -> None:
         """Buffered steps and signals go first, so that the file keeps the farm's own order."""
+        self.flush()
+        self._history.add(event)
+
+    def flush(self) -> None:
+        """Write the buffered steps, signals and ticks. An hour's last tick comes after its last dispatch."""
         if self._steps_kw or self._signals or self._ticks:
             parts = self._steps_kw.tobytes(), self._signals.tobytes(), encode(self._ticks)
             steps_kw, signals, ticks = (zlib.compress(part, 1) for part in parts)
             self._history.add(Stepped(*self._stamp(), *self._first_step, steps_kw, signals, ticks))
             del self._steps_kw[:], self._signals[:], self._ticks[:]
-        self._history.add(event)
 
     def _on_disk(self) -> OnDisk:
         saved = self._disk.load()
