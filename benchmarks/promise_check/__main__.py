@@ -1,0 +1,66 @@
+"""Run a co-op while its nodes fail under load, and hold the record to each promise in docs/promises.md.
+
+Every replica and farm is a process with a network of its own. It needs Linux, root, iproute2, three cores
+and 6 GB. It exits with 1 if a promise was broken, and with 2 if the run could not be made.
+"""
+
+import argparse
+import asyncio
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from benchmarks.arguments import parser_for
+from benchmarks.promise_check.faults import EPISODES
+from benchmarks.promise_check.machines import become_the_router
+from benchmarks.promise_check.run import Run
+from lowmere.farm.compiling import fill_cache
+from tests.promise_check.timeline import Timeline
+from tests.promise_check.verdicts import judge, report
+
+# Whatever is started in these namespaces ends with the run, and can reach nothing outside them.
+ISOLATED = "setpriv --pdeathsig KILL unshare --net --mount --pid --fork --kill-child --mount-proc"
+
+
+def parse() -> argparse.Namespace:
+    parser = parser_for("promises", __doc__)
+    add = parser.add_argument
+    add("out", type=lambda text: Path(text).resolve(), help="a new folder, for the record and the logs")
+    add("--seed", type=int, default=0, help="of the faults and the clients' choices, but not their timing")
+    add("--replicas", type=int, choices=(3, 5), default=3, help="at the start")
+    layouts = "the live sum steers; two meters do; or the live sum, with a branch and an export cap"
+    add("--layout", choices=("sum", "meters", "branches"), default="sum", help=layouts)
+    add("--minutes", type=float, help="of faults; otherwise each kind comes once, in about 40 minutes")
+    add("--faults", nargs="+", choices=EPISODES, metavar="KIND", help=f"some of: {', '.join(EPISODES)}")
+    endings = "then restore a backup, recover from a minority, or rebuild with no disk left"
+    add("--ending", choices=("restore", "recover", "rebuild"), help=endings)
+    add("--round-s", type=int, default=6, help="awards are passed on only in rounds of about 60 s or more")
+    add("--recheck", action="store_true", help="only judge the record that is in the folder")
+    add("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.isolated and os.getpid() != 1:
+        parser.error("--isolated is only for the run's own namespaces")
+    if options.out.exists() != options.recheck:
+        parser.error(f"{options.out} " + ("does not exist" if options.recheck else "already exists"))
+    return options
+
+
+def main() -> int:
+    options = parse()
+    if options.isolated:
+        options.out.mkdir(parents=True)
+        become_the_router()
+        fill_cache()
+        asyncio.run(Run(options).run())
+        return 0
+    again = [*ISOLATED.split(), sys.executable, "-m", __package__, *sys.argv[1:], "--isolated"]
+    if not options.recheck and subprocess.run(again, check=False).returncode:
+        return 2
+    verdicts = judge(run := Timeline.read(options.out))
+    print(*report(run, verdicts), sep="\n")
+    return int(any(each.failures for each in verdicts.values()))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,89 @@
+"""What goes wrong at farms and meters, one thing at a time, while the replicas have faults of their own."""
+
+import asyncio
+import contextlib
+import random
+from functools import partial
+
+from benchmarks.promise_check.clients import Clients
+from benchmarks.promise_check.coop import ENGINEER, Coop
+from benchmarks.promise_check.faults import noted
+from benchmarks.promise_check.machines import Machine, dropping
+from tests.promise_check.plant import DEMAND_KW
+
+HIGH_DEMAND_KW = 55.0  # Under every cap, so that any excess is the batteries'.
+
+
+class FieldFaults:
+    def __init__(self, coop: Coop, clients: Clients) -> None:
+        self._coop, self._clients, self._deck = coop, clients, []
+
+    async def strike(self, _: str, rng: random.Random) -> None:
+        """At random, but none twice before all have come."""
+        if not self._deck:
+            self._deck = [self._pause, self._cut, self._deafen, self._rotate, self._revoke]
+            self._deck += [self._blind_the_loop, self._step_the_load]
+            for disk in "kept", "old", "empty":
+                self._deck += [partial(self._reboot, disk=disk, is_cut=is_cut) for is_cut in (False, True)]
+            rng.shuffle(self._deck)
+        await self._deck.pop()(self._coop.farms[rng.choice(self._coop.sites)], rng.choice([3, 10, 34, 42]))
+
+    def _unplugged(self, farms: list[Machine]) -> contextlib.AbstractContextManager:
+        return dropping(farms, list(self._coop.replicas.values()))
+
+    async def _pause(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "farm pause", [farm], "field"), farm.frozen():
+            await asyncio.sleep(for_s)
+
+    async def _cut(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "farm cut", [farm], "field"), self._unplugged([farm]):
+            await asyncio.sleep(max(for_s, 34))
+
+    async def _deafen(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "farm deaf", [farm], "field"):
+            (farm.folder / "deaf").touch()
+            await asyncio.sleep(30 + 2 * self._coop.round_s)
+            (farm.folder / "deaf").unlink()
+
+    async def _reboot(self, farm: Machine, for_s: float, disk: str = "kept", is_cut: bool = False) -> None:
+        what = f"farm reboot with {disk} disk" + " and no link" * is_cut
+        traits = "field", *["disk"] * (disk != "kept")
+        with noted(self._coop, what, [farm], *traits), self._unplugged([farm] * is_cut):
+            await self._coop.kill(farm)
+            await farm.change_disk(disk)
+            if disk == "empty":
+                await self._coop.import_history(farm)
+            farm.start()
+            await asyncio.sleep(for_s * is_cut)
+
+    async def _rotate(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "farm rotation", [farm], "field"):
+            await self._coop.insist(ENGINEER, f"POST farms/{farm.name}/rotate")
+            await asyncio.sleep(for_s / 30)
+        await self._reboot(farm, 0)
+
+    async def _revoke(self, farm: Machine, for_s: float) -> None:
+        """It runs on for three rounds, and a new computer then takes its place."""
+        coop = self._coop
+        with noted(coop, "farm revocation", [farm], "field"):
+            await coop.insist(ENGINEER, f"POST farms/{farm.name}/revoke")
+            coop.record("revoked", machine=farm.folder.name)
+            await asyncio.sleep(3 * coop.round_s)
+            await coop.kill(farm)
+            await coop.join(farm.name, token := await coop.must("farms", "invite", farm.name))
+            await coop.command("farm", "join", token, "--out", f"{farm.folder}-twin", forbidden="ENR-2")
+            await asyncio.sleep(12)
+            await coop.farms[farm.name].copy_disk()
+
+    async def _blind_the_loop(self, farm: Machine, for_s: float) -> None:
+        """The meters stop; or with none, only seven farms are left."""
+        farms = [] if self._coop.meters else list(self._coop.farms.values())[7:]
+        with noted(self._coop, "nothing measured", farms, "field", "blind"), self._unplugged(farms):
+            self._clients.are_meters_silent = True
+            await asyncio.sleep(55)
+            self._clients.are_meters_silent = False
+
+    async def _step_the_load(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "step in load", [], "field"):
+            self._coop.set_demand(HIGH_DEMAND_KW)
+        asyncio.get_running_loop().call_later(90, self._coop.set_demand, DEMAND_KW)

@@ -1,0 +1,100 @@
+"""What operators read, and what the record keeps of each answer.
+
+`shows` has the parts of the stored state that an answer claims to show whole, each as keys and values.
+"""
+
+import hashlib
+import json
+import time
+from collections.abc import Callable
+from datetime import datetime
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+Kept = dict[str, Any]
+
+
+def _logins(logins: list[Kept]) -> Kept:
+    return {"shows": {"logins": {each["name"]: each["role"] for each in logins}}}
+
+
+def _caps(feeder: str, caps: list[Kept]) -> Kept:
+    return {"shows": {f"caps {feeder}": {f"{each['cap_kw']:g}": True for each in caps}}}
+
+
+def _farms(feeder: str, farms: list[Kept]) -> Kept:
+    shows = {f"shares {feeder}": {each["site_id"]: each["share_kw"] for each in farms}}
+    if feeder == "south":
+        shows["revoked"] = {each["site_id"]: True for each in farms if each["standing"] == "revoked"}
+    return {"shows": shows, "taken_kw": sum(max(each["share_kw"], each["held_kw"]) for each in farms)}
+
+
+def _figure(part: str, key: str, field: str, answer: Kept) -> Kept:
+    return {"shows": {part: {} if answer[field] is None else {key: answer[field]}}}
+
+
+def _tariff(prices: list[Kept]) -> Kept:
+    coming = (each for each in prices if datetime.fromisoformat(each["time"]).timestamp() > time.time())
+    editions = sorted({round(1e5 * each["export_price"]) for each in coming})
+    return {"shows": {"tariff": {"editions": editions} if editions else {}}}
+
+
+def _meters(feeders: list[Kept]) -> Kept:
+    return {"shows": {"meters": {each["meter_id"]: each["standing"] for each in feeders[0]["meters"]}}}
+
+
+def _status(status: Kept) -> Kept:
+    kept = {"running": status["running"], "alarms": [each["kind"] for each in status["alarms"]]}
+    if not status["feeders"]:
+        return kept
+    north, south = sorted(status["feeders"], key=lambda each: each["feeder_id"])
+    orders = {order: True for order in ("paused", "to_share") if north["orders"][order]}
+    return kept | {
+        "shows": {"orders": orders, "nominal": {"kw": south["nominal_cap_kw"]}},
+        "owner": (north["owner"] or "").partition("/")[0],
+        "version": north["version"],
+        "newest": north["last"]["round"] if north["last"] else 0,
+        "live": (north["live"] or {}).get("now") or {},
+    }
+
+
+def _rounds(rounds: list[Kept]) -> Kept:
+    changing = "alarms", "notices", "measured_kw"
+    kept = [{name: value for name, value in each.items() if name not in changing} for each in rounds]
+    return {"rounds": kept, "newest": max((each["round"] for each in rounds), default=0)}
+
+
+def _changes(entries: list[Kept]) -> Kept:
+    return {"entries": entries[::-1]}
+
+
+def of_why(why: Kept) -> Kept:
+    check = why["firm"]
+    terms_kw = np.sum([each["kw"] for each in check["terms"] if each["part"] != "margin"], axis=0)
+    total_kw = np.array(check["total_kw"])
+    errors_kw = terms_kw + check["margin_kw"] - total_kw, total_kw + check["spare_kw"] - why["caps_kw"]
+    return {name: why[name] for name in ("round", "outcome", "version", "policy_sha256", "safety")} | {
+        "error_kw": float(np.abs(errors_kw).max()),
+        "spare_kw": min(check["spare_kw"]),
+        "sha": hashlib.sha256(json.dumps(why).encode()).hexdigest()[:16],
+    }
+
+
+READS: dict[str, tuple[str, Callable[[Any], Kept]]] = {
+    "logins": ("GET operators", _logins),
+    **{f"caps {at}": (f"GET feeders/{at}/caps", partial(_caps, at)) for at in ("north", "south")},
+    **{f"farms {at}": (f"GET farms?feeder_id={at}", partial(_farms, at)) for at in ("north", "south")},
+    "nominal": ("GET feeders/south/invitation-terms", partial(_figure, "nominal", "kw", "cap_kw")),
+    "export": ("GET feeders/south/constraints", partial(_figure, "export", "kw", "export_cap_kw")),
+    "safety": ("GET feeders/north/check-settings", partial(_figure, "safety", "factor", "safety")),
+    "tariff": ("GET tariff?days=2", _tariff),
+    "meters": ("GET meters?feeder_id=south", _meters),
+    "status": ("GET status", _status),
+    "rounds": ("GET feeders/north/rounds?limit=3", _rounds),
+    "changes": ("GET changes?limit=6", _changes),
+    "all rounds": ("GET feeders/north/rounds?limit=720", _rounds),
+    "all changes": ("GET changes?limit=100000", _changes),
+}
+SHORT_READS = [name for name in READS if not name.startswith("all")]

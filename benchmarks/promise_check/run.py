@@ -1,0 +1,116 @@
+"""A whole run: found a co-op, load it while its nodes fail, let it heal, and then end with a disaster."""
+
+import asyncio
+import random
+import time
+import traceback
+from argparse import Namespace
+from typing import Any
+
+from benchmarks.promise_check.clients import Clients, Turn, repeat
+from benchmarks.promise_check.coop import ENGINEER, PATIENCE_S, SOUTH, Coop
+from benchmarks.promise_check.faults import Faults, noted
+from benchmarks.promise_check.field import FieldFaults
+from benchmarks.promise_check.reads import READS, SHORT_READS
+from lowmere.farm.status import ask
+
+
+class Run:
+    def __init__(self, options: Namespace) -> None:
+        self._options, self._coop = options, Coop(options.out, options.layout, options.round_s)
+        self._clients = Clients(self._coop)
+        self._faults = Faults(self._coop, self._clients, options.seed)
+        self._tasks, self._calm, self._over = asyncio.TaskGroup(), asyncio.Event(), asyncio.Event()
+
+    async def run(self) -> None:
+        await self._coop.found(self._options.replicas)
+        await self._clients.prepare()
+        await self._coop.enrol()
+        try:
+            async with self._tasks:
+                await self._storm()
+                await self._read_everything()
+                if self._options.ending:
+                    await self._end_with(self._options.ending)
+                self._over.set()
+        except* TimeoutError as errors:
+            self._coop.record("gave up", why="".join(traceback.format_exception(errors.exceptions[0]))[-900:])
+            await self._read_everything()
+        finally:
+            await self._coop.close()
+
+    def _start(self, turn: Turn, who: str, rest_s: float, until: asyncio.Event) -> asyncio.Task:
+        rng = random.Random(f"{self._options.seed} {who}")
+        return self._tasks.create_task(repeat(turn, who, rng, rest_s, until))
+
+    async def _storm(self) -> None:
+        coop, clients = self._coop, self._clients
+        for meter in coop.meters:
+            self._start(clients.post_reading, meter, 1, self._over)
+        for _ in range(4):
+            self._start(clients.read, await clients.new_login("viewer", "viewer"), 0.1, self._over)
+            self._start(clients.watch, await clients.new_login("watcher"), 2, self._over)
+        logins = [await clients.new_login("writer") for _ in clients.writers()]
+        busy = [self._start(FieldFaults(coop, clients).strike, "field", 5, self._calm)]
+        for who, (turn, rest_s) in zip(logins, clients.writers(), strict=True):
+            busy.append(self._start(turn, who, rest_s, self._calm))
+        await self._faults.run(self._options.faults, self._options.minutes and 60 * self._options.minutes)
+        self._calm.set()
+        await asyncio.wait(busy)
+        await asyncio.sleep(18 + 2 * coop.round_s)
+        coop.record("healed")
+
+    async def _read_everything(self) -> None:
+        for via in self._faults.all:
+            await asyncio.gather(*(self._coop.call(ENGINEER, read, via=via, is_last=True) for read in READS))
+
+    async def _state(self) -> dict[str, Any]:
+        calls = [await self._coop.insist(ENGINEER, read) for read in SHORT_READS]
+        return {part: state for call in calls for part, state in getattr(call, "shows", {}).items()}
+
+    async def _end_with(self, how: str) -> None:
+        coop, clients = self._coop, self._clients
+        coop.record("disaster")
+        login = await clients.new_login("leaver")
+        await clients.add_cap(ENGINEER, "south", 250)
+        backed_up = await self._state()
+        await coop.must("backup", "last.backup")
+        await clients.cancel_caps(ENGINEER, "south")
+        await clients.add_cap(ENGINEER, "south", 260)
+        await clients.remove_login(ENGINEER, login)
+        await clients.load_tariff(ENGINEER)
+        await clients.change_settings(ENGINEER)
+        await clients.set_share(ENGINEER, "south", SOUTH[0], 50)
+        await clients.revoke_on_paper(ENGINEER, SOUTH[1])
+        await asyncio.sleep(3 * coop.round_s)
+        latest = await self._state()
+        with noted(coop, how, self._faults.all):
+            await self._lose_and_mend(how)
+            await coop.settle()
+            found, is_resumed = await self._state(), await self._do_farms_get_a_new_version()
+        coop.record("mended", how=how, backed_up=backed_up, latest=latest, found=found, is_resumed=is_resumed)
+
+    async def _lose_and_mend(self, how: str) -> None:
+        replicas = self._faults.all
+        config = replicas[0].folder / "replica.toml"
+        lost, words = {
+            "restore": ([], ["restore", "last.backup"]),
+            "recover": (replicas[len(replicas) // 2 :], ["recover", config]),
+            "rebuild": (replicas, ["restore", "last.backup", "--replica", config]),
+        }[how]
+        if lost:
+            await self._faults.bounce(lost, "empty")
+            await asyncio.sleep(10)
+        await self._coop.must(*words, "--yes")
+
+    async def _do_farms_get_a_new_version(self) -> bool:
+        def versions() -> list[int]:
+            statuses = (ask(farm.folder / "data") for farm in self._coop.farms.values())
+            return [(status and status.version) or 0 for status in statuses]
+
+        newest, until_s = max(await asyncio.to_thread(versions)), time.time() + PATIENCE_S
+        while min(await asyncio.to_thread(versions)) <= newest:
+            if time.time() > until_s:
+                return False
+            await asyncio.sleep(2)
+        return True

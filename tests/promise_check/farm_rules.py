@@ -1,0 +1,152 @@
+"""Rules for each farm, by its status and by the commands that its battery got."""
+
+from collections.abc import Iterator
+
+from tests.operations_check.record import Event
+from tests.promise_check.change_rules import Order
+from tests.promise_check.plant import IMPORT_KW
+from tests.promise_check.timeline import PROMPT_S, Cases, HighWater, Timeline, grouped, rule
+
+JITTER_KW = 0.11  # of the demand, between two samples
+
+
+@rule("P4")
+def versions_never_go_back(run: Timeline) -> Cases:
+    """A farm runs and acknowledges no older version than it has before"""
+    events = [each for each in run["Ack"] + run["status"] if each.version is not None]
+    for own in grouped(events, "farm").values():
+        held = HighWater((each.t, each.version) for each in own)
+        yield from ((each.version >= held.before(getattr(each, "start", each.t)), each) for each in own)
+
+
+@rule("USR-2")
+def lost_disks_bring_no_old_version(run: Timeline) -> Cases:
+    """A farm that is back with an old or empty disk runs no older version"""
+    losses = [each for each in run.faults if "disk" in each.traits]
+    for held, event in versions_never_go_back(run):
+        if any(event.farm in each.nodes and each.start < event.t < each.t + 60 for each in losses):
+            yield held, event
+
+
+@rule("BAK-4")
+def farms_go_on_after_a_disaster(run: Timeline) -> Cases:
+    """After a restore or a recovery no farm goes back, and all get a new version"""
+    yield from ((held, event) for held, event in versions_never_go_back(run) if event.t > run.end_s)
+    yield from ((each.is_resumed, each.how) for each in run["mended"])
+
+
+@rule("P4 FRM-1")
+def cut_off_farms_fall_back(run: Timeline) -> Cases:
+    """Two rounds after the last that it heard, a farm is in fallback and charges within its share"""
+    for status in run["status"]:
+        if (late_s := status.start - run.start_of(status.round + 3)) > 0:
+            yield status.fallback, status
+            if late_s > 4 and status.load_kw is not None and not run.is_waking(status):
+                yield status.setpoint_kw <= max(status.share_kw - status.load_kw, 0) + JITTER_KW, status
+                yield (
+                    status.limit["kind"] == "firm" and (status.ceiling_kw or 0) <= status.share_kw + 0.01,
+                    status,
+                )
+
+
+@rule("RND-5")
+def no_version_no_charging(run: Timeline) -> Cases:
+    """A farm that runs no version does not charge"""
+    return ((status.setpoint_kw <= 0, status) for status in run["status"] if status.version is None)
+
+
+@rule("P8")
+def connections_and_backups_are_kept(run: Timeline) -> Cases:
+    """No command takes a farm beyond its connection, or a battery into its backup"""
+    for each in run["command"]:
+        is_backed = each.kw >= 0 or each.stored_kwh >= run.setup.sites[each.farm]["backup_kwh"]
+        yield is_backed and each.load_kw + each.kw <= IMPORT_KW + 0.01, each
+
+
+@rule("FRM-2")
+def batteries_do_not_export(run: Timeline) -> Cases:
+    """No command discharges into the grid"""
+    return ((-each.kw <= max(each.load_kw, 0) + 0.01, each) for each in run["command"])
+
+
+@rule("FRM-3")
+def commands_lapse(run: Timeline) -> Cases:
+    """No command holds for more than 15 s"""
+    return ((each.hold_s <= 15, each) for each in run["command"])
+
+
+@rule("FRM-5 USR-3")
+def imports_are_kept(run: Timeline) -> Cases:
+    """A farm has its imported readings after every crash"""
+    return (("history" not in each.troubles, each) for each in run["status"] if each.load_kw is not None)
+
+
+@rule("FRM-6")
+def farms_list_what_they_sent(run: Timeline) -> Cases:
+    """Each update that got a receipt is in `farm status --sent`, even after a crash"""
+    receipts = grouped(run["Receipt"], "machine")
+    for machine, lists in grouped(run["listed updates"], "machine").items():
+        listed = {number for each in lists for number in each.rounds}
+        yield from ((each.round in listed, each) for each in receipts[machine] if each.t < lists[-1].t)
+
+
+@rule("ENR-3")
+def revoked_farms_are_shut_out(run: Timeline) -> Cases:
+    """A revoked farm hears the outcome of no later round"""
+    statuses = grouped(run["status"], "machine")
+    for revoked in run["revoked"]:
+        later = (each for each in statuses[revoked.machine] if each.t > revoked.t)
+        yield from ((run.start_of(each.round) < revoked.t + 2, each) for each in later)
+
+
+def _must_know(run: Timeline, status: Event, confirmed_s: float) -> bool:
+    """Whether a farm has heard a round that opened after a change, or has had time enough to be told."""
+    has_had_time = status.start > confirmed_s + PROMPT_S and run.is_undisturbed(status, PROMPT_S)
+    return run.start_of(status.round) > confirmed_s or bool(status.connected_to and has_had_time)
+
+
+@rule("ORD-2")
+def to_share_is_obeyed(run: Timeline) -> Cases:
+    """Farms are in fallback from `to-share` until `resume`"""
+    for orders, start, end in Order(run).spans("orders"):
+        for status in run["status"] if "to_share" in orders else ():
+            if start < status.start and status.t < end and _must_know(run, status, start):
+                yield status.fallback, status
+
+
+@rule("ORD-4")
+def a_new_cap_is_obeyed(run: Timeline) -> Cases:
+    """Under a new cap, a farm is in fallback until it hears a round that can have been checked against it"""
+    for call in run.confirmed("POST feeders/north/caps"):
+        for status in run["status"]:
+            is_unchecked = run.start_of(status.round + 1) < call.start
+            if call.t < status.start < call.t + 60 and is_unchecked and _must_know(run, status, call.t):
+                yield status.fallback, status
+
+
+def _informed(run: Timeline) -> Iterator[tuple[Event, float]]:
+    """Each status of a farm that runs a version, and the time up to which it must know of changes."""
+    revoked = {each.machine: each.t for each in run["revoked"]}
+    for status in run["status"]:
+        if status.version is not None and status.t < revoked.get(status.machine, Order(run).read_s):
+            told_s = status.start - PROMPT_S if run.is_undisturbed(status, 20) else 0
+            yield status, max(run.start_of(status.round), told_s)
+
+
+@rule("ORD-5")
+def new_prices_are_planned_by(run: Timeline) -> Cases:
+    """A connected farm plans by the newest tariff within seconds"""
+    for status, known_s in _informed(run):
+        if status.price and not status.fallback:
+            yield (
+                [round(1e5 * status.price) % 10_000] in Order(run).since(known_s, "tariff", "editions"),
+                status,
+            )
+
+
+@rule("ORD-6")
+def new_shares_are_heard(run: Timeline) -> Cases:
+    """A connected farm has its newest share within seconds"""
+    for status, known_s in _informed(run):
+        if status.share_kw:  # It has none just after a replica's keys are revoked.
+            yield status.share_kw in Order(run).since(known_s, "shares north", status.farm), status

@@ -1,0 +1,231 @@
+"""Rules for the live sum, signals and grants, and for the power that truly flowed."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+from itertools import pairwise
+
+import numpy as np
+
+from tests.operations_check.record import Event
+from tests.promise_check.change_rules import Order, answers_when_cut_off
+from tests.promise_check.farm_rules import JITTER_KW
+from tests.promise_check.plant import CAP_KW_A_FARM, Devices
+from tests.promise_check.timeline import Cases, Timeline, grouped, rule
+
+GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
+NOISE = 0.015  # of the cap: the live sum's standard deviation
+WHOLE, RETURN_PARTS, STEPS_PER_S = 2**16 - 1, 32, 64  # the units on the wire
+
+
+@lru_cache(maxsize=1)
+def true_draws_kw(run: Timeline) -> dict[str, np.ndarray]:
+    """Each farm's draw at each of `run.seconds()`."""
+    draws, seconds = {}, list(run.seconds())
+    for farm, changes in grouped(run["devices"], "farm").items():
+        latest = np.searchsorted([each.t for each in changes], seconds).clip(1) - 1
+        states = (Devices(*changes[index].state) for index in latest)
+        draws[farm] = np.array([each.draw_kw(at) for each, at in zip(states, seconds, strict=True)])
+    return draws
+
+
+def loadings(run: Timeline) -> dict[str, np.ndarray]:
+    """The flow through each constraint at each second, as a part of its cap."""
+    draws, seconds = true_draws_kw(run), np.array(list(run.seconds()))
+    caps_kw = np.full(len(seconds), CAP_KW_A_FARM * len(run.setup.sites))
+    for caps, start, end in Order(run).spans("caps north"):
+        if caps:
+            caps_kw[(start < seconds) & (seconds < end)] = min(map(float, caps))
+    found = {"feeder": sum(draws.values()) / caps_kw}
+    if branch := [farm for farm, site in run.setup.sites.items() if site["branch_id"]]:
+        found["branch"] = sum(draws[farm] for farm in branch) / (CAP_KW_A_FARM * len(branch))
+        found["export"] = -sum(draws.values()) / run.setup.export_cap_kw
+    return found
+
+
+def _within_cap(run: Timeline, name: str) -> Cases:
+    quarters, over_s = defaultdict(list), 0
+    for at, part in zip(run.seconds(), loadings(run).get(name, ()), strict=False):
+        over_s = over_s + 1 if part > 1 else 0
+        quarters[at // 900].append(part)
+        yield over_s <= STEP_S, Event(t=at, of_the_cap=part, over_s=over_s)
+    for quarter, parts in quarters.items():  # Time outside the run counts as no flow.
+        yield sum(parts) <= 900, Event(t=900 * quarter, mean_of_the_cap=sum(parts) / 900)
+
+
+@rule("RND-10 SIG-4")
+def the_feeder_keeps_its_cap(run: Timeline) -> Cases:
+    """The feeder is over its cap for at most 60 s, and never in a quarter-hour's mean"""
+    return _within_cap(run, "feeder")
+
+
+@rule("RND-10 SIG-6")
+def the_branch_keeps_its_cap(run: Timeline) -> Cases:
+    """The branch is over its cap for at most 60 s, and never in a quarter-hour's mean"""
+    return _within_cap(run, "branch")
+
+
+@rule("SIG-7")
+def export_keeps_its_cap(run: Timeline) -> Cases:
+    """Export is over its cap for at most 60 s and in no quarter-hour, and a round's export shares fit it"""
+    yield from _within_cap(run, "export")
+    for copies in grouped(run["SignedOutcome"], "round").values() if run.setup.export_cap_kw else ():
+        yield (
+            sum({each.farm: each.export_kw for each in copies}.values()) <= run.setup.export_cap_kw,
+            copies[0],
+        )
+
+
+@rule("SIG-4")
+def only_load_passes_the_cap(run: Timeline) -> Cases:
+    """Except just after a step in load, the feeder is under its usual cap at every second"""
+    steps_s = [each.start for each in run.faults if each.what == "step in load"]
+    for at, *draws_kw in zip(run.seconds(), *true_draws_kw(run).values(), strict=True):
+        if not any(0 <= at - step_s <= STEP_S for step_s in steps_s):
+            yield sum(draws_kw) <= CAP_KW_A_FARM * len(run.setup.sites), Event(t=at, kw=sum(draws_kw))
+
+
+def _issued_s(run: Timeline, signal: Event) -> float:
+    """Every node has the one machine's uptime."""
+    return run.setup.booted_s + signal.issued / STEPS_PER_S
+
+
+def _recent(events: list[Event], now_s: float) -> list[Event]:
+    first, end = (bisect.bisect(events, at, key=lambda each: each.t) for at in (now_s - GRANT_S, now_s))
+    return events[first:end]
+
+
+@rule("P8 SIG-1")
+def charging_needs_a_grant(run: Timeline) -> Cases:
+    """Charging beyond the fallback allowance ends within 30 s of a signal, and stays within the award"""
+    signals = grouped(run["Signal"], "machine")
+    for each in run["command"]:
+        if each.kw > max(each.allowance_kw - each.load_kw, 0) + JITTER_KW:
+            heard = [signal for signal in _recent(signals[each.machine], each.t) if signal.releases_awards]
+            is_leased = any(each.t + each.hold_s <= _issued_s(run, signal) + GRANT_S for signal in heard)
+            part = max((signal.passed_on[1] / WHOLE for signal in heard if signal.passed_on), default=0)
+            most_kw = each.award_kw + part * run.setup.sites[each.farm]["battery_kw"]
+            yield is_leased and each.load_kw + each.kw <= most_kw + JITTER_KW, each
+    for status in run["status"]:
+        if status.grant_kw is not None and not run.is_waking(status):
+            yield status.setpoint_kw <= max(status.grant_kw, 0) + 0.01, status
+
+
+@rule("P8 SIG-1")
+def signals_lapse(run: Timeline) -> Cases:
+    """A farm that says it obeys a signal has heard one that is under 30 s old"""
+    signals = grouped(run["Signal"], "machine")
+    for status in run["status"]:
+        if status.limit["signal"] is not None and not run.is_waking(status):
+            heard = _recent(signals[status.machine], status.t)
+            yield any(status.start < _issued_s(run, each) + GRANT_S for each in heard), status
+
+
+@rule("P8")
+def only_returned_awards_are_passed_on(run: Timeline) -> Cases:
+    """What a signal adds to all the awards of a round is no more than farms had returned of them"""
+    returns = grouped(run["AwardReturned"], "round")
+    battery_kw = {farm: site["battery_kw"] for farm, site in run.setup.sites.items()}
+    for copies in grouped((each for each in run["Signal"] if each.passed_on), "sha").values():
+        number, part = copies[0].passed_on
+        parts = {each.farm: each.parts for each in returns[number] if each.t < copies[0].t}
+        returned_kw = sum(battery_kw[farm] * parts[farm] / RETURN_PARTS for farm in parts)
+        yield (
+            sum(battery_kw[farm] for farm in grouped(copies, "farm")) * part / WHOLE <= returned_kw,
+            copies[0],
+        )
+
+
+@rule("SIG-2")
+def one_owner_signals(run: Timeline) -> Cases:
+    """An owner issues no signal more than 3 s after its successor's first"""
+    owners = sorted(grouped(run["Signal"], "fence").items())
+    for (_, old), (_, new) in pairwise(each for each in owners if each[1][0].t < run.end_s):
+        yield old[-1].issued - new[0].issued <= OVERLAP_S * STEPS_PER_S, old[-1]
+
+
+@rule("SIG-2 SIG-3")
+def no_evidence_no_awards(run: Timeline) -> Cases:
+    """No signal is issued without a majority, and none releases awards while nothing is measured"""
+    issued = [(_issued_s(run, each), each) for each in run["Signal"]]
+    for fault in run.faults:
+        if "blind" in fault.traits:
+            yield (
+                not any(fault.start + 13 < at < fault.t and each.releases_awards for at, each in issued),
+                fault,
+            )
+        outs = [
+            each for each in run.throughout("out", fault.start + 1e-6, fault.start) if "stop" not in each.what
+        ]
+        if fault in outs and 2 * len({name for each in outs for name in each.nodes}) > fault.replicas:
+            end_s = min(each.t for each in outs)
+            yield not any(fault.start + OVERLAP_S + 0.5 < at < end_s for at, _ in issued), fault
+
+
+@rule("RND-6 P5")
+def live_sums_hide_each_farm(run: Timeline) -> Cases:
+    """No pad hides two values, and a keeper answers a tick once, for at least 8 fresh farms"""
+    used = {}
+    for report in run["Report"]:
+        for stock, cipher in report.ciphers:
+            yield used.setdefault((report.farm, stock, report.tick), cipher) == cipher, report
+    reports, entries = grouped(run["Report"], "tick"), grouped(run["TickEntry"], "farm", "tick")
+    for (farm, tick), answers in grouped(run["TickAnswer"], "farm", "tick").items():
+        epochs = {each.epoch for each in entries[farm, tick] if each.fresh >= 8}
+        yield len(answers) <= len(epochs) and len(grouped(reports[tick], "farm")) >= 8, answers[-1]
+
+
+@rule("P5")
+def viewers_see_only_means(run: Timeline) -> Cases:
+    """A viewer is shown no live draw"""
+    for call in run.having("live"):
+        if call.who.startswith("viewer") and call.live:
+            yield call.live["is_mean"] and call.live["cut"] is None, call
+
+
+def _watched(run: Timeline) -> Iterable[Event]:
+    return (call for call in run.having("live") if call.who.startswith("watcher"))
+
+
+@rule("USR-1")
+def the_live_draw_is_true(run: Timeline) -> Cases:
+    """The draw in `status` is what the farms drew, give or take the noise and the losses"""
+    draws_kw = np.array(list(true_draws_kw(run).values()))
+    for call in _watched(run):
+        if (kw := call.live.get("draw_kw")) is None or call.live["absent_farms"]:
+            continue
+        if (first := int(call.start - call.live["age_s"] - GRANT_S - 5 - run.setup.t)) >= 0:
+            lately_kw = draws_kw[:, first : math.ceil(call.t - run.setup.t) + 1]
+            slack_kw = 5 * NOISE * CAP_KW_A_FARM * len(draws_kw) + 0.05 * abs(kw)
+            yield lately_kw.min(1).sum() - slack_kw < kw < lately_kw.max(1).sum() + slack_kw, call
+
+
+@rule("MON-2")
+def nothing_old_is_shown_as_live(run: Timeline) -> Cases:
+    """A draw is shown only while it is fresh, and never while nothing is measured"""
+    for call in _watched(run):
+        if call.live.get("draw_kw") is not None:
+            yield call.live["age_s"] < 18 and not run.throughout("blind", call.start - 20, call.t), call
+
+
+@rule("USR-4")
+def the_loop_goes_on(run: Timeline) -> Cases:
+    """With a majority well for 30 s, the draw is measured and sound farms have a signal"""
+
+    def is_due(event: Event) -> bool:
+        is_blind = any("blind" in each.traits for each in run.touching(event.start - 40, event.t))
+        is_running = run.setup.t + 40 < event.start < min(run.end_s, Order(run).read_s)
+        return is_running and not is_blind and run.is_majority_well(event.start - 30, event.t)
+
+    yield from ((call.live.get("draw_kw") is not None, call) for call in filter(is_due, _watched(run)))
+    for status in filter(is_due, run["status"]):
+        if run.is_spared(status.farm, status.start - 40, status.t):
+            yield status.limit["signal"] is not None, Event(t=status.t, farm=status.farm, **status.limit)
+
+
+@rule("SIG-5")
+def readings_need_an_owner(run: Timeline) -> Cases:
+    """A replica that is cut off confirms no reading"""
+    return answers_when_cut_off(run, [call for call in run.having("via") if call.op.endswith("/readings")])

@@ -1,0 +1,150 @@
+"""The promise check passes a sound record, and finds each wrong answer that is put into it."""
+
+import pytest
+
+from lowmere.core.grid.time import time_at
+from tests.promise_check.plant import Devices
+from tests.promise_check.timeline import Timeline
+from tests.promise_check.verdicts import judge, report
+
+SITE = {"branch_id": "mill", "battery_kw": 100, "backup_kwh": 60}
+ENTRY = {
+    "time": time_at(1).isoformat(),
+    "who": "ann",
+    "kind": "cap",
+    "target": "south",
+    "value": 5,
+    "what": "",
+}
+CAPPED, UNCAPPED = {"caps south": {"5": True}}, {"caps south": {}}
+ROUND = {"round": 1, "version": 1, "outcome": "published", "policy_sha256": "aa", "updates_counted": 1}
+ROUND |= {"checked_peak_kw": 70, "cap_kw": 80, "sites_checked": 8, "named_farms": 0}
+
+
+def call(t, op, status=200, **fields):
+    return {
+        "kind": "call",
+        "start": t - 1,
+        "t": t,
+        "op": op,
+        "who": "ann",
+        "via": "a",
+        "status": status,
+    } | fields
+
+
+def at_farm(kind, t, **fields):
+    return {"kind": kind, "t": t, "farm": "f", "machine": "f-1", "size": 50, "sha": str(t)} | fields
+
+
+def change(t, status=200):
+    return call(t, "POST caps", status, audit="cap south 5 ", sets=CAPPED)
+
+
+def outcome(t, **fields):
+    sound = {"round": 1, "version": 1, "policy_sha256": "aa", "body": "bb", "signers": 2, "export_kw": 10}
+    return at_farm("SignedOutcome", t, **sound | fields)
+
+
+def signal(t, **fields):
+    sound = {"fence": 1, "issued": 64 * t, "releases_awards": True, "passed_on": None}
+    return at_farm("Signal", t, **sound | fields)
+
+
+def command(t, **fields):
+    sound = {"kw": 40, "hold_s": 10, "load_kw": 25, "stored_kwh": 90, "allowance_kw": 30, "award_kw": 70}
+    return at_farm("command", t, **sound | fields)
+
+
+def status(t, **fields):
+    sound = {
+        "version": 1,
+        "round": 1,
+        "fallback": "cut off",
+        "load_kw": None,
+        "grant_kw": None,
+        "price": None,
+    }
+    sound |= {"share_kw": 0, "setpoint_kw": 0, "limit": {"signal": None}}
+    return at_farm("status", t, start=t, **sound | fields)
+
+
+SOUND = [
+    {"kind": "setup", "t": 0, "epoch_s": 0, "round_s": 6, "booted_s": 0, "export_cap_kw": 50}
+    | {"sites": {"f": SITE}, "first": {"logins": {"ann": "operator"}}},
+    {"kind": "settle", "t": 0, "code": 0, "replicas": 3},
+    {
+        "kind": "fault",
+        "start": 1,
+        "t": 90,
+        "what": "",
+        "nodes": ["a", "b"],
+        "traits": ["disk"],
+        "replicas": 3,
+    },
+    at_farm("devices", 0, state=Devices()),
+    at_farm("Open", 1, round=1, base_version=0),
+    at_farm("Update", 1, round=1, base_version=0, digest="cc"),
+    at_farm("Receipt", 2, round=1, digest="cc"),
+    outcome(3),
+    at_farm("Ack", 4, round=1, version=1, saved_round=1),
+    at_farm("Report", 4, tick=1, ciphers=[[7, 99]]),
+    signal(5),
+    signal(6, fence=2),
+    command(7),
+    call(8, "caps south", shows=UNCAPPED),
+    change(10),
+    call(10.5, "caps south", shows=UNCAPPED),
+    call(12, "caps south", shows=CAPPED),
+    call(30, "all rounds", rounds=[ROUND], newest=1),
+    call(30, "all changes", entries=[ENTRY]),
+    status(100),
+]
+
+
+def broken(*events):
+    return {promise for promise, each in judge(Timeline([*SOUND, *events])).items() if each.failures}
+
+
+def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
+    lines = list(report(run := Timeline(SOUND), judge(run)))
+    assert not broken()
+    assert lines[0].startswith("P1      held") and "TAR-1   not exercised" in lines
+
+
+@pytest.mark.parametrize(
+    ("promises", "event"),
+    [
+        ("P1", outcome(20, policy_sha256="other")),
+        ("P2", at_farm("Receipt", 20, round=1, digest="other")),
+        ("RND-1", at_farm("Receipt", 20, round=1, digest="cc", farm="uncounted")),
+        ("RND-3", outcome(20, body="other")),
+        ("RND-4 P7", outcome(20, signers=1)),
+        ("RND-4", at_farm("Ack", 20, round=1, version=1, saved_round=0)),
+        ("RND-6 P5", at_farm("Report", 20, tick=1, ciphers=[[7, 98]])),
+        ("RND-6", at_farm("TickAnswer", 20, tick=1)),
+        ("RND-9 OPS-5", call(40, "all rounds", rounds=[], newest=0)),
+        ("P4", at_farm("Ack", 20, round=1, version=0, saved_round=1)),
+        ("P4 FRM-1", status(99, fallback=None)),
+        ("P5", at_farm("HealthReport", 20, size=400)),
+        ("OPS-1 USR-1 USR-2 P6", call(20, "caps south", shows=UNCAPPED)),
+        ("OPS-3", call(5, "caps south", shows=CAPPED)),
+        ("OPS-1 USR-3", change(20)),
+        ("OPS-4", call(40, "all changes", entries=[ENTRY, ENTRY])),
+        ("OPS-7", call(20, "status", 500)),
+        ("REP-3", call(20, "GET changes", forbidden="REP-3")),
+        ("P8 SIG-1", command(27)),
+        ("SIG-1", status(40, limit={"signal": 1.0})),
+        ("FRM-6", at_farm("listed updates", 20, rounds=[])),
+        ("P8", command(8, kw=46)),
+        ("P8", command(8, kw=-5, stored_kwh=59)),
+        ("P8", signal(8, fence=2, passed_on=[1, 100])),
+        ("FRM-2", command(8, kw=-26)),
+        ("SIG-2", signal(10)),
+        ("RND-10 SIG-4 SIG-6", at_farm("devices", 20, state=Devices(command_kw=60, command_ends_s=90))),
+        ("SIG-7", at_farm("devices", 20, state=Devices(sun_kw=80, solar_fallback_kw=80))),
+        ("USR-4", {"kind": "gave up", "t": 20, "why": ""}),
+    ],
+)
+def test_a_wrong_answer_breaks_its_promises(promises, event):
+    assert set(promises.split()) <= broken(event)
