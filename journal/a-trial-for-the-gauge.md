@@ -23,7 +23,8 @@ Their own figures are the same. The farm's meter is not: pause an inverter that 
 | End a running lease at the margin | Chosen. A gauge that sticks in use then leaves the margin for the next trial |
 | Save the lease, in place of counting it from the logbook | Chosen. The logbook has only measured power, so each crash behind frozen figures would get a new trial. It is written only while less than a trial is left |
 
-No earlier test changed, but for losing its mark as open.
+No earlier test changed, but for losing its mark as open. On the real programs and the wall clock, the two trials that the first lease failed both pass:
+after a step in load the feeder was over its cap for 23 s at most, and after the cap was halved, not at all once the time allowed had passed.
 
 ## What is left
 

@@ -10,7 +10,7 @@ tolerated: [fallback, history, prices]  # parts of the status whose problems don
 prefix: /opt/lowmere
 releases: "{{ prefix }}-releases"
 config: /var/lib/lowmere-farm/farm.toml
-user: lowmere
+as_user: sudo -u lowmere  # Ansible's own `become_user` needs the package acl, which Debian may lack.
 unit: lowmere-farm
 systemctl: systemctl
-status_command: "{{ prefix }}/bin/lowmere farm status {{ config }} --json"
+status_command: "{{ as_user }} {{ prefix }}/bin/lowmere farm status {{ config }} --json"

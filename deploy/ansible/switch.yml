@@ -15,7 +15,6 @@
 
 - name: Wait until it answers
   command: "{{ status_command }}"
-  become_user: "{{ user }}"
   register: answer
   changed_when: false
   failed_when: answer.rc not in [0, 1] or not answer.stdout.startswith('{')

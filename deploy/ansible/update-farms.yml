@@ -34,7 +34,6 @@
 
     - name: Note the faults that it has already
       command: "{{ status_command }}"
-      become_user: "{{ user }}"
       register: before
       changed_when: false
       failed_when: false
@@ -74,7 +73,6 @@
 
         - name: Check that it still runs, with no new fault
           command: "{{ status_command }}"
-          become_user: "{{ user }}"
           register: after
           changed_when: false
           vars:

@@ -66,6 +66,7 @@ class Fleet:
     def play(self, playbook, **settings):
         own = f"{self.folder}/{{{{ inventory_hostname }}}}"
         settings |= {"prefix": f"{own}/lowmere", "systemctl": f"{own}/systemctl", "ansible_become": False}
+        settings["as_user"] = ""
         settings |= {"soak_s": 0, "tries": 1, "try_every_s": 0, "ansible_python_interpreter": sys.executable}
         command = ["ansible-playbook", "-i", "farms.ini", PLAYBOOKS / playbook, "-e", json.dumps(settings)]
         env = {"LC_ALL": "C.UTF-8", "ANSIBLE_PIPELINING": "1", "PIP_NO_INDEX": "1"}

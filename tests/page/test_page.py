@@ -93,6 +93,10 @@ def test_the_worst_of_110_feeders_comes_first_and_any_can_be_found_on_a_phone(pa
         assert page.locator("main img").count() == 0
         assert page.evaluate("document.documentElement.scrollWidth") <= 360
 
+        page.get_by_label("Filter the feeders").fill("farm-8-42")
+        page.keyboard.press("Enter")
+        expect(page.locator("#heading h2")).to_have_text("feeder-42")
+
 
 def test_the_page_says_when_its_replica_is_silent_or_has_no_quorum(page, tmp_path):
     with running_coop(tmp_path, replicas=3) as coop:

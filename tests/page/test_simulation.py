@@ -63,6 +63,8 @@ def test_the_page_follows_a_simulation_and_explains_a_refusal(address, page, tmp
     expect(page.locator("#farms li", has_text="by what they last acknowledged")).to_contain_text("farm-")
     expect(page.locator("#progress .verdict")).not_to_have_text(page.inner_text("#progress .verdict"))
 
+    expect(page.locator("#money")).to_contain_text(re.compile(r"± €[\d,]+, on [\d-]+, by \d+ of 12 farms"))
+
     shown = datetime.fromisoformat(re.search(r"[\d-]+ [\d:]+", page.inner_text("#masthead"))[0] + "Z")
     assert 7 <= (shown - time_at(read_fleet(tmp_path / "fleet").first_interval)).days < DAYS
 

@@ -68,7 +68,8 @@ def restore(
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
-        else "Restored the tariffs and caps as of {}. Later caps, farms, logins and overrides all stay."
+        else "Restored the tariffs and caps as of {}. Later caps, farms, logins and overrides all stay. "
+        "So do prices that were loaded for other times than the backup's; `tariff unload` drops those."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
     resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
     api.show(done, f"{what}\n{resumes}")

@@ -71,7 +71,7 @@ export async function readFeeder(feederId, pickedRound, before) {
 async function readSavings(path, round, before) {
   if (before?.round === round) return before;
   const [days, feeders] = await Promise.all([ask(`${path}/savings`), ask("savings")]);
-  return { days, feeders, round, kept_until_ms: Date.now() + SAVINGS_KEPT_MS };
+  return { days, feeders, round, kept_until_ms: days.length ? Date.now() + SAVINGS_KEPT_MS : 0 };
 }
 
 /** The status was read first. A round that it doesn't know of waits, or the panels would disagree. */

@@ -60,7 +60,7 @@ export function dayChart(slots, now_s, width, linkAt) {
       bar("reserve", slot, slot.draw_kw, expected_kw),
       bar("margin", slot, expected_kw, slot.total_kw),
       slot.total_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.total_kw),
-      slot.is_closed && bar("closed", slot, high_kw - (high_kw - low_kw) / 50, high_kw, 0),
+      slot.is_closed && bar("closed", slot, low_kw, low_kw + (high_kw - low_kw) / 30, 0),
       svg("a", { href: linkAt(utcClock(slot.start_s)), tabindex: -1 }, pointer),
     ];
   };

@@ -43,7 +43,7 @@ export function showFeeders(feeders, shownId, filter) {
   const found = worstFirst(feeders.filter(matches));
   show(
     "feeders",
-    found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches."),
+    found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches. For a farm, type its whole id and press Enter."),
   );
 }
 

@@ -15,6 +15,7 @@ const STEPS = {
   decided: "decide",
 };
 const CAPS_SHOWN = 3;
+const NAMED_ADVICE = "Have its installer read its status, and revoke the farm if this goes on";
 const MOST_NAMES = 300;
 
 export function showFeeder(view, health) {
@@ -222,7 +223,7 @@ function showFarms({ feeder, why, latest, late, silent, silent_since_s, in_fallb
     ),
     h(
       "ul.entries",
-      reasons.map((reason) => group(namedFor(reason), `Named in round ${why.round}`, reason)),
+      reasons.map((reason) => group(namedFor(reason), `Named in round ${why.round}`, `${reason}. ${NAMED_ADVICE}`)),
       group(faulty, "Faulty", "by what they last reported; the farm's own status says more"),
       group(late, "Late", "in touch, but missed the last uploads"),
       group(

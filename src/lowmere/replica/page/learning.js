@@ -6,7 +6,7 @@ import { count, twoPlaces, whole } from "./format.js";
 
 const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
 const STEADY = 0.05; // half the largest step that one round may take
-const LABELS_PX = 154; // beside each sparkline
+const LABELS_PX = 166; // beside each sparkline
 const isShown = (name) => name !== "stored_value"; // the API's older name for "pace"
 
 export function showLearning({ feeder, rounds }) {

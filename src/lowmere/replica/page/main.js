@@ -166,6 +166,11 @@ for (const [tapped, changed] of Object.entries({ day: "terms", rounds: "day" }))
 }
 readAdvice();
 byId("filter").addEventListener("input", render);
+byId("filter").addEventListener("keydown", async ({ key, target }) => {
+  if (key !== "Enter" || !target.value.trim()) return;
+  const [farm] = await ask(`farms?${new URLSearchParams({ site_id: target.value.trim() })}`).catch(() => []);
+  if (farm) [target.value, location.hash] = [farm.feeder_id, new URLSearchParams({ feeder: farm.feeder_id })];
+});
 addEventListener("resize", () => health && render());
 addEventListener("hashchange", followAddress);
 setInterval(() => health && render(), 1000); // so that a figure that has grown old is withdrawn

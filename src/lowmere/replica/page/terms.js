@@ -49,6 +49,9 @@ export function showTerms({ why }, at) {
   show(
     "terms-body",
     columns.map((column) => column.why[slot] && h("p.why", column.why[slot])),
+    why.firm.title === "fallback" &&
+      why.firm.allowance[slot] > 0 &&
+      h("p.why", `Without a grant, each 100 kWh of battery may charge at ${places(100 * why.firm.allowance[slot], 1)} kW at this time.`),
     h(
       "table",
       h("thead", h("tr", h("th", "The check, in kW"), titles)),
