@@ -44,3 +44,10 @@ the hourly sum's mean and the live sum's. Over two weeks of seed 1, ranges were 
 those: at most 80 kW, against a noise of 150 kW. A large farm that imports heavily at noon would show more.
 
 It frees nothing among like farms, or where the widest range is on a branch, which has no import to spare.
+
+## Two faults that a longer simulation found
+
+It had 50 farms, a branch, an export cap and six faults of replicas, over 13 hours. After both fixes it had no breach, and `verify` passed.
+
+- The narrowed ranges had no sections at first, so a feeder with branches dropped every sum, and sent almost no signal for nine hours. No cap was breached.
+- `verify` found 29 steps beyond an award, the first by 0.5 kW. An award is on top of the interval's mean load, which curtailment raises. A curtailed farm's limits now follow its load down.

@@ -41,6 +41,8 @@ The first three rows are from the earlier trials.
 ## What it costs, and what no rule can do
 
 Where branches can use the whole export cap, farms on no branch export nothing while they have no signal, and a cut can take them to zero.
+On 200 dairy farms with branches, an export cap and a shock (seed 1), they lost 25% of their sun, and the branches' farms 6%. Letting a cut go below
+a branch's shares would even that out, but the branch would then rest on its live sum, which lacks absent farms. It was not tried.
 
 The last row is a limit. If branches need more sun than the whole feeder may export, a cut-off farm reads the same whether its neighbours pump or not,
 and one of the two caps is breached whatever it does. The export cap is kept, and the notice `branch_needs_solar` names such a branch once a sum shows it.
