@@ -17,12 +17,13 @@ def stamp(interval: int) -> str:
     return datetime.fromtimestamp(900 * interval, UTC).isoformat()
 
 
-def demand_kw(from_now: int) -> float:
-    """Milking is six hours either side of now, so that the trial goes alike at any time of day."""
-    return 20 + 15 * math.sin(2 * math.pi * from_now / DAY) ** 8
+def demand_kw(after_milking: int) -> float:
+    """So many quarter-hours after the height of a milking. There are two a day."""
+    return 20 + 15 * math.cos(2 * math.pi * after_milking / DAY) ** 8
 
 
-def write(folder: Path) -> None:
+def write(folder: Path, until_milking: int = DAY // 4) -> None:
+    """Milking is so many quarter-hours from now, so that the trial goes alike at any time of day."""
     now = int(time.time() // 900)
     intervals = range(now - 8 * DAY, now + 2 * DAY)
     tables = {
@@ -40,7 +41,7 @@ def write(folder: Path) -> None:
         ],
         "meter.csv": [
             "time,demand_kw,solar_kw",
-            *(f"{stamp(i)},{demand_kw(i - now):.1f},0" for i in intervals),
+            *(f"{stamp(i)},{demand_kw(i - now - until_milking):.1f},0" for i in intervals),
         ],
     }
     folder.mkdir(parents=True, exist_ok=True)

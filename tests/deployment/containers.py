@@ -11,7 +11,8 @@ from tests.deployment.coop import eventually
 
 PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 PROGRAMS = ("apt-get", "debootstrap", "systemd-nspawn", "ip", "nsenter", "setpriv", "unshare")
-PACKAGES = "systemd,systemd-sysv,dbus,sudo,python3-venv"
+PROGRAMS += ("ansible-playbook", "ssh")
+PACKAGES = "systemd,systemd-sysv,dbus,sudo,python3-venv,openssh-server"
 HOME = "/home/admin"
 
 
@@ -22,7 +23,7 @@ class NoContainers(Exception):
 def on_host(*command: object) -> str:
     """The output of a command that must succeed."""
     environment = os.environ | {"PATH": PATH}
-    done = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True)
+    done = subprocess.run(list(map(str, command)), env=environment, input="", capture_output=True, text=True)
     assert done.returncode == 0, f"{command}\n{done.stdout[-2000:]}\n{done.stderr}"
     return done.stdout
 

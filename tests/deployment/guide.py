@@ -13,9 +13,13 @@ GUIDE = (ROOT / "docs/deployment.md").read_text()
 NEEDS_ROOT = ("apt-get", "useradd", "chown", "systemctl", "/etc/systemd", "/usr/local/bin")
 
 
-def commands(heading: str, block: int = 0) -> list[str]:
+def code(heading: str, language: str, block: int = 0) -> str:
     section = GUIDE.split(f"## {heading}")[1].split("\n## ")[0]
-    return re.findall(r"```sh\n(.*?)\n```", section, re.DOTALL)[block].splitlines()
+    return re.findall(rf"```{language}\n(.*?\n)```", section, re.DOTALL)[block]
+
+
+def commands(heading: str, block: int = 0) -> list[str]:
+    return code(heading, "sh", block).splitlines()
 
 
 class Machine:
@@ -38,6 +42,15 @@ class Machine:
             "PIP_NO_COMPILE": "0",  # Oddly, this is what switches compiling off.
         }
         self.words = {"/opt/lowmere": str(installation), "/var/lib": f"{home}/var", " -o lowmere": ""}
+        self.words["/etc/lowmere-"] = f"{home}/lowmere-"
+
+    def write(self, name: str, heading: str, own: dict[str, str]) -> None:
+        """Write the section's TOML, with the reader's `own` names in place of the examples."""
+        text = code(heading, "toml")
+        for example, ours in own.items():
+            assert example in text
+            text = text.replace(example, ours)
+        (self.home / name).write_text(text)
 
     def follow(self, heading: str, block: int = 0, *, install: bool = True) -> None:
         lines = [line for line in commands(heading, block) if not any(word in line for word in NEEDS_ROOT)]
@@ -52,7 +65,10 @@ class Machine:
         """As systemd would."""
         text = (ROOT / f"deploy/systemd/{unit}.service").read_text()
         command = self._here(re.search(r"^ExecStart=(.*)", text, re.MULTILINE)[1]).split()
-        process = self._stack.enter_context(subprocess.Popen(command, cwd="/", env=self.environment))
+        environment = dict(self.environment)
+        for path in map(Path, re.findall(r"^EnvironmentFile=-(.*)", self._here(text), re.MULTILINE)):
+            environment |= dict(line.split("=") for line in path.read_text().split()) if path.exists() else {}
+        process = self._stack.enter_context(subprocess.Popen(command, cwd="/", env=environment))
         self._stack.callback(process.terminate)
         return process
 
@@ -62,7 +78,7 @@ class Machine:
         return re.sub(r"^sudo (-u lowmere )?", "", script, flags=re.MULTILINE)
 
 
-def build(folder: Path, stack: contextlib.ExitStack) -> None:
+def build(folder: Path, stack: contextlib.ExitStack, from_git: bool = False) -> None:
     """The wheel, in folder/source/dist. Its dependencies will be the locked versions."""
     pins = re.findall(r"^(\w\S*==[^\\\n]*)", (ROOT / "requirements.lock").read_text(), re.MULTILINE)
     (folder / "locked.txt").write_text("\n".join(pins))
@@ -72,4 +88,8 @@ def build(folder: Path, stack: contextlib.ExitStack) -> None:
         shutil.copytree(ROOT / name, source.home / name, ignore=shutil.ignore_patterns("__pycache__"))
     for name in "pyproject.toml", "README.md", "LICENSE":
         shutil.copy(ROOT / name, source.home)
+    if from_git:
+        commit = "git -c user.name=test -c user.email=test@example.org commit -qm release"
+        assert not source.run(f"git init -q && git add . ':!bin' && {commit}").returncode
+        source.words["dist ."] = f"dist git+file://localhost{source.home}"
     source.follow("1. Build")

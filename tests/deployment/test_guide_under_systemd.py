@@ -62,8 +62,7 @@ def make_image(folder: Path) -> Path:
         (image / "etc/pip.conf").write_text("[global]\nno-index = true\nfind-links = /srv/wheels\n")
         etcd = shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
         shutil.copy(etcd, image / "usr/local/bin")
-        for source in wheel.parent, ROOT / "deploy", ROOT / "scripts":
-            shutil.copytree(source, image / HOME.lstrip("/") / source.name)
+        shutil.copytree(wheel.parent, image / HOME.lstrip("/") / "dist")
         Container("image", image, stack, keeps_writes=True).must(script("2. Install"))
     return image
 
@@ -90,7 +89,8 @@ def test_the_deployment_guide_with_its_root_steps(machines, tmp_path):
     the_service_user_has_no_home_and_cannot_write_the_install(farm)
     start_replicas(engineer, servers)
     engineer.write("tariff.csv", (tmp_path / "tariff.csv").read_bytes())
-    engineer.must(script("5. Load prices"))
+    engineer.must(script("5. Set prices"))
+    engineer.must(script("5. Set prices", 2))
     (invitation,) = csv.DictReader(engineer.must("cat tokens.csv").decode().splitlines())
     start_farm(farm, invitation["token"], (tmp_path / "meter.csv").read_bytes())
 
@@ -107,6 +107,7 @@ def test_the_deployment_guide_with_its_root_steps(machines, tmp_path):
     engineer.must(script("9. Back up"))
     restore_after_every_disk_is_lost(engineer, servers)
     hears_a_new_round(farm)
+    the_playbooks_update_and_roll_back_over_ssh(engineer, farm, tmp_path)
     systemd_restarts_a_killed_controller(farm)
     engineer.must(script("When you need them"))
 
@@ -121,7 +122,7 @@ def start_replicas(engineer: Container, servers: list[Container]) -> None:
         table = re.search(rf"^    {first_column},.*\n(    .+\n)+", GUIDE, re.MULTILINE)[0]
         engineer.write(name, textwrap.dedent(table).encode())
     engineer.must(script("3. Make the co-op") + " --round-s 6")
-    engineer.write(".profile", commands("5. Load prices")[0].encode())  # as if in one shell from there on
+    engineer.write(".profile", commands("5. Set prices")[0].encode())  # as if in one shell from there on
     for server in servers:
         server.must(
             "mkdir replica && tar -xpC replica", engineer.must(f"tar -cC coop/replicas/{server.name} .")
@@ -134,11 +135,11 @@ def start_farm(farm: Container, token: str, history: bytes) -> None:
     farm.must(f"TOKEN={token}\n" + script("6. At each farm"))
     farm.write("driver.toml", DRIVER)
     farm.write("meter.csv", history)
-    farm.must(script("6. At each farm", 1))
+    farm.must(script("6. At each farm", 2))
 
 
 def last_round_heard(farm: Container) -> int:
-    done = farm.run(script("6. At each farm", 2) + " --json")
+    done = farm.run(script("6. At each farm", 3) + " --json")
     assert done.stdout, done.stderr.decode()
     return (json.loads(done.stdout)["live"] or {}).get("round") or 0
 
@@ -159,6 +160,39 @@ def restore_after_every_disk_is_lost(engineer: Container, servers: list[Containe
     servers[0].must(script("When you need them", 1), b"y\n")
     eventually(lambda: engineer.run("lowmere changes").returncode == 0)
     assert json.loads(engineer.must("lowmere tariff show --json"))[-1] == json.loads(prices)[-1]
+
+
+def the_playbooks_update_and_roll_back_over_ssh(engineer: Container, farm: Container, folder: Path) -> None:
+    """With the real wheel. Ansible is the host's, on the engineer's network."""
+    on_host("ssh-keygen", "-qN", "", "-t", "ed25519", "-f", folder / "key")
+    farm.must("mkdir -m 700 .ssh && cat > .ssh/authorized_keys", (folder / "key.pub").read_bytes())
+    (folder / "known").write_bytes(b"brook.example " + farm.must("cat /etc/ssh/ssh_host_ed25519_key.pub"))
+    (folder / "farms.ini").write_text("[farms]\nbrook ansible_host=brook.example ansible_user=admin\n")
+    address = farm.must("getent hosts brook.example").split()[0].decode()
+    ssh = f"-o HostName={address} -o HostKeyAlias=brook.example -o UserKnownHostsFile={folder}/known"
+
+    def play(playbook: str, **settings: object) -> None:
+        on_host(
+            *("nsenter", "--target", engineer.pid, "--net", "env", "LC_ALL=C.UTF-8", "ANSIBLE_SSH_ARGS=-C"),
+            *(f"ANSIBLE_HOME={folder}/ansible", "ansible-playbook", "-i", folder / "farms.ini"),
+            *("--private-key", folder / "key", f"--ssh-common-args={ssh}"),
+            *(
+                ROOT / "deploy/ansible" / playbook,
+                "-e",
+                json.dumps(settings | {"try_every_s": 3, "tries": 200}),
+            ),
+        )
+
+    wheel = next((folder / "source/dist").glob("*.whl"))
+    version = wheel.name.split("-")[1]
+    program = "cat /proc/$(systemctl show --value --property MainPID lowmere-farm)/cmdline"
+    play("update-farms.yml", wheel=str(wheel), soak_s=0)
+    assert farm.must(program).startswith(f"/opt/lowmere-releases/{version}-".encode())
+    hears_a_new_round(farm)
+    play("roll-back-farms.yml", version=version)
+    assert farm.must("realpath /opt/lowmere") == b"/opt/lowmere-releases/first\n"
+    assert farm.must(program).startswith(b"/opt/lowmere/bin/")
+    hears_a_new_round(farm)
 
 
 def systemd_restarts_a_killed_controller(farm: Container) -> None:
