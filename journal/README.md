@@ -21,7 +21,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [after the deadline](after-the-deadline.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
 | A farm hides just the time that the live sum lacked it | [three subtractions](three-subtractions.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
-| Plans carry leftover value, the price is learned, and a step weighs what it gains | [a better planner](a-better-planner.md), [learning the price](learning-the-price.md), [its changed tests](replaced-tests-weights.md) |
+| Plans carry leftover value, the price is learned, and a step weighs what it gains | [a better planner](a-better-planner.md), [learning the price](learning-the-price.md), [what it lacked](what-the-price-lacked.md), [the tests that this changed](replaced-tests-the-price.md), [its changed tests](replaced-tests-weights.md) |
 | The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
 | With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
 | Devices are data, and the farmer has a page | [batteries that farms own](batteries-that-farms-own.md), [the farmer's page](the-farmers-page.md) |

@@ -73,7 +73,16 @@ def test_a_greedy_farm_reports_the_violation_that_it_ignores():
 
 
 def test_with_no_penalty_farms_train_as_if_nothing_were_congested():
-    assert updates(farms(5), replace(CONGESTED, penalty=0.0)) == updates(farms(5), ROOMY)
+    sent = updates(farms(5), replace(CONGESTED, penalty=0.0))
+    assert sent == updates(farms(5), replace(ROOMY, penalty=0.0))
+    assert sent == [replace(each, violation_change=0.0) for each in updates(farms(5, greedy=1.0), ROOMY)]
+
+
+def test_a_slight_gain_does_not_make_farms_count_on_more_room_even_where_it_has_no_price():
+    fleet = farms()
+    for farm in fleet:  # Wear takes all but 0.01 of each kWh's gain.
+        farm.site = replace(farm.site, battery=Battery(200.0, 100.0, 0.95, 0.178))
+    assert learned_pace("default", fleet, ROOMY) <= 0
 
 
 def test_an_update_is_small_and_its_changes_are_coarse():

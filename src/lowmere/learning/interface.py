@@ -36,6 +36,7 @@ class Yesterday(NamedTuple):
     import_limit_kw: Callable[[float], Floats]  # the draw that a plan counts on at some pace, likewise
     required_discharge: Floats
     own_limit_kw: Floats  # Charging beyond this draw is violation.
+    least_penalty: float = 0.0  # what a kWh of violation counts for where that price is lower
     heeds_penalty: bool = True  # If not, it trains on its reward alone, and still reports its violation.
 
 

@@ -80,7 +80,7 @@ class Rerun:
             for limit_kw in (day.own_limit_kw[:DAY], self._site.share_kw)
         )
         fill_price = battery.kwh * max(float(np.abs(day.tariff[0]).mean()), 1e-6)
-        violation = (over_room_kwh * day.penalty[:DAY]).sum()
+        violation = (over_room_kwh * np.maximum(day.penalty[:DAY], day.least_penalty)).sum()
         return Score(saving / fill_price, violation / fill_price, over_share_kwh.sum() / battery.kwh)
 
     def _dispatch(self, parameters: Floats) -> tuple[Floats, float]:

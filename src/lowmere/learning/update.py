@@ -12,6 +12,8 @@ from lowmere.core.limits.scales import DAY_PARTS
 PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "pace")
 MAX_STEP = 0.1  # per parameter and round
 ALPHA = 2.0  # times the congestion price: the penalty on a kWh of violation
+# Of the mean price. Room that has no price today is congested as soon as every plan counts on it.
+LEAST_PENALTY = 0.05
 MAX_REPORT = 1e6  # Scores are cut to this, which keeps arithmetic on a lie finite.
 INITIAL_PARAMETERS = pack(np.zeros(len(PARAMETERS)))
 

@@ -48,7 +48,7 @@ from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.model import ScenarioPlanner
-from lowmere.learning.update import LocalUpdate, flaw
+from lowmere.learning.update import LEAST_PENALTY, LocalUpdate, flaw
 
 SUNNY = 1.5, 3.0  # times the week's mean export: the least and the most that is expected on a clear day
 
@@ -159,7 +159,8 @@ def local_update(
             planned_limit_kw(site, week, usual.even_kw, pace) if limit else usual.planned_limit_kw
         ),
         required_discharge=_twice(usual.required_discharge),
-        own_limit_kw=_twice(np.maximum(week.baseline_kw + usual.even_kw, 0)),
+        own_limit_kw=_twice(usual.planned_limit_kw),
+        least_penalty=scale * LEAST_PENALTY,
         heeds_penalty=not farm.planning.is_greedy,
     )
     update = farm.model.train(parameters, yesterday, rng)
