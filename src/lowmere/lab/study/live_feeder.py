@@ -8,6 +8,7 @@ At every step:
     owner    decides the next signal, which its recipients hear unless they are deaf or away
 """
 
+import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -24,7 +25,7 @@ from lowmere.core.protocol.messages import Absence, Pong
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
-from lowmere.lab.fleet.faults import Faults, SiteFaults
+from lowmere.lab.fleet.faults import AWAY_S, Faults, SiteFaults
 from lowmere.lab.plant.farm_faults import Spoiler
 from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad
 from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
@@ -76,7 +77,8 @@ class LiveFeeder:
         self._is_linked: Bools = np.tile([not farm.cut_off for farm in farms], (_ROUND_STEPS, 1))  # by step
         for row, farm in enumerate(farms):
             if farm.away_from_s is not None:
-                self._is_linked[:, row] = [not farm.is_away(STEP_S * step) for step in range(_ROUND_STEPS)]
+                first, end = (math.ceil((farm.away_from_s + s) / STEP_S) for s in (0, AWAY_S))
+                self._is_linked[first:end, row] = False
         self._can_hear = self._is_linked & [not farm.deaf for farm in farms]
         self._spoilers = [(row, Spoiler(farm.spoil)) for row, farm in enumerate(farms) if farm.spoil]
 

@@ -208,7 +208,7 @@ class Study:
 
     def _ask_for_awards(self, batches: FarmBatches, site_ids: list[str], now_s: float) -> None:
         mail = [(site_ids, encode(AwardQuery()))]
-        for site_id, messages, _ in chain.from_iterable(batches.call(FarmBatch.deliver, now_s, mail)):
+        for site_id, messages, _ in chain.from_iterable(batches.post(now_s, mail)):
             for message in map(from_farm, messages):
                 if isinstance(message, AwardReturned):
                     self.live[self._identities[site_id].card.feeder_id].controller.take_returned(
