@@ -8,7 +8,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.clock_guard import ClockReading
 from lowmere.replica.coordinator.clock_judge import ClockJudge, FarmsVerdict
 from lowmere.replica.coordinator.heartbeat import ClusterView
-from lowmere.replica.coordinator.ownership import Assign, Holding, Leave, decide, store_patience_s
+from lowmere.replica.coordinator.ownership import Assign, Calm, Holding, Leave, decide, store_patience_s
 from lowmere.replica.coordinator.placement import Resignation, WorkerId
 
 A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
@@ -48,6 +48,14 @@ def test_large_feeders_move_only_after_a_calm_unless_one_worker_has_far_too_many
     sizes = {"f": 10_000, "g": 10_000}
     view = replace(VIEW, sizes=sizes, live=live, owners={"f": A, "g": A}, fences={"f": 7, "g": 8})
     assert len(decide(A, view, {"f": Holding(7, True), "g": Holding(8, True)}, calm_s)) == moves
+
+
+def test_no_feeder_moves_while_farms_recover_from_a_lost_worker_even_if_that_comes_back():
+    view = replace(VIEW, sizes={"f": 10, "g": 10}, owners={"f": A, "g": A}, fences={"f": 7, "g": 8})
+    calm, held = Calm(), {"f": Holding(7, True), "g": Holding(8, True)}
+    seen = (0, {A, B}), (1, {A, B}), (2, {A}), (3, {A, B}), (30, {A, B}), (63, {A, B})
+    moves = [bool(decide(A, view, held, calm.observe(now_s, frozenset(live)))) for now_s, live in seen]
+    assert moves == [False, True, False, False, False, True]
 
 
 def test_only_a_large_cluster_sits_out_half_a_minute_with_no_quorum():

@@ -21,6 +21,7 @@ SLOW_WRITE_S = 10.0  # for that or a heartbeat, once the usual waits have proved
 MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which must not move feeders.
 # After a worker has come or gone, feeders stay put for this long, since each move costs a feeder a new deal.
 CALM_S_PER_FARM = 0.002
+RECOVERY_S = 60.0  # more, after one has gone: its relay's farms are still finding others
 OVERLOADED = 3  # times the mean load. Such a worker, as the first to start may be, hands over at once.
 
 
@@ -50,7 +51,7 @@ class Assign(NamedTuple):
 def decide(
     me: WorkerId, view: ClusterView, held: Mapping[str, Holding], calm_s: float = math.inf
 ) -> list[Leave | Assign]:
-    """What this worker should do now, in order. The same workers have been live for `calm_s`."""
+    """What this worker should do now, in order. `calm_s` is as `Calm.observe` returns it."""
     left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
     kept = held.keys() - left
     actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
@@ -81,6 +82,21 @@ def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holdin
         return True
     # After a failure, only once the others can know of it, or we would take the feeder straight back.
     return holding.has_ended and (feeder_id in view.vacant or not holding.has_failed)
+
+
+class Calm:
+    """Times how long the same workers have been live."""
+
+    def __init__(self) -> None:
+        self._live: frozenset[WorkerId] = frozenset()
+        self._since_s = -math.inf
+
+    def observe(self, now_s: float, live: frozenset[WorkerId]) -> float:
+        """Take the workers that are live. Returns the seconds of calm so far; negative during a recovery."""
+        if live != self._live:
+            self._since_s = max(self._since_s, now_s + RECOVERY_S * bool(self._live - live))
+            self._live = live
+        return now_s - self._since_s
 
 
 class LostWorkers:

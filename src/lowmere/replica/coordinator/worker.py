@@ -22,6 +22,7 @@ from lowmere.replica.coordinator.meters import MeterServer
 from lowmere.replica.coordinator.owner import Owner, read_clocks
 from lowmere.replica.coordinator.ownership import (
     Assign,
+    Calm,
     Holding,
     Leave,
     LostWorkers,
@@ -86,7 +87,7 @@ class Worker:
         self._view: ClusterView | None = None
         self._turns = self._view_turn = 0  # heartbeats that were begun, and the one that brought the view
         self._view_got_s, self._has_missed_a_beat = 0.0, False
-        self._pace, self._calm_since_s = StorePace(), 0.0
+        self._pace, self._calm = StorePace(), Calm()
         self._certificates = CertificateDesk(config, self._client)
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
@@ -159,8 +160,6 @@ class Worker:
                     owner.notice()
             self._has_lost_a_worker.clear()
             view = self._lost.leave_out(view)
-            if not self._view or view.live != self._view.live:
-                self._calm_since_s = _now_s()
             self._view, self._timings = view, view.timings
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
@@ -198,7 +197,7 @@ class Worker:
 
     async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
         held = {feeder_id: _holding(*ownership) for feeder_id, ownership in self._ownerships.items()}
-        actions = decide(self._id, view, held, _now_s() - self._calm_since_s)
+        actions = decide(self._id, view, held, self._calm.observe(_now_s(), view.live))
         for action in actions:
             if isinstance(action, Leave):
                 self._leave(action.feeder_id)
