@@ -18,7 +18,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.replica.coordinator.clock_check import ClockCheck
 from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
-from lowmere.replica.coordinator.link_messages import LinkMessage, Write
+from lowmere.replica.coordinator.link_messages import LinkMessage, Registered, Write, key_digest
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
@@ -169,6 +169,13 @@ async def test_a_farm_on_another_wire_format_is_refused_counts_as_absent_and_is_
     report = ownership(scene).new_reports[FARMS[0]]
     assert (report.software, report.faults) == ("wire-format-1", ("format",))
     assert FARMS[0] not in ownership(scene).machine.participants.present
+
+
+def test_a_relay_knows_every_registered_key_and_no_other():
+    digests = [key_digest(f"farm-{number}", b"key") for number in range(200)]
+    registered = Registered(b"".join(sorted(digests[:100])))
+    assert [each in registered for each in digests] == [True] * 100 + [False] * 100
+    assert digests[0] not in Registered(b"")
 
 
 def test_a_link_sends_equal_frames_once_keeps_each_sessions_order_and_ends_in_silence():

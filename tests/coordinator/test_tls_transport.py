@@ -1,8 +1,11 @@
 """The relays' TLS transport, against asyncio's own as the client, over a line that holds little."""
 
 import asyncio
+import queue
 import random
 import socket
+import ssl
+import threading
 
 import pytest
 import uvloop
@@ -62,6 +65,25 @@ def test_the_last_message_reaches_a_peer_that_is_still_sending(connected, last):
         assert writer.get_extra_info("socket").fileno() == -1
 
     connected(scenario)
+
+
+async def test_a_handshake_that_is_given_up_keeps_its_socket_until_its_thread_has_left_it(port, monkeypatch):  # noqa: F811
+    lines, may_leave = queue.Queue(), threading.Event()
+    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", lambda line: lines.put(line) or may_leave.wait(60))
+    with (
+        socket.create_server((LOOPBACK, 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+    ):
+        client.send(b"\x16")
+        accepting = asyncio.create_task(accept_tls(listener.accept()[0], port.tls, asyncio.Protocol()))
+        line = await asyncio.to_thread(lines.get, timeout=60)
+        accepting.cancel()
+        await asyncio.wait([accepting])
+        assert line.fileno() >= 0
+        may_leave.set()
+        async with asyncio.timeout(60):
+            while line.fileno() >= 0:
+                await asyncio.sleep(0.001)
 
 
 @pytest.mark.parametrize("how", ["close", "abort", "garbage"])

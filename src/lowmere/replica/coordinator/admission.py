@@ -16,10 +16,10 @@ from typing import Any, NoReturn
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
-from lowmere.runtime.pki.tls_transport import accept_tls
+from lowmere.runtime.pki.tls_transport import accept_tls, handshake_backlog
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
-HANDSHAKES_PER_BATCH = 8
+HANDSHAKES_PER_BATCH = 16
 BATCH_S = 0.02  # the longest wait between batches, however busy we are
 PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
 MAX_HANDSHAKES = 512
@@ -135,6 +135,8 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
     async def _make_room(self) -> None:
         if self._started % HANDSHAKES_PER_BATCH == 0:
             await _wait_for_idle_loop()
+            while handshake_backlog() > HANDSHAKES_PER_BATCH:
+                await asyncio.sleep(PROBE_S)
         if not self._anonymous:
             self._progressed_s = time.monotonic()
         while len(self._anonymous) >= MAX_HANDSHAKES:

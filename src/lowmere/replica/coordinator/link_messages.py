@@ -5,6 +5,7 @@ keeps each in order. A session ends with its link, so nothing is ever sent again
 """
 
 import hashlib
+from bisect import bisect_left
 
 from lowmere.core.protocol.codec import Message
 from lowmere.core.protocol.messages import Rejected, SignedReplicaList
@@ -29,7 +30,12 @@ class Claims(Message, frozen=True):
 class Registered(Message, frozen=True):
     """The keys in the registers of a worker's feeders. A relay lets no other key crowd them out."""
 
-    digests: bytes  # `key_digest` of each, joined
+    digests: bytes  # `key_digest` of each, sorted and joined
+
+    def __contains__(self, digest: bytes) -> bool:
+        starts = range(0, len(self.digests), len(digest))
+        place = bisect_left(starts, digest, key=lambda start: self.digests[start : start + len(digest)])
+        return self.digests.startswith(digest, place * len(digest))
 
 
 class Write(Message, frozen=True):

@@ -67,7 +67,7 @@ class RegisteredKeys:
                 for site_id, enrolment in register.enrolments.items()
                 if enrolment.key and not is_shut_out(register, site_id)
             )
-            self._edition, self._registered = edition, Registered(b"".join(digests))
+            self._edition, self._registered = edition, Registered(b"".join(sorted(digests)))
         return self._registered
 
 

@@ -54,7 +54,7 @@ class _Worker:
     link: Link
     key: bytes  # the fingerprint of its replica's
     claims: wire.Claims | None = None
-    registered: bytes = b""
+    registered: wire.Registered = field(default_factory=lambda: wire.Registered(b""))
     clients: dict[int, "_Client"] = field(default_factory=dict)  # by session
     sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
 
@@ -326,7 +326,7 @@ class Relay:
             case wire.HangUp() if client := worker.clients.get(message.session):
                 self._hang_up(client)
             case wire.Registered():
-                worker.registered = message.digests
+                worker.registered = message
             case wire.Claims():
                 self._take_claims(worker, message)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, cast
 
@@ -44,7 +45,11 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
 
 def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
     """The public key in a verified peer's certificate. Only a forged one holds another kind."""
-    der = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    return _key_in(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+
+
+@lru_cache(maxsize=512)  # A connection's key is asked for more than once.
+def _key_in(der: bytes) -> EllipticCurvePublicKey:
     return cast(EllipticCurvePublicKey, x509.load_der_x509_certificate(der).public_key())
 
 

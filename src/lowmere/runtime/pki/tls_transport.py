@@ -9,12 +9,16 @@ import contextlib
 import os
 import socket
 import ssl
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 RECORD_BYTES = 2**14  # A read of this size leaves nothing inside OpenSSL, where no poll would show it.
 RECORDS_PER_TURN = 16  # of the event loop, from one peer
 CROWDED_BYTES = 2**16  # unsent, at which the protocol is asked to pause
 _MUST_WAIT = ssl.SSLWantReadError, ssl.SSLWantWriteError
+# OpenSSL lets go of Python's lock, so handshakes use a second core, and hold up no connected farm.
+_THREAD = ThreadPoolExecutor(1, "handshakes")
+_STEPS: set[Future[Any]] = set()
 
 
 async def accept_tls(
@@ -22,21 +26,37 @@ async def accept_tls(
 ) -> asyncio.Transport:
     """Shake hands as the server, and give the connection to `protocol`. After an error it is closed."""
     accepted.setblocking(False)
-    with accepted, contextlib.ExitStack() as on_error:
+    with accepted:
         accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        line = on_error.enter_context(
-            tls.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
-        )
-        while True:
-            try:
-                line.do_handshake()
-                break
-            except _MUST_WAIT as wanted:
-                await _until_ready(line.fileno(), to_read=isinstance(wanted, ssl.SSLWantReadError))
-        on_error.pop_all()
+        line = tls.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
+    step: Future[type[ssl.SSLError] | None] = Future()
+    step.set_result(ssl.SSLWantReadError)
+    try:
+        while wanted := step.result():
+            await _until_ready(line.fileno(), to_read=wanted is ssl.SSLWantReadError)
+            _STEPS.add(step := _THREAD.submit(_go_on_with_handshake, line))
+            step.add_done_callback(_STEPS.discard)
+            await asyncio.wrap_future(step)
+    except BaseException:
+        step.add_done_callback(lambda _: line.close())  # No sooner: its number could go to another socket.
+        raise
     protocol.connection_made(transport := TlsTransport(line, protocol))
     transport.resume_reading()
     return transport
+
+
+def handshake_backlog() -> int:
+    """How many handshakes are waiting for the CPU, and not for their peers."""
+    return len(_STEPS)
+
+
+def _go_on_with_handshake(line: ssl.SSLSocket) -> type[ssl.SSLError] | None:
+    """Returns what it now waits for, or None once it is over."""
+    try:
+        line.do_handshake()
+    except _MUST_WAIT as wanted:
+        return type(wanted)
+    return None
 
 
 async def _until_ready(file: int, *, to_read: bool) -> None:
