@@ -21,4 +21,4 @@ The simulator of whole nodes has no real sockets, and still uses asyncio's TLS.
 Forking takes a `forkserver` context in `launcher.py`, with a preloaded module that warms up and freezes the collector. It saves about 50 MB a process, which is 33 KB a farm in that cluster.
 But the fork server would be one more process whose death must be survived, and the workers would no longer be the launcher's children, by which the fault tests find and end them.
 
-**The target is missed.** By calculation that cluster now holds 215 KB a farm, and would hold 180 with forking. Each worker less, with its relay, saves 10 KB a farm, so three on each replica would give 185.
+With four workers a replica and uvloop's TLS, that cluster held 245 KB a farm. By calculation it now holds 190, and would hold 165 with forking. **So the target is missed.**

@@ -30,7 +30,19 @@ Our processes used only five of each machine's eight cores, so the lapse of the 
 | Feeders are rebalanced only after 2 ms a farm with the same workers, and a minute more after a loss | A move costs a deal too. With no such minute, 2,000 farms saw one 4 s after a takeover | tests |
 | Relays run at niceness 3 | etcd and the workers go first | not measured |
 
-They were not timed one by one, which would take a run on separate machines for each. A budget for handshakes in each turn of the event loop was not added: they are already let in eight at a time, and no link failed for them.
+They were not timed one by one, which would take a run on separate machines for each. With them, four workers a replica and farms that ping less, the same cut lost no round.
+But turnaround's p99 was 36 s and the longest gap's 50 s, against targets of 15 and 30.
+
+## The price of a handshake
+
+In that run the twelve surviving relays were busy for 35 s, while about a quarter of the cores were idle. In C, 40,000 handshakes would take them 4 s.
+
+| change | gain by itself, on one machine |
+|---|---|
+| A relay finds a key among the registered ones by bisection. It had scanned 1.2 MB | the scan took 0.37 ms at 100,000 farms |
+| OpenSSL's part of a handshake runs in a thread, and 16 are let in at a time, not 8 | the event loop's part fell from 2.3 and 2.2 ms to 1.2 and 1.5. The total rose to 2.5 and 3.0 |
+
+So the thread pays only where cores are free. What is left in the loop is spread over aiohttp, sockets and the certificate.
 
 ## Why a paused replica takes 3 to 13 s
 
