@@ -1,4 +1,4 @@
-"""Awards that deaf farms return go to the others, and never add up to more than P3 checked (SIG-9)."""
+"""Awards that deaf farms return go to the others, and never add up to more than P3 checked (SIG-10)."""
 
 import numpy as np
 import pytest

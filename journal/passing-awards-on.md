@@ -1,0 +1,83 @@
+# Passing awards on
+
+**The problem.** With two meters, the largest loss was [awards held by farms that hear no signal](awards-that-go-unused.md): 4 to 6% of the cap.
+Overselling won it back, and was taken out, since grants could then release more than P3 had checked.
+
+Figures are shares of the optimum by the outside judge, on seed 0, one study each. Noise moves one by about 0.003. `win50` is `window` at 50 farms.
+
+## The options
+
+Only the last was built.
+
+| option | why, or why not |
+|---|---|
+| A farm bids only if a test signal reaches it as the round opens | It works only because the faults file's deafness begins exactly with a round |
+| Raise all awards, and hold measured charging under the checked sum | The live sum is noisy, so this is no bound, and only metered feeders have one of charging |
+| The owner passes on the awards of farms that it has sent no signal | It does not know them. Every farm would have to tell its award every hour. And deaf farms are sent signals |
+| A second sale in mid-hour | Another secure sum, and another look at each farm |
+| **A deaf farm returns its award when asked, and the signal passes on exactly that** | The awards together never pass the checked sum, whenever the deafness begins |
+
+One farm's award can now be higher than its own checked bid. It is their sum, on each branch, that P3 checked and that still holds.
+`verify` allows a farm only what valid signals passed on. It has two new rules: no farm returns more than its opened share holds, and at no moment is more passed on than was returned. Three planted bugs test these.
+
+A farm saves the return before it sends it, and the owner then sends it signals that release no award. So it takes both an old disk and a new owner, in that hour, for it to use the award again.
+The new owner passes nothing on, so the two uses then overlap only until the old owner's last grants lapse.
+
+## What it gains
+
+| each change by itself, two meters | win50 | january |
+|---|---|---|
+| before | .900 | .869 |
+| **awards are passed on** | **.923** | **.893** |
+| then, no farm is deaf | .929 | .907 |
+| then, no probes of the meters | .927 | |
+| then, sell 3% of the cap more, which is about the sum's noise | .934 | |
+| then, sell 15% more | .936 | .911 |
+| then, ceilings 1.5 times as high | .937 | |
+
+The last five only measure what is left. The probes find meters that read low, the checked sum must be a bound, and the ceilings limit overbidding.
+With no meter `win50` went from .825 to .827, since the reserves bind there.
+
+With the changes to the price and [to cuts](cuts-that-chased-noise.md) that landed at the same time:
+
+| two meters | window | autumn | winter | january | mean of those | small | drift |
+|---|---|---|---|---|---|---|---|
+| now | .913 | .933 | .945 | .890 | .920 | .932 | .967 |
+| target | .91 | .90 | .91 | .85 | .93, missed | .87 | .96 |
+
+None had a breach, a fault or a farm worse off. Nor did `win50` with meters under a shock, an outage or a subtly wrong meter, or with none under a shock; nor `small` with hostile farms.
+
+## What did not help
+
+In a quarter-hour model with awards passed on, as a mean of six fleets:
+
+| change | gain |
+|---|---|
+| Return the hour's mean, unrounded, in place of its least | +.002, but it is no bound in each interval |
+| Pass on by kWh, or by award, in place of kW | −.001; .000 |
+| Higher ceilings for six hours after a farm was deaf | .000 |
+| All of a farm's change in load moves its award | .000 |
+| That, and half of the last hour's excess counts as usual load | +.002, and −.002 on homes |
+| Awards also fall with the last 3 or 24 hours' load, in five forms | −.001 to −.005 |
+
+Days lighter than the week's mean leave room worth 0.010 on `winter` and 0.015 on `january`. I expected a farm's own load to tell it of such a day. It is too noisy for that.
+
+## What it shows of a farm
+
+The owner learns one figure for the hour, in 32nds of the battery's kW, from a farm that was deaf. In the model I gave an attacker that figure for every farm in every hour, and the feeder's totals.
+A linear fit then explained this much more of a farm's change in load from the usual, in that hour or over the last day. Better attacks may exist.
+
+| | autumn | january | window |
+|---|---|---|---|
+| the median farm | 0.5% | 0.1% | 0.1% |
+| the most exposed | 10.5% | 2.9% | 1.8% |
+
+## My mistakes
+
+- **Any step above 0 was taken for scarcity.** Step 0 hardly ever fits, so deaf farms told their awards all day. Returning only above step 1 sends a sixth as many figures on `win50`, and earns the same: .922 against .921.
+- **A farm returned its award if its signal was stale.** A line that stalls delivers old signals, and then the query. Any valid signal that has just come now counts as hearing.
+- **The query made some simulated farms write their last tick to the history, and not others.** `verify` then missed their reports. All now write it.
+
+A farm whose line is down can't answer, so its award still lies unused until the next round. Real farms are more likely to be cut off than deaf, and will gain less than these studies do.
+
+In `coordinator/test_signal_sender.py` the stand-in for a farm gives its machine no signals. It now withholds the query too, unless the test makes it deaf. No limit changed.
