@@ -3,6 +3,9 @@
 **The problem.** With two meters, the largest loss was [awards held by farms that hear no signal](awards-that-go-unused.md): 4 to 6% of the cap.
 Overselling won it back, and was taken out, since grants could then release more than P3 had checked.
 
+**The result: built, and taken out again.** It gained 0.023 in studies, but only under a fault that a real connection can't have, and it broke promises.
+[The last section](#why-it-was-taken-out) has the reasons. The rest describes it as built, in commits 7bcd2483 and fe8991fc.
+
 Figures are shares of the optimum by the outside judge, on seed 0, one study each. Noise moves one by about 0.003. `win50` is `window` at 50 farms.
 
 ## The options
@@ -78,6 +81,18 @@ A linear fit then explained this much more of a farm's change in load from the u
 - **A farm returned its award if its signal was stale.** A line that stalls delivers old signals, and then the query. Any valid signal that has just come now counts as hearing.
 - **The query made some simulated farms write their last tick to the history, and not others.** `verify` then missed their reports. All now write it.
 
-A farm whose line is down can't answer, so its award still lies unused until the next round. Real farms are more likely to be cut off than deaf, and will gain less than these studies do.
+## Why it was taken out
 
-In `coordinator/test_signal_sender.py` the stand-in for a farm gives its machine no signals. It now withholds the query too, unless the test makes it deaf. No limit changed.
+An independent check found these.
+
+- **The gain was the simulator's.** The query follows a signal on one ordered connection, so a real farm that gets it has just had the signal. The `deaf` fault dropped the one and delivered the other.
+  A farm whose line is down can't answer. I had turned down the first option above for resting on the faults file, and then rested on it myself.
+- **P5.** Where a farm's connection limits its award, the connection less the returned kW is its mean load in that hour. True loads of 80 and 94 kW read as 81.3 and 95.3. My attack had looked only at changes from the usual.
+- **P8.** The return was a part of the battery's kW. After a battery was relisted from 50 to 200 kW, a new owner passed on 94 kW for the 23 that were freed.
+- **P7.** A liar that the sum had left out could add its battery's 50 kW to others' awards, on a connection of 20.
+- **P8.** The overlap after an old disk and a takeover, above, lasts for up to 30 s.
+
+The last three could be mended. The second can't be wholly: any figure that says what a farm's award was depends on its load. It would have to go through a secure sum, which a farm with no line can't join.
+The live sum could instead add up the awards of the farms that do hear. That would serve for lines that are down too. It needs a second value in every report, and noise that only raises the total. It was not tried.
+
+Its tests went with it: `live_loop/test_returned_awards.py`, one in `coordinator/test_signal_sender.py`, and three planted bugs. `verify` again holds each farm to the award for its own bids.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Battery
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
-from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, AwardQuery
+from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.signal_sender import LEASE_S, RENEW_S
 from lowmere.replica.coordinator.signing import Signer
@@ -31,7 +31,7 @@ OWNER_KEY = FeederKeys("feeder").owner
 class Farm:
     """Stands in for a connection, with the farm's machine at its other end."""
 
-    fingerprint, is_deaf = b"", False
+    fingerprint = b""
 
     def __init__(self, scene, site_id):
         self.site_id, self.heard, self.inbox, self._scene = site_id, [], asyncio.Queue(), scene
@@ -43,9 +43,7 @@ class Farm:
         message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
         self.heard.append(message)
         self._scene.world.round = SETTINGS.round_at(self._scene.now_s())
-        # Its machine is given no signals, so it would answer a query as a deaf farm does.
-        withheld = Signal if self.is_deaf else Signal | AwardQuery
-        if not isinstance(message, withheld) and (reply := self._scene.world.tell(self.site_id, message)):
+        if not isinstance(message, Signal) and (reply := self._scene.world.tell(self.site_id, message)):
             self.inbox.put_nowait(reply)
 
     def reject(self, answer):
@@ -162,23 +160,6 @@ async def test_a_signal_goes_out_about_every_ten_seconds_however_often_the_meter
     assert 9.4 <= min(gaps_s(signals)) <= max(gaps_s(signals)) <= max(10, 2 * period_s) + 0.1
     assert scene.farms["farm-05"].signals(35) == signals
     assert scene.farms[NO_BATTERY].signals() == []
-
-
-@pytest.fixture
-def empty_batteries(scene):
-    for farm in scene.world.farms.values():
-        farm.battery.stored_kwh = 0.0
-
-
-@pytest.mark.usefixtures("empty_batteries")
-@in_virtual_time
-async def test_a_deaf_farms_award_is_passed_on_to_the_others_and_no_signal_releases_it(scene):
-    scene.farms[ONE].is_deaf = True
-    await scene.meter(3700, 5.0)  # into round 2, the first whose bids have ceilings
-    deaf, other = (scene.farms[each].signals()[-1] for each in (ONE, "farm-05"))
-    returned = scene.world.farms[ONE].trust.saved.bids[2].returned_parts / 32
-    assert other.releases_awards and other.passed_on == (2, int(WHOLE * returned / 10))
-    assert not deaf.releases_awards and not deaf.passed_on
 
 
 @in_virtual_time

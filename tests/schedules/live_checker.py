@@ -6,7 +6,7 @@ from collections import defaultdict
 from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Report
-from lowmere.core.protocol.messages import AwardQuery, Pong, Signal
+from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.increments import SILENT_S
 from lowmere.lab.checker.invariants import Invariant
@@ -50,7 +50,7 @@ class LiveChecker(Checker):
                 self._reports[site_id].sent(message, site_id not in self._hostile)
             case events.OwnerSaid(message=Signal() as signal):
                 self._signalled(signal)
-            case events.OwnerSaid(message=message) if isinstance(message, Pong | AwardQuery | LiveToFarm):
+            case events.OwnerSaid(message=message) if isinstance(message, Pong | LiveToFarm):
                 return
             case events.TookOver():
                 self._replaced_s[self._fence] = self.now_s

@@ -71,8 +71,10 @@ PRYING = provocation(
     "self._numbers[n:], ages[n:], self._ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
 )
 # Half of the farms hear a message after the run's last tick, and so record that tick.
-ASKING_LAST = provocation(
-    "core/live/feeder_loop.py", "return [each for group in found", "self.asked[::2] |= now_s % 3600 >= 3590"
+PINGING_LAST = provocation(
+    "farm/round_client.py",
+    "return Ping(self._vouched_s(), uptime_s)",
+    "must_ping |= isinstance(message, Signal) and uptime_s % 3600 >= 3590 and int(self.card.site_id[-1]) % 2",
 )
 FALSE_PADS = provocation(
     "core/protocol/live_sum/farm.py",
@@ -80,10 +82,9 @@ FALSE_PADS = provocation(
     f"pads.pads = pads.pads + 2**12 * (self.card.site_id == {HOSTILE!r})",
 )
 SCENARIOS = {
-    "no meter": Scenario(False, (), (ASKING_LAST,), large_kw=300.0),
+    "no meter": Scenario(False, (), (PINGING_LAST,), large_kw=300.0),
     "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
     "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
-    "deaf farms": Scenario(True, rounds=2, deaf=0.3),
     "shock": Scenario(True, shock_kw=50.0),
     "late meters": Scenario(True, delay_s=30.0),
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
@@ -149,23 +150,6 @@ BUGS = {
         "return farms_values(",
         "bids = bids and replace(bids, kw=pack(0.5 * unpack(bids.kw)))",
         {Invariant.AWARD},
-    ),
-    "a farm returns more than its award": Bug(
-        "deaf farms",
-        "core/protocol/farm/returned_award.py",
-        "returned = {round:",
-        "parts = RETURN_PARTS",
-        {Invariant.RETURNED},
-    ),
-    "more is passed on than was returned": Bug(
-        "deaf farms",
-        "core/live/returned_awards.py",
-        "decision = decision._replace(sale_round",
-        "part *= 1.02",
-        {Invariant.PASSED_ON},
-    ),
-    "a farm takes more than was passed on": Bug(
-        "deaf farms", FARM, STEPPING, on_signals("passed_on=float(held.passed_on > 0)"), {Invariant.AWARD}
     ),
     "the connection is ignored": Bug(
         "shock",

@@ -209,8 +209,6 @@ class FarmApp:
             why = "it is in fallback"
         elif not (machine.outcome and machine.outcome.limit.cleared):
             why = "the last round sold nothing"
-        elif (bids := machine.trust.saved.bids.get(machine.heard_round)) and bids.returned_parts:
-            why = "it heard no live signal, so it has returned this round's award"
         elif bounds.award_kw <= bounds.allowance_kw:
             why = "its bids were awarded no more at present"
         elif signal and not signal.releases_awards:

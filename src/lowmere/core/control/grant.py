@@ -59,8 +59,6 @@ class HeardSignal(NamedTuple):
     releases_awards: bool = True
     export_cut: float = NO_LEASE
     export_increment: float = 0.0
-    sale_round: float = 0.0
-    passed_on: float = 0.0
 
     def is_fresh(self, uptime_s: float) -> bool:
         """Whether it has yet to lapse."""

@@ -72,8 +72,6 @@ class Bounds(NamedTuple):
     backup_kwh: float = 0.0
     export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
     export_kw: float = 0.0  # the connection that way
-    sale_round: float = -1.0  # whose returned awards a signal may add to this one
-    ceiling_kw: float = math.inf  # the highest that those can take it
 
 
 class StepInputs(NamedTuple):
@@ -104,9 +102,6 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
         renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
-        state.passed_on_kw = (
-            (signal.sale_round == inputs.bounds.sale_round) * signal.passed_on * inputs.battery.kw
-        )
         exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
             exported_kw = leave_kw(state, uptime_s, -grid_kw, inputs.bounds, signal)
@@ -126,7 +121,7 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     """
     targets, bounds, battery = inputs
     track(state, sample, _saving_per_h(sample, targets, battery))
-    limit_kw = _award_kw(state, bounds) if state.releases_awards else bounds.allowance_kw
+    limit_kw = bounds.award_kw if state.releases_awards else bounds.allowance_kw
     load_kw, left = _load_range_kw(state)[1], _left(state)
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
     wanted_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left)
@@ -145,10 +140,10 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     """As much of `wanted_kw` as the bounds and the grant allow. Unsampled time counts as at the bound."""
     limit_kw = mean_limit_kw = bounds.allowance_kw
     if state.releases_awards:
-        limit_kw = mean_limit_kw = _award_kw(state, bounds)
+        limit_kw = mean_limit_kw = bounds.award_kw
         state.awarded_in = state.mean[INTERVAL]
     elif state.awarded_in == state.mean[INTERVAL]:
-        mean_limit_kw = max(limit_kw, _award_kw(state, bounds))
+        mean_limit_kw = max(limit_kw, bounds.award_kw)
     (least_load_kw, load_kw), left = _load_range_kw(state), _left(state)
     into_s, covered_s = state.now_s % INTERVAL_S, state.mean[COVERED]
     pace = past_to_left = covered_s / INTERVAL_S / left
@@ -175,12 +170,6 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     if over_kw > most_out_kw and over_kw * STEADY_S > _spare_kw(state, bounds.share_kw) * covered_s:
         most_out_kw = over_kw
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0
-
-
-@numba.njit(cache=True, inline="always")
-def _award_kw(state, bounds):  # type: ignore[no-untyped-def]
-    """Its own award, with its part of those that other farms have returned."""
-    return max(bounds.award_kw, min(bounds.award_kw + state.passed_on_kw, bounds.ceiling_kw))
 
 
 @numba.njit(cache=True, inline="always")

@@ -37,7 +37,6 @@ STATE = np.dtype(
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
         ("setpoint_kw", "f8"),  # as last commanded
         ("awarded_in", "f8"),  # the last interval in which a signal released its award
-        ("passed_on_kw", "f8"),  # what its last signal adds to that award
         *GRANT_FIELDS,
         *EXPORT_FIELDS,
         ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power

@@ -44,7 +44,6 @@ class Bids(Struct, frozen=True):
     usual_kw: bytes  # by interval: its mean load over the week
     battery_kw: float
     planned_kw: bytes = b""  # by slot: the charging that it plans for the coming day
-    returned_parts: int = 0  # as in `AwardReturned`, once the farm has given up their award
 
     def rooms_kw(self, load_kw: Floats) -> Floats:
         """Step x day x interval: the most that the battery may charge on days with this load."""

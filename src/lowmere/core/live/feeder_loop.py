@@ -20,11 +20,9 @@ from lowmere.core.live.controller import FeederController
 from lowmere.core.live.export import ExportController
 from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.means import EXPORT, MeasuredInterval, other_breaches
-from lowmere.core.live.returned_awards import ReturnedAwards
 from lowmere.core.live.status import ConstraintStatus, LiveStatus
 from lowmere.core.secagg.live.values import Quantity, Ranges, SumReading
 
-WORTH_ASKING = 0.01  # of the batteries' kW: with less headroom, no farm is asked to return its award
 BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
 
 
@@ -38,9 +36,6 @@ class FeederLoop(FeederController):
         self._export_status = ConstraintStatus("export", "", 0.0)
         self._caps: CapsInForce | None = None
         self._sections = np.zeros(0, np.int64)
-        self._round = 0  # the last that was decided
-        self._returned: ReturnedAwards | None = None  # of that round
-        self.asked: Bools = np.zeros(0, bool)  # Send these farms an `AwardQuery` after the last decisions.
         self.meters_branch: Mapping[str, str] = {}  # by meter; empty for one at the feeder's head
 
     def follow(self, *news: RoundNews) -> None:
@@ -48,17 +43,11 @@ class FeederLoop(FeederController):
         was = self._feeder
         super().follow(*news)
         self._caps = next((each for each in reversed(news) if isinstance(each, CapsInForce)), self._caps)
-        self._round = next(
-            (each.round for each in reversed(news) if isinstance(each, RoundChecked)), self._round
-        )
         if news and self._caps:
             if was and was.sections != self._caps.feeder.sections:
                 self._sum = None
             self._follow_branches(self._caps)
             self._follow_export(self._caps.feeder)
-            if not self._returned or self._returned.round != self._round:
-                self._returned = ReturnedAwards(self._round, self._caps.feeder)
-            self._returned.follow(self._caps.feeder)
 
     def _follow_branches(self, caps: CapsInForce) -> None:
         feeder, were = caps.feeder, self._branches
@@ -117,24 +106,8 @@ class FeederLoop(FeederController):
             if not reading.absent[farms := np.flatnonzero(self._sections == section)].all():
                 own.read_sum(now_s, reading.of_section(section, farms))
 
-    def take_returned(self, site_id: str, round: int, part: float) -> None:
-        """Take a farm's word that it has given up a round's award, and so this part of its battery's kW."""
-        if self._returned:
-            self._returned.take(site_id, round, part)
-
     def decisions(self, now_s: float, connected: Bools) -> list[tuple[Bools, Decision]]:
         """The next signals, each with the farms that may be sent it. No farm is in two."""
-        found, self.asked = self._under_every_cap(now_s, connected), np.zeros_like(connected)
-        if not (found and self._returned):
-            return found
-        signalled, has_room = np.zeros((2, len(connected)), bool)
-        for farms, decision in found:
-            signalled |= farms
-            has_room |= farms & (decision.releases_awards and decision.increment > WORTH_ASKING)
-        self.asked = self._returned.to_ask(signalled, has_room)
-        return [each for group in found for each in self._returned.applied_to(*group)]
-
-    def _under_every_cap(self, now_s: float, connected: Bools) -> list[tuple[Bools, Decision]]:
         if now_s < self._known_s and self._feeder:  # The clock was set back.
             self._export = None
             self._follow_export(self._feeder)

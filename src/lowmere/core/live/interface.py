@@ -25,7 +25,6 @@ class RoundChecked(NamedTuple):
     """The check's state after the last decided round. It has the farms' bounds, and the room sold."""
 
     merge_state: bytes
-    round: int = 0
 
 
 RoundNews = CapsInForce | RoundChecked
@@ -51,5 +50,3 @@ class Decision(NamedTuple):
     releases_awards: bool  # If not, grants can only keep farms under their fallback allowances.
     export_cut: float = NO_LEASE  # the part of its measured export that a farm must give up
     export_increment: float = 0.0  # the part of its export connection that it may add
-    sale_round: int = 0  # whose awards gain `passed_on`
-    passed_on: float = 0.0  # the part of its battery's kW that an award gains from those that others returned

@@ -14,8 +14,6 @@ from lowmere.core.protocol.codec import Message, Number, decode, encode
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
-from lowmere.core.protocol.signal_messages import AwardQuery as AwardQuery
-from lowmere.core.protocol.signal_messages import AwardReturned as AwardReturned
 from lowmere.core.protocol.signal_messages import Signal as Signal
 from lowmere.core.secagg.keepers import GROUP_SIZE
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -357,7 +355,6 @@ FromFarm = (
     | MaskTotal
     | Ack
     | NewerVersion
-    | AwardReturned
     | LiveFromFarm
 )
 # What a farm's machine acts on.
@@ -374,7 +371,6 @@ Instruction = (
     | Signal
     | NewRoundInputs
     | Absence
-    | AwardQuery
 )
 ToFarm = (
     Welcome

@@ -33,7 +33,6 @@ _PURPOSE = b"lowmere signal"
 def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
     """The unsigned signal for a decision that the owner made at this uptime. Rounding only lowers grants."""
     export = math.ceil(decision.export_cut * WHOLE), math.floor(decision.export_increment * WHOLE)
-    passed_on = math.floor(decision.passed_on * WHOLE)
     return Signal(
         fence,
         issued=math.floor(uptime_s * STEPS_PER_S),
@@ -45,7 +44,6 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
         export=None if decision.export_cut == NO_LEASE else export,
-        passed_on=(decision.sale_round, passed_on) if passed_on else None,
     )
 
 
@@ -71,7 +69,7 @@ class SignalReceiver:
         """`keys` are the listed replicas' signing keys."""
         self._feeder_id, self._keys = feeder_id, list(keys)
         self.held = NO_SIGNAL  # the newest that could be dated; it may have lapsed
-        self._held_fence, self._arrived_s = 0, -math.inf
+        self._held_fence = 0
         self._sync: _Sync | None = None
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
         self._newest: dict[int, int] = {}  # by fence: when the last one that it heard was issued
@@ -93,7 +91,7 @@ class SignalReceiver:
         self._newest[signal.fence] = signal.issued
         if len(self._newest) > _KNOWN_OWNERS:
             del self._newest[next(iter(self._newest))]
-        self._undated, self._arrived_s = (uptime_s, signal), uptime_s
+        self._undated = uptime_s, signal
         self._date()
 
     def synchronised(self, pong: Pong) -> None:
@@ -102,10 +100,6 @@ class SignalReceiver:
             self._sync = _Sync(pong.fence, pong.echo_s, offset_s)
             self._date()
             self._seems_slow = False
-
-    def is_hearing(self, uptime_s: float) -> bool:
-        """Whether a valid signal has come lately, however old. A line that stalled brings old ones first."""
-        return uptime_s < self._arrived_s + LIFE_S
 
     def needs_sync(self, uptime_s: float) -> bool:
         """Whether signals are coming, and a ping is needed to date them."""
@@ -160,6 +154,4 @@ class SignalReceiver:
             signal.releases_awards,
             signal.export[0] / WHOLE if signal.export else NO_LEASE,
             signal.export[1] / WHOLE if signal.export and not is_misdated else 0.0,
-            float(signal.passed_on[0]) if signal.passed_on else 0.0,
-            signal.passed_on[1] / WHOLE if signal.passed_on else 0.0,
         )

@@ -4,11 +4,10 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from lowmere.core.protocol.codec import Message, Number
+from lowmere.core.protocol.codec import Message
 
 STEPS_PER_S = 64  # of a signal's time
 WHOLE = 2**16 - 1  # a part of 1
-RETURN_PARTS = 32  # of its battery's kW, in which a farm tells of an award that it returns
 
 Part = Annotated[int, Meta(ge=0, le=WHOLE)]
 Seconds = Annotated[int, Meta(ge=0, le=86_400)]
@@ -17,7 +16,7 @@ Seconds = Annotated[int, Meta(ge=0, le=86_400)]
 class Signal(Message, frozen=True, tag="S"):
     """An owner's `Decision`, from which each farm works out its grant. It is never stored.
 
-    The room that it shares out was measured, and each farm's own outcome bounds its part.
+    It names no round: the room that it shares out was measured, and each farm's own outcome bounds its part.
     """
 
     fence: int  # of the owner that sent it
@@ -30,21 +29,4 @@ class Signal(Message, frozen=True, tag="S"):
     pause_s: Seconds
     releases_awards: bool
     export: tuple[Part, Part] | None = None  # its cut and increment, if it gives a lease
-    passed_on: tuple[Number, Part] | None = None  # a round, and the part of its kW that each award gains
     signature: bytes = b""
-
-
-class AwardQuery(Message, frozen=True, tag="Q"):
-    """Follows a signal. It asks a farm that is hearing none to return its award."""
-
-
-class AwardReturned(Message, frozen=True):
-    """The farm has given up this round's award, which frees so many RETURN_PARTS of its battery's kW."""
-
-    round: Number
-    parts: Annotated[int, Meta(ge=1, le=RETURN_PARTS)]
-
-    @property
-    def part(self) -> float:
-        """The same, as a part of 1."""
-        return self.parts / RETURN_PARTS

@@ -56,11 +56,6 @@ class BidBounds:
         """By interval, the most charging that a sale at `step` allows a farm with this load."""
         return at_step(np.vstack([self._rooms_kw(self.most_kw, load_kw), np.zeros(BID_SPAN)]), step)
 
-    def checked_kw(self, step: Floats) -> Floats:
-        """By interval, the most charging that the sum holds for this farm, in a sale at `step`."""
-        rooms_kw = self._rooms_kw(self.most_kw[:, None], self._days_kw).mean(1)
-        return at_step(np.vstack([rooms_kw, np.zeros(BID_SPAN)]), step)
-
     def _rooms_kw(self, bids_kw: Floats, load_kw: Floats | float) -> Floats:
         bought_kw = np.minimum(bids_kw - ABSORBS * (load_kw - self._usual_kw), REACH * bids_kw)
         rooms_kw: Floats = np.maximum(bought_kw, -load_kw).clip(0, self._battery_kw)

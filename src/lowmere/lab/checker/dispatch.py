@@ -12,14 +12,13 @@ from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.outcome import Outcome
-from lowmere.core.protocol.signal_messages import RETURN_PARTS, WHOLE, AwardReturned, Signal
-from lowmere.lab.checker.bids import BidBounds, slots_of_bids
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
-from lowmere.lab.checker.returned_awards import AwardChange
 from lowmere.lab.checker.rules import Rules, is_cut_off
-from lowmere.lab.checker.signals import GrantBound, issued_s
+from lowmere.lab.checker.signals import GrantBound
 from lowmere.lab.checker.steps import SLACK_KW, TAPER_S, Limits, Steps
 from lowmere.lab.plant.feeder_load import STEP_S
 from lowmere.lab.run.history import Dispatched, TickMessage
@@ -54,8 +53,6 @@ class DispatchCheck:
         self._shares_kw: set[float] = set()  # that bound it in this interval
         self._booted_s = booted_s
         self.bids: dict[int, BidBounds] = {}  # by round, where its bids were in the sum
-        self.award_changes: dict[int, list[AwardChange]] = {}  # by round, oldest first
-        self._stepped_s = booted_s  # at its last step
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._is_newly_ordered = False  # sent to its share in this interval
         self._site, self._meter, self._operated, self._report = site, meter, operated, report
@@ -69,10 +66,8 @@ class DispatchCheck:
         """Judges a run of control steps, during which only the signal changed. Returns the new signals."""
         times_s = run.first_s + STEP_S * np.arange(len(run.battery_kw), dtype=float)
         grants, signals = self.grant.over(times_s, run.battery_kw, run.signals)
-        passed_on_kw = self._passed_on_kw(run)
         if not len(times_s):
             return signals
-        self._stepped_s = float(times_s[-1])
         interval = int(run.first_s // INTERVAL_S)
         due = self._is_ordered_to_share(round) or is_cut_off(self._rounds_of_silence(interval))
         self._stepped_as.add((self.outcome.version if self.outcome else None, due))
@@ -80,47 +75,10 @@ class DispatchCheck:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
         self._shares_kw.add(share_kw)
-        allowance_kw, award_kw = self._ceilings_kw(interval, due)
-        awards_kw = np.minimum(self._changed_award_kw(award_kw, passed_on_kw, interval), share_kw)
-        limits = Limits(self._meter.net_kw(interval), min(allowance_kw, share_kw), awards_kw, share_kw)
+        limits_kw = (min(kw, share_kw) for kw in self._ceilings_kw(interval, due))
+        limits = Limits(self._meter.net_kw(interval), next(limits_kw), next(limits_kw), share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, grants)
         return signals
-
-    def judge_return(self, returned: AwardReturned) -> None:
-        """Judges the farm's word that it has given up an award. From then on it has none in that round."""
-        round, kw = returned.round, returned.parts / RETURN_PARTS * self._site.battery.kw
-        changes = self.award_changes.setdefault(round, [])
-        from_s = max([self._stepped_s, *(math.nextafter(each.from_s, math.inf) for each in changes)])
-        changes.append(AwardChange(from_s, -kw, self._site.site_id))
-        if not (self.outcome and self.outcome.round == round and round in self.bids):
-            return  # It repeats what it said before a boot.
-        limit = self._outcomes()[-1].limit
-        allowance = unpack(limit.fallback_allowance)[slots_of_bids(limit.issued)].clip(0)
-        unused_kw = self.bids[round].checked_kw(unpack(limit.cleared)) - allowance * self._site.battery.kwh
-        most_kw, example = unused_kw[:INTERVALS_PER_HOUR].min(), "{}: returned {:.2f} kW, over {:.2f}"
-        self._expect_under(Invariant.RETURNED, round, example, self._site.site_id, kw, most_kw=most_kw)
-
-    def _passed_on_kw(self, run: SteppedRun) -> Floats:
-        """By step, what signals have added to its outcome's award; -inf once it has returned that."""
-        held = self.outcome.round if self.outcome else 0
-        added_kw = np.full(len(run.battery_kw), self._change_kw(held))
-        for before, signal in run.signals:
-            round, part = signal.passed_on or (0, 0)
-            if 0 <= self._change_kw(round) < (kw := part / WHOLE * self._site.battery.kw):
-                change = AwardChange(issued_s(signal), kw, self._site.site_id)
-                self.award_changes.setdefault(round, []).append(change)
-                added_kw[before:] = self._change_kw(held)
-        return np.where(added_kw < 0, -np.inf, added_kw)
-
-    def _change_kw(self, round: int) -> float:
-        return changes[-1].kw if (changes := self.award_changes.get(round)) else 0.0
-
-    def _changed_award_kw(self, award_kw: float, passed_on_kw: Floats, interval: int) -> Floats:
-        """Others' awards count only in the hour for which they were returned, and under any ceiling."""
-        ceilings_kw = [kw for each in self._outcomes() if (kw := each.limit.ceiling_kw) is not None]
-        if not self.outcome or interval >= self.outcome.limit.issued + INTERVALS_PER_HOUR:
-            ceilings_kw.append(award_kw)
-        return np.minimum(award_kw + passed_on_kw, min(ceilings_kw, default=math.inf))
 
     def judge(self, event: Dispatched, round: int, rules: Rules) -> None:
         """Judges one interval's dispatch, after its steps. `rules` remembers the farm's earlier boots."""

@@ -12,7 +12,6 @@ from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.live_sum.messages import Deal, Report, Stock, StockQuery, StockSketch, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
-    AwardReturned,
     Check,
     FallBack,
     MaskedShare,
@@ -38,7 +37,6 @@ from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
 from lowmere.lab.checker.live_reports import TOP_LEVEL, LiveReports
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Upload
-from lowmere.lab.checker.returned_awards import AwardChange
 from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.checker.steps import SLACK_KW
@@ -88,7 +86,6 @@ class FarmHistory:
         self._acknowledged: dict[int, Outcome] = {}
         self._drew: set[int] = set()  # rounds
         self._bids: dict[int, BidBounds] = {}  # by round; a farm's disk keeps its bids across a boot
-        self._award_changes: dict[int, list[AwardChange]] = {}  # by round; likewise
         self._headrooms: dict[int, Floats] = {}  # by round: the highest under which it may have bid
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
@@ -108,8 +105,6 @@ class FarmHistory:
         """Completes the observations. Call it once, after the farm's last event."""
         self._blind_until(self._data.rounds)
         self._shares.testify()
-        for round, changes in self._award_changes.items():
-            self._observed.rounds[round].award_changes += changes
         added_kw = self._known_battery_kw() + self._curtailed_kw
         self._observed.battery_kw = self._observed.battery_kw + added_kw
         if self._curtails or self._site.branch_id:
@@ -202,7 +197,7 @@ class FarmHistory:
         """Resets all that a farm does not remember across a boot."""
         self._meter = SiteTraces(self._data.fleet, self._site_id)
         self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
-        self._dispatches.bids, self._dispatches.award_changes = self._bids, self._award_changes
+        self._dispatches.bids = self._bids
         self._keeper = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -300,8 +295,6 @@ class FarmHistory:
                 self._observed.rounds[message.round].totals[message.attempt, self._site_id] = message.total
             case Stock() | StockSketch():
                 self._live.sent(message, self._is_honest())
-            case AwardReturned():
-                self._dispatches.judge_return(message)
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)
 

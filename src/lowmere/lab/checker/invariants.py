@@ -126,12 +126,6 @@ class Invariant(Enum):
     INCREMENT = "P8", LIVE | CAPS, "increments fit the feeder's room, less those that no reading shows yet"
     GRANT = "P8", LIVE | ROSTER, "charging steps take no more than the signals heard can have granted"
     AWARD = "P8", FLEET | ROSTER, "charging steps stay within the award for the bids that were checked"
-    RETURNED = (
-        "P8",
-        FLEET | ROSTER,
-        "returned awards are no more than was checked, less the fallback allowance",
-    )
-    PASSED_ON = "P8", LIVE | ROSTER, "rounds' signals pass on no more than farms have returned by then"
     ALLOWANCE = "P8", WIRE | ROSTER, "charging steps with no fresh grant keep to the fallback allowance"
     ASKED_DISCHARGE = "P8", FLEET | ROSTER, "steps discharge as a signal asks, if they can"
     CONNECTION = "P8", FLEET | ROSTER, "charges stay within the farm's connection"

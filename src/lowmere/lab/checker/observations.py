@@ -10,7 +10,6 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.messages import Update
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.lab.checker.live_reports import EpochObservations, Epochs
-from lowmere.lab.checker.returned_awards import AwardChange
 from lowmere.lab.checker.unmasking import IntegerArray
 
 
@@ -68,7 +67,6 @@ class RoundObservations:
     redrawn: dict[str, dict[bytes, Subtotal]] = field(default_factory=dict)  # rebooted farms', by `seeds`
     # By slot, what the other farms may charge: by the round's fallback allowance, or one that they held.
     absent_charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
-    award_changes: list[AwardChange] = field(default_factory=list)
 
     def add(self, other: "RoundObservations") -> None:
         """Adds what other farms saw of the round."""
@@ -86,7 +84,6 @@ class RoundObservations:
         self.summed.add(other.summed)
         self.redrawn |= other.redrawn
         self.absent_charging_kw += other.absent_charging_kw
-        self.award_changes += other.award_changes
 
 
 @dataclass

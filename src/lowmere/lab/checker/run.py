@@ -24,10 +24,8 @@ from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.checker.live_sums import EpochSums
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.older_run import verify_older_run
-from lowmere.lab.checker.returned_awards import most_added_kw
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signals import Broadcasts
-from lowmere.lab.checker.steps import SLACK_KW
 from lowmere.lab.checker.sums import Sums
 from lowmere.lab.checker.updates import Updates
 from lowmere.lab.checker.versions import Versions
@@ -77,7 +75,6 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         for _, evidence in sorted(data.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
         _judge_live_sums(data, feeder, observed, report)
-        _judge_passing_on(data, feeder, observed, report)
         Increments(data, feeder, loads[feeder_id], observed, report).judge()
     battery_kw = [feeders[feeder.feeder_id].battery_kw for feeder in data.fleet.feeders]
     farms_kw = {site_id: kw for each in feeders.values() for site_id, kw in each.added_kw.items()}
@@ -85,19 +82,6 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
     _compare_rounds(data, report)
     report.changes = tuple(f"round {each.round}: {each.change.what}" for each in data.operations)
     return report
-
-
-def _judge_passing_on(data: RunData, feeder: Feeder, observed: Observations, report: CheckReport) -> None:
-    """Each branch is judged by itself, which holds the whole feeder too."""
-    branch_of = {site.site_id: site.branch_id for site in feeder.sites}
-    for round, seen in observed.rounds.items():
-        for branch_id in {branch_of[each.site_id] for each in seen.award_changes}:
-            kw = most_added_kw(each for each in seen.award_changes if branch_of[each.site_id] == branch_id)
-            holds, example = kw <= SLACK_KW, "feeder {}, round {}: {:.1f} kW more was passed on than returned"
-            if not holds and any(observed.may_have_lost(site_id, round) for site_id in observed.blind):
-                report.notes["awards passed on that were not judged, for a lost history"] += 1
-            elif data.operated[feeder.feeder_id].can_judge(report, Invariant.PASSED_ON, round, holds):
-                report.expect(Invariant.PASSED_ON, holds, example, feeder.feeder_id, round, kw)
 
 
 def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, report: CheckReport) -> None:

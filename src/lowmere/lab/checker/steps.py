@@ -37,7 +37,7 @@ class Limits(NamedTuple):
 
     load_kw: float  # NaN if the farm can't know it
     allowance_kw: float
-    award_kw: Floats  # by step, since a signal may pass others' on
+    award_kw: float
     share_kw: float  # inf unless in fallback
 
 
@@ -102,7 +102,7 @@ class Steps:
         connection_kw, charges = max(self._site.import_kw - limits.load_kw, 0.0), battery_kw > 0
         self._expect_under(Invariant.CONNECTION, charges, battery_kw, connection_kw)
         self._expect_under(
-            Invariant.AWARD, charges & grants.has_award, battery_kw, np.maximum(awarded_kw, allowed_kw)
+            Invariant.AWARD, charges & grants.has_award, battery_kw, max(awarded_kw, allowed_kw)
         )
         self._expect_under(Invariant.ALLOWANCE, charges & ~grants.has_award, battery_kw, allowed_kw)
         self._expect_under(Invariant.GRANT, charges, battery_kw, np.maximum(grants.most_kw, 0.0))
@@ -126,8 +126,8 @@ class Steps:
             most_kw = np.maximum(self._to_end_at(limits.share_kw - limits.load_kw), least_kw)
             self._expect_under(Invariant.SHARE, into_s > SETTLING_S, battery_kw, most_kw)
 
-    def _room_kw(self, limit_kw: Floats | float, limits: Limits) -> Floats:
-        return np.asarray(limit_kw - limits.load_kw).clip(0.0, self._site.battery.kw)
+    def _room_kw(self, limit_kw: float, limits: Limits) -> float:
+        return min(max(limit_kw - limits.load_kw, 0.0), self._site.battery.kw)
 
     def _to_end_at(self, mean_kw: float) -> Floats:
         """At each step, the steady power that would end the interval with this mean, give or take a step."""

@@ -10,7 +10,6 @@ from typing import get_args
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.live_sum.messages import LiveToFarm, Report
 from lowmere.core.protocol.messages import (
-    AwardQuery,
     FromFarm,
     Hello,
     OwnerChanged,
@@ -27,7 +26,7 @@ from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.runtime.clock import Clock
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
-_LIVE = Signal, AwardQuery, *get_args(LiveToFarm)
+_LIVE = Signal, *get_args(LiveToFarm)
 
 
 class _Session:

@@ -8,12 +8,11 @@ At every step:
     owner    decides the next signal, which its recipients hear unless they are deaf or away
 """
 
-import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 
-from lowmere.core.control.grant import LIFE_S, NO_SIGNAL
+from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
@@ -25,7 +24,7 @@ from lowmere.core.protocol.messages import Absence, Pong
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
-from lowmere.lab.fleet.faults import AWAY_S, Faults, SiteFaults
+from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.plant.farm_faults import Spoiler
 from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad
 from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
@@ -49,9 +48,8 @@ class LiveFeeder:
         self._sum: PlainSum | None = None
         self._absences = Absences()
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
-        self.ask_for_awards: Callable[[list[str], float], None] = lambda site_ids, now_s: None
         # Each rounds and dates one of a tick's signals, for all the farms that get it.
-        self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(2 * feeder.section_count)]
+        self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(feeder.section_count)]
         self._heard = np.tile(np.array(NO_SIGNAL, float), (len(self.sites), 1))
         self.states = new_states(len(self.sites))
         self.states["response_s"] = response_s = STEP_S + battery_lag_s(feeder, faults)
@@ -77,8 +75,7 @@ class LiveFeeder:
         self._is_linked: Bools = np.tile([not farm.cut_off for farm in farms], (_ROUND_STEPS, 1))  # by step
         for row, farm in enumerate(farms):
             if farm.away_from_s is not None:
-                first, end = (math.ceil((farm.away_from_s + s) / STEP_S) for s in (0, AWAY_S))
-                self._is_linked[first:end, row] = False
+                self._is_linked[:, row] = [not farm.is_away(STEP_S * step) for step in range(_ROUND_STEPS)]
         self._can_hear = self._is_linked & [not farm.deaf for farm in farms]
         self._spoilers = [(row, Spoiler(farm.spoil)) for row, farm in enumerate(farms) if farm.spoil]
 
@@ -106,9 +103,6 @@ class LiveFeeder:
             if receiver.needs_sync(now_s):
                 receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[recipients & self._can_hear[step]] = receiver.held
-        # A farm that holds a fresh signal would not answer, and only this process knows which do.
-        if decisions and (asked := controller.asked & (self._heard[:, 0] + LIFE_S <= now_s)).any():
-            self.ask_for_awards([self.sites[row].site_id for row in np.flatnonzero(asked)], now_s)
         if is_draw and summed and controller.meters_branch:
             self._compare(now_s, summed, readings, rows)
         return controller.status(now_s)

@@ -5,7 +5,6 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -16,15 +15,7 @@ from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Identity
 from lowmere.core.protocol.merge import CheckedMerge
-from lowmere.core.protocol.messages import (
-    AwardQuery,
-    AwardReturned,
-    MaskedShare,
-    MaskTotal,
-    Sketch,
-    Update,
-    from_farm,
-)
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.publisher import signed_alone
 from lowmere.core.protocol.owner.round import RoundMachine
@@ -116,8 +107,6 @@ class Study:
         processes = self._options.processes or _processes(len(identities))
         with farm_batches(self._fleet, identities, self._faults, self._options.model, processes) as batches:
             self.farms = batches.farms if isinstance(batches, FarmBatch) else {}
-            for live in self.live.values():
-                live.ask_for_awards = partial(self._ask_for_awards, batches)
             on_round(0)
             for round in range(1, self.rounds + 1):
                 self._begin(batches, round)
@@ -205,15 +194,6 @@ class Study:
             if reconnects:
                 owner.joined(self._now, card)
         return bool(mail)
-
-    def _ask_for_awards(self, batches: FarmBatches, site_ids: list[str], now_s: float) -> None:
-        mail = [(site_ids, encode(AwardQuery()))]
-        for site_id, messages, _ in chain.from_iterable(batches.post(now_s, mail)):
-            for message in map(from_farm, messages):
-                if isinstance(message, AwardReturned):
-                    self.live[self._identities[site_id].card.feeder_id].controller.take_returned(
-                        site_id, message.round, message.part
-                    )
 
     def _identity(self, site_id: str, enrolment: bytes) -> Identity:
         secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id

@@ -12,7 +12,6 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
     Ack,
-    AwardReturned,
     FromFarm,
     HealthReport,
     Hello,
@@ -196,9 +195,6 @@ class Owner:
                     connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
             case Ack():
                 self.acknowledged[site_id] = message.round
-                return
-            case AwardReturned():
-                self.feedback.take_returned(site_id, message.round, message.part)
                 return
             case HealthReport():
                 self.new_reports[site_id] = message

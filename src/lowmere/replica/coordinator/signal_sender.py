@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.protocol.signal import sign_signal, signal_of
-from lowmere.core.protocol.signal_messages import AwardQuery, Signal
+from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.coordinator.clock_guard import ClockReading
 from lowmere.replica.coordinator.gateway import frame
@@ -26,7 +26,6 @@ from lowmere.store.feeder_log import persist
 
 RENEW_S = 1.0
 LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
-_AWARD_QUERY = frame(AwardQuery())
 
 
 class Lease:
@@ -121,8 +120,6 @@ class SignalSender:
             framed = frame(self.last)
             for site_id in compress(site_ids, recipients.tolist()):
                 self._connections[site_id].write(framed)
-        for place in np.flatnonzero(self._feedback.asked).tolist():
-            self._connections[site_ids[place]].write(_AWARD_QUERY)
 
     def _send_missed_tick(self) -> None:
         if self._awaits_lease:

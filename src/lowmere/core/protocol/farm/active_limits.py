@@ -99,5 +99,4 @@ class LimitSelector:
         if outlook and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
         bids = self._trust.saved.bids.get(outcome.round)
-        bids = None if bids and bids.returned_parts else bids
         return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)

@@ -22,7 +22,6 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import share_of
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
-from lowmere.core.protocol.farm.returned_award import open_to_returns
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal import SignalReceiver
@@ -105,10 +104,7 @@ class BatteryController:
                 (interval, active, self.site, refusal),
                 demand_kw - solar_kw,
             )
-            planned = self._step_inputs(interval, active)
-            self._inputs = planned._replace(
-                bounds=open_to_returns(planned.bounds, self._trust, active, interval)
-            )
+            self._inputs = self._step_inputs(interval, active)
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()
             if refusal:  # The check that its limits rest on was made without this farm.

@@ -7,14 +7,12 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.battery_controller import BatteryController
 from lowmere.core.protocol.farm.keeper import FarmKeeper
-from lowmere.core.protocol.farm.returned_award import return_award
 from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.state import Clocks, Dispatch, Identity, Reaction, Saved, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import (
     Absence,
-    AwardQuery,
     Check,
     FallBack,
     Instruction,
@@ -92,8 +90,6 @@ class FarmMachine:
                     return self._check(moment, message)
                 case Absence():
                     return self.round.take_absence(moment, message)
-                case AwardQuery():
-                    return self._answer_for_award(moment)
                 case Query():
                     return self.keeper.sketch(moment, message)
                 case Unmask():
@@ -139,10 +135,6 @@ class FarmMachine:
         if reaction.reply and not reaction.save:
             self._note_refusal("")
         return reaction
-
-    def _answer_for_award(self, moment: Clocks) -> Reaction:
-        has_signal = self.battery.signal.is_hearing(moment.uptime_s)
-        return return_award(self.trust, self.limits.active_limits(moment), self.battery.history, has_signal)
 
     def _note_refusal(self, why: str) -> None:
         """It holds at once, and is part of every later save."""

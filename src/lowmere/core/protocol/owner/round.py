@@ -368,7 +368,7 @@ class RoundMachine:
         return self._log
 
     def _report_check(self) -> None:
-        self._news.append(RoundChecked(self._publisher.trusted_state, self._publisher.round))
+        self._news.append(RoundChecked(self._publisher.trusted_state))
 
     def _announcement(self, now: float, log: RoundLog) -> Open:
         opened = log.opened
