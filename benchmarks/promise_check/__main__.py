@@ -35,7 +35,7 @@ def parse() -> argparse.Namespace:
     add("--faults", nargs="+", choices=EPISODES, metavar="KIND", help=f"some of: {', '.join(EPISODES)}")
     endings = "then restore a backup, recover from a minority, or rebuild with no disk left"
     add("--ending", choices=("restore", "recover", "rebuild"), help=endings)
-    add("--round-s", type=int, default=6, help="awards are passed on only in rounds of about 60 s or more")
+    add("--round-s", type=int, default=6, help="the length of a round")
     add("--recheck", action="store_true", help="only judge the record that is in the folder")
     add("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()

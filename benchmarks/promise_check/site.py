@@ -156,8 +156,6 @@ class Site:
             case messages.Ack():
                 saved = self._disk.load().outcome
                 return {"saved_round": decode(saved.body, Outcome).round if saved else 0}
-            case messages.Signal():
-                return {"passed_on": message.passed_on}
             case live.Report():
                 return {"ciphers": list(message.ciphers.items())}
             case live.TickEntry():

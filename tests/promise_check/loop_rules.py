@@ -17,7 +17,7 @@ from tests.promise_check.timeline import Cases, Timeline, grouped, rule
 
 GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
 NOISE = 0.015  # of the cap: the live sum's standard deviation
-WHOLE, RETURN_PARTS, STEPS_PER_S = 2**16 - 1, 32, 64  # the units on the wire
+STEPS_PER_S = 64  # of a signal's time
 
 
 @lru_cache(maxsize=1)
@@ -105,9 +105,7 @@ def charging_needs_a_grant(run: Timeline) -> Cases:
         if each.kw > max(each.allowance_kw - each.load_kw, 0) + JITTER_KW:
             heard = [signal for signal in _recent(signals[each.machine], each.t) if signal.releases_awards]
             is_leased = any(each.t + each.hold_s <= _issued_s(run, signal) + GRANT_S for signal in heard)
-            part = max((signal.passed_on[1] / WHOLE for signal in heard if signal.passed_on), default=0)
-            most_kw = each.award_kw + part * run.setup.sites[each.farm]["battery_kw"]
-            yield is_leased and each.load_kw + each.kw <= most_kw + JITTER_KW, each
+            yield is_leased and each.load_kw + each.kw <= each.award_kw + JITTER_KW, each
     for status in run["status"]:
         if status.grant_kw is not None and not run.is_waking(status):
             yield status.setpoint_kw <= max(status.grant_kw, 0) + 0.01, status
@@ -121,21 +119,6 @@ def signals_lapse(run: Timeline) -> Cases:
         if status.limit["signal"] is not None and not run.is_waking(status):
             heard = _recent(signals[status.machine], status.t)
             yield any(status.start < _issued_s(run, each) + GRANT_S for each in heard), status
-
-
-@rule("P8")
-def only_returned_awards_are_passed_on(run: Timeline) -> Cases:
-    """What a signal adds to all the awards of a round is no more than farms had returned of them"""
-    returns = grouped(run["AwardReturned"], "round")
-    battery_kw = {farm: site["battery_kw"] for farm, site in run.setup.sites.items()}
-    for copies in grouped((each for each in run["Signal"] if each.passed_on), "sha").values():
-        number, part = copies[0].passed_on
-        parts = {each.farm: each.parts for each in returns[number] if each.t < copies[0].t}
-        returned_kw = sum(battery_kw[farm] * parts[farm] / RETURN_PARTS for farm in parts)
-        yield (
-            sum(battery_kw[farm] for farm in grouped(copies, "farm")) * part / WHOLE <= returned_kw,
-            copies[0],
-        )
 
 
 @rule("SIG-2")

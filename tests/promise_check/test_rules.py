@@ -47,7 +47,7 @@ def outcome(t, **fields):
 
 
 def signal(t, **fields):
-    sound = {"fence": 1, "issued": 64 * t, "releases_awards": True, "passed_on": None}
+    sound = {"fence": 1, "issued": 64 * t, "releases_awards": True}
     return at_farm("Signal", t, **sound | fields)
 
 
@@ -138,7 +138,6 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
         ("FRM-6", at_farm("listed updates", 20, rounds=[])),
         ("P8", command(8, kw=46)),
         ("P8", command(8, kw=-5, stored_kwh=59)),
-        ("P8", signal(8, fence=2, passed_on=[1, 100])),
         ("FRM-2", command(8, kw=-26)),
         ("SIG-2", signal(10)),
         ("RND-10 SIG-4 SIG-6", at_farm("devices", 20, state=Devices(command_kw=60, command_ends_s=90))),

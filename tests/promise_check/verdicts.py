@@ -70,6 +70,6 @@ def _totals(run: Timeline) -> Iterator[str]:
     confirmed = sum(call.status == 200 for call in changes)
     yield f"Calls   {len(run['call'])}, with {len(changes)} changes, of which {confirmed} were confirmed"
     ticks, signals = len(grouped(run["TickAnswer"], "tick")), len(grouped(run["Signal"], "sha"))
-    yield f"Loop    {ticks} live sums, {signals} signals, {len(run['AwardReturned'])} awards returned"
+    yield f"Loop    {ticks} live sums, {signals} signals"
     peaks = (f"{name} {parts.max(initial=0):.0%}" for name, parts in loop_rules.loadings(run).items())
     yield f"Peaks   {', '.join(peaks)} of the cap"
