@@ -29,3 +29,7 @@ These were argued, and not run:
 
 **What is left.** Such a farm still stops all charging until `lowmere farms overrule`, since a true report looks the same. And a farm that adds its whole connection to the sum
 refuses rounds on a feeder with less than that to spare: the sum is then over the cap, which is just what P3 refuses. On the 30 sites and the 50 farms, that lie refused none.
+
+**That went too far.** An independent check listed one of twelve honest farms too low. Their traces added up to 654 to 681 kW under a cap of 600, and every round published.
+P3 wins over P7, so only an absent farm's word is now left out. A farm that answers the check, and declares load beyond its connection, refuses rounds until it is overruled.
+The two tests assert that refusal again.

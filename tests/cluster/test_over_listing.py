@@ -57,7 +57,7 @@ def test_it_is_named_and_reserved_for_unless_the_operator_overrules_it(tmp_path)
     ).run(on_round)
 
     is_believed = [True, True, False, True, False, True]
-    assert run.published_rounds() == [1, 2, 3, 4, 5, 6]  # Its word stops the charging, but no round (P7).
+    assert run.published_rounds() == [3, 5]  # While it is believed, load alone is over the cap (P3).
     assert [row["named"] == [farm] for row in run.rows("rounds")] == is_believed
     assert [f"{farm} reports a peak" in " ".join(row["alarms"]) for row in run.rows("rounds")] == is_believed
     assert [(unpack(each.limit.fallback_allowance) == CLOSED).all() for each in run.evidence] == is_believed

@@ -138,12 +138,15 @@ class ConstraintCheck:
         return no_sun, cut_off
 
     def _less_one_farms_word(self, terms: Terms) -> Terms:
-        """The terms less the most that one farm declares and no sum has held, so it refuses no round (P7)."""
+        """The terms less the most that one absent farm declares and no sum has held (P7).
+
+        A farm that is in the sum has evaluated its own traces, so all that it declares counts (P3).
+        """
         farms, parts = self._farms, np.arange(DAY_PARTS)
         if not farms.site_ids:
             return terms
         rise_kw = self._absent[:, None] * farms.unsummed_rise_kw
-        beyond_kw = self._limit.members[:, None] * farms.usual_beyond_kw
+        beyond_kw = self._absent[:, None] * farms.usual_beyond_kw
         most = (rise_kw + beyond_kw).argmax(0), parts
         return terms._replace(
             absent_load_kw=terms.absent_load_kw - rise_kw[most].repeat(DAY // DAY_PARTS),
