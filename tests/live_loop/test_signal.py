@@ -32,7 +32,7 @@ def farm():
 def test_a_signal_lapses_within_30_s_of_being_issued_however_late_it_arrives(farm):
     farm.heard(120, signal(100))
     assert farm.held.is_fresh(124) and not farm.held.is_fresh(100 + LIFE_S)
-    assert LIFE_S < farm.commands_end_s - 100 == COMMAND_LIFE_S < GRANT_LIFE_S == 30
+    assert farm.held.issued_s == 100 and LIFE_S < COMMAND_LIFE_S < GRANT_LIFE_S == 30
 
 
 def test_a_signal_that_is_dated_before_the_last_keeps_its_cuts_but_gives_no_increment(farm):

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.codec import Malformed, decode
-from lowmere.core.protocol.farm.machine import SiteReading
+from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.messages import (
     Ack,
     FallBack,
@@ -25,7 +26,7 @@ from lowmere.core.protocol.owner.publisher import signed_alone
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Opened
 from lowmere.core.protocol.replica_list import UNTIL_CONFIRMED, sign_list
-from lowmere.core.protocol.signal import sign_signal
+from lowmere.core.protocol.signal import COMMAND_LIFE_S, sign_signal
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.learning.update import INITIAL_PARAMETERS
 from tests import one_farm
@@ -81,6 +82,22 @@ def test_a_revoked_key_signs_neither_outcomes_nor_signals():
         with pytest.raises(Malformed, match="not signed"):
             world.tell(ONE, message)
     assert world.tell(ONE, sign(farm.outcome, A.key, NEW.key)) == Ack(1, 1)
+
+
+@pytest.mark.parametrize(("members", "keeps_award"), [("abcd", True), ("abd", False)])
+def test_a_new_list_lengthens_no_command_and_one_that_revokes_ends_the_awards_release(members, keeps_award):
+    world = signed_world()
+    battery, signal_s, kw = world.farms[ONE].battery, world.moment.uptime_s, 0.0
+    battery.signal.synchronised(Pong(signal_s, 1, 0.0))
+    world.tell(ONE, sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, 0, True), THIEF.key))
+    for second in range(0, 25, 2):
+        if second == 24:
+            world.tell(ONE, credentials(SIGNING, members, 2)[0].replica_list)
+        sample = DeviceSample(20 + second / 100 + kw, 0.0, kw, 0.0)
+        command = battery.turn(Clocks(signal_s + second, signal_s + second), sample)
+        kw = command.setpoint_kw
+    assert command.ends_s == signal_s + COMMAND_LIFE_S
+    assert (kw > max(command.bounds.allowance_kw - 20, 0)) == keeps_award
 
 
 def test_a_revoked_replicas_listing_order_and_outlook_are_dropped():

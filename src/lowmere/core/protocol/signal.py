@@ -111,11 +111,6 @@ class SignalReceiver:
             self._sync is not None and self._sync.pinged_s + RESYNC_S < uptime_s < self.held.issued_s + LIFE_S
         )
 
-    @property
-    def commands_end_s(self) -> float:
-        """The uptime by which every command that rests on the present signal must have run out."""
-        return self.held.issued_s + COMMAND_LIFE_S
-
     def why_none(self, uptime_s: float) -> str:
         """Why it holds no fresh signal, for the farmer."""
         if self._undated and uptime_s < self._undated[0] + LIFE_S:

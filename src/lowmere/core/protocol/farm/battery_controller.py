@@ -24,7 +24,7 @@ from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
-from lowmere.core.protocol.signal import SignalReceiver
+from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver
 from lowmere.learning.interface import Model
 from lowmere.learning.model import ScenarioPlanner
 
@@ -203,7 +203,8 @@ class BatteryController:
         if verdict <= HUGE_IMPORT and not math.isnan(hidden_kw):  # Load beyond a listing must be told.
             self._believed = moment.uptime_s, sample.grid_kw + hidden_kw, float(state["shown_kw"])
         if is_sound:
-            ends_s = self.signal.commands_end_s if self.fresh_signal(moment.uptime_s) else math.inf
+            granted = HeardSignal(float(state["signal_s"]))  # The receiver may have been replaced since.
+            ends_s = granted.issued_s + COMMAND_LIFE_S if granted.is_fresh(moment.uptime_s) else math.inf
             return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)
         fault = verdict or (NEGATIVE if sample.demand_kw < 0 else None)
         doubt = (

@@ -173,6 +173,7 @@ class FarmMachine:
             return Reaction()
         self.battery.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         if trust.replicas.may_revoke(was):
+            self.battery.control_state["releases_awards"] = False
             trust.forget_unsigned(moment)
             if trust.replicas.charge_from_s != was.charge_from_s:  # A thief's could last a week.
                 trust.saved = replace(trust.saved, absences=())
