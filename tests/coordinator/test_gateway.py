@@ -24,6 +24,8 @@ from lowmere.store.etcd.status import Status, SupervisorClient
 from tests.deployment.coop import SITES, Coop
 from tests.hostile.test_ports import UPGRADE
 
+FIN_WAIT_1 = b"\4"
+
 
 class Port:
     """Hands each connection to the test, and keeps it open."""
@@ -183,6 +185,9 @@ def test_no_handshake_is_spent_on_a_dial_that_was_given_up_while_it_waited(port)
             ).do_handshake()
         with socket.create_connection((LOOPBACK, port.replica.farm_port)) as line:
             line.sendall(greeting.read())
+            line.shutdown(socket.SHUT_WR)
+            while line.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == FIN_WAIT_1:
+                pass  # The relay must not run until its kernel knows.
         await port.connect()
         assert port.tls.session_stats()["accept"] == 1
 

@@ -27,6 +27,7 @@ def connected(port):  # noqa: F811
         with socket.create_server((LOOPBACK, 0)) as listener:
             line = socket.create_connection(listener.getsockname())
             accepted, _ = listener.accept()
+        line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**17)
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
         protocol = asyncio.StreamReaderProtocol(reader := asyncio.StreamReader())
         dialling = asyncio.open_connection(sock=line, ssl=port.farm.tls.client(), server_hostname=LOOPBACK)
