@@ -47,3 +47,9 @@ a branch's shares would even that out, but the branch would then rest on its liv
 The last row is a limit. If branches need more sun than the whole feeder may export, a cut-off farm reads the same whether its neighbours pump or not,
 and one of the two caps is breached whatever it does. The export cap is kept, and the notice `branch_needs_solar` names such a branch once a sum shows it.
 A rise that no sum has shown is covered as far as the branch's part of step 2. The notice can be needless: it does not know whether the worst demand came in daylight.
+
+## A share that has been given away
+
+An independent check found two ways to keep a share that the owner had dealt to others. With one farm on an old disk, shares came to 910 of 800 kW. With four
+that were checked without having taken the last outcome, they came to 1,289 kW. In both states a farm now exports nothing until it hears an outcome.
+It can't tell an old disk from a restart, so a branch also loses the sun of a farm that restarts with no link.

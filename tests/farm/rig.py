@@ -65,6 +65,7 @@ class Rig:
         self.draws_kw: list[float] = []
         self.is_closed = False
         self.headroom = ALL_CLOSED  # that its outcomes say is for sale, which a day's plan counts on
+        self.export_share: float | None = None  # in its outcomes
         self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
 
     def now_s(self) -> float:
@@ -109,6 +110,7 @@ class Rig:
     def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
         limit = SafetyLimits(now, 1000.0, 500.0, flat(1), flat(allowance), headroom=self.headroom)
+        limit = replace(limit, export_share=self.export_share)
         policy = replace(STARTING_POLICY, allowance=flat(allowance))
         outcome = Outcome("feeder", round, now * 900, 3600, round, policy, limit)
         self.program.round_client.hear(sign(outcome, KEY))

@@ -31,6 +31,22 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     assert rig.program.loop.troubles == {"solar": "it took no limit: does not answer"}
 
 
+async def test_a_share_that_may_have_gone_to_others_is_not_used_until_the_next_outcome(tmp_path):
+    await (rig := Rig(tmp_path)).boot()
+    rig.export_share = 0.5
+    rig.publish(1)
+    assert (share_kw := rig.program.loop.battery.export_share_kw) > 0
+    await rig.boot()
+    assert (battery := rig.program.loop.battery).export_share_kw == 0, "its disk may be an old one"
+    rig.publish(2)
+    for checked_in, expected_kw in (3, share_kw), (4, 0):
+        saved = battery._trust.saved
+        battery._trust.saved = replace(saved, check_answer=(checked_in, *saved.check_answer[1:]))
+        assert battery.export_share_kw == expected_kw
+    rig.publish(4)
+    assert battery.export_share_kw == share_kw
+
+
 async def test_sun_that_returns_after_curtailment_does_not_add_to_the_award(tmp_path):
     def awarded_30_kw(interval, active):
         demand_kw, solar_kw = battery.history.at(interval)

@@ -122,16 +122,20 @@ class BatteryController:
 
     @property
     def export_share_kw(self) -> float | None:
-        """What it may export with no lease, by its saved outcome, however old; None with no export cap.
+        """What it may export with no lease, by its last outcome, however old; None with no export cap.
 
-        With no outcome, a farm that is set up to curtail can't know its share, so it exports nothing.
+        Its share may have gone to others if it has just booted, since the disk may be old, or if it has been
+        checked since an outcome that it missed. It then exports nothing until it hears one.
         """
         outcome, site = self._trust.outcome, self.site
-        if not outcome and self.can_curtail and site.curtails:
+        if (not outcome or self._trust.rebooted) and self.can_curtail and site.curtails:
+            return 0.0
+        if not (outcome and site.curtails) or outcome.limit.export_share is None:
+            return None
+        if self._trust.rebooted or self._trust.saved.check_answer[0] > outcome.round + 1:
             return 0.0
         branch_id = site.branch_id if self._trust.limit else None  # It may have been moved since.
-        share = share_of(outcome.limit, site.site_id, branch_id) if outcome and site.curtails else None
-        return None if share is None else share * site.connection_kw[1]
+        return (share_of(outcome.limit, site.site_id, branch_id) or 0.0) * site.connection_kw[1]
 
     def _with_export_share(self, inputs: StepInputs) -> StepInputs:
         if (share_kw := self.export_share_kw) is None:
