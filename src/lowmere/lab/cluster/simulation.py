@@ -374,8 +374,8 @@ def _timings(farms: int, upload_window_s: float | None) -> Timings:
 
 
 def _packing(farms: int) -> int:
-    """One process to a core, since every step wakes every process."""
-    return max(math.ceil(farms / _cores()), FEWEST_FARMS_PER_PROCESS)
+    """One process to a core, less one for the owner, since every step wakes every process."""
+    return max(math.ceil(farms / max(_cores() - 1, 1)), FEWEST_FARMS_PER_PROCESS)
 
 
 def _workers(feeders: int, replicas: int) -> int:
