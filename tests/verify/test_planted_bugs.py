@@ -104,7 +104,7 @@ BUGS = {
     "push before commit": Bug(
         "killed owner",
         "replica/coordinator/round_driver.py",
-        "if self._fault_hook:",
+        "await self._fault_hook(self._feeder_id, entry, False)",
         "from lowmere.replica.coordinator.gateway import frame; "
         "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
         {Invariant.ONE_OUTCOME},
@@ -120,7 +120,7 @@ BUGS = {
     "no reserve for absent farms' charging": Bug(
         "cut-off farms",
         CONSTRAINT,
-        "return terms._replace(",
+        '"""The terms with every member charging',
         "held = allowance = allowance * (not self._missing.any())",
         {Invariant.RESERVE, Invariant.AWARD_RESERVE},
     ),
@@ -157,6 +157,7 @@ BUGS = {
         "terms = self._charging(cut_off",
         "allowance = allowance + 0.01",
         {Invariant.UNDER_CAP},
+        stalls=True,
     ),
     "the allowance is raised, but not its terms": Bug(
         "none",
@@ -164,6 +165,7 @@ BUGS = {
         "allowances = [own for",
         "fallbacks[0] = (allowance := allowance + 0.2, *fallbacks[0][1:])",
         {Invariant.EACH_DAY, Invariant.SUM},
+        stalls=True,
     ),
     "a version's allowance is not cut to the check's": Bug(
         "none",
@@ -185,6 +187,7 @@ BUGS = {
         "if given_step is None:",
         "totals_kw = 0.75 * totals_kw",
         {Invariant.AWARD_UNDER_CAP, Invariant.AWARDS_FIT},
+        stalls=True,
     ),
     "the price is below what was checked": Bug(
         "none", CONSTRAINT, "return step, sold", "step = 0.98 * step", {Invariant.AWARD_SUM}
@@ -193,7 +196,7 @@ BUGS = {
         "none",
         "core/limits/bids.py",
         "bid_kw = np.fmin(",
-        "most_kw, wanted_kw = 2 * most_kw, wanted_kw + 1e9",
+        "claim_kwh, wanted_kw = 2 * claim_kwh, wanted_kw + 1e9",
         {Invariant.BIDS},
     ),
     "the checked peak is too low": Bug(
@@ -346,8 +349,9 @@ def plant(bug: Bug, source: Path) -> None:
 
 def planted_text(bug: Bug, path: Path) -> str:
     lines = path.read_text().splitlines()
-    place = next((n for n, line in enumerate(lines) if line.lstrip().startswith(bug.before)), None)
-    assert place is not None, f"{bug.file} has changed, so this bug needs a new place"
+    places = [n for n, line in enumerate(lines) if line.lstrip().startswith(bug.before)]
+    assert len(places) == 1, f"{len(places)} lines of {bug.file} begin with {bug.before!r}; expected one"
+    (place,) = places
     indent = lines[place].removesuffix(lines[place].lstrip())
     return "\n".join([*lines[:place], indent + bug.line, *lines[place:], ""])
 
