@@ -1,8 +1,6 @@
 """Many schedules: which failed, and a tally of what they went through."""
 
-import math
 import multiprocessing
-import time
 from collections import Counter
 from collections.abc import Iterable
 from functools import partial
@@ -39,15 +37,13 @@ def attempt(seed: int, live: bool = False, hostile: bool = False) -> tuple[str |
 
 
 def sweep(
-    seeds: Iterable[int], jobs: int, limit_s: float = math.inf, live: bool = False, hostile: bool = False
+    seeds: Iterable[int], jobs: int, live: bool = False, hostile: bool = False
 ) -> tuple[list[str], Counter[str]]:
-    failures, total, until_s = [], Counter(), time.monotonic() + limit_s
+    failures, total = [], Counter()
     with multiprocessing.get_context("spawn").Pool(jobs) as pool:
         for failure, tally in pool.imap(partial(attempt, live=live, hostile=hostile), seeds, chunksize=5):
             failures += [failure] if failure else []
             total += tally
-            if time.monotonic() > until_s:
-                break
     return failures, total
 
 

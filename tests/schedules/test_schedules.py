@@ -18,9 +18,8 @@ from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
 QUICK_SEEDS = 20
-SURE_SEEDS = 100  # These run however slow the machine is.
+SEEDS, PART = 1200, 100
 LIVE_SEEDS = 300
-MORE_S = 50
 
 
 def test_the_first_schedules_keep_every_promise():
@@ -28,10 +27,14 @@ def test_the_first_schedules_keep_every_promise():
 
 
 @pytest.mark.slow
-def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
-    jobs = min(len(os.sched_getaffinity(0)), 6)
-    failures, tally = sweep(range(SURE_SEEDS), jobs)
-    failures += sweep(range(SURE_SEEDS, 10_000), jobs, MORE_S)[0]
+@pytest.mark.parametrize("first", range(PART, SEEDS, PART))
+def test_more_schedules_keep_every_promise(first):
+    assert [failure for failure, _ in map(attempt, range(first, first + PART)) if failure] == []
+
+
+@pytest.mark.slow
+def test_a_hundred_schedules_meet_every_fault_and_keep_every_promise():
+    failures, tally = sweep(range(PART), 1)
     assert not failures, "\n".join(failures[:10])
     entries = ("Opened", "Accepted", "Sealed", "Proposed", "Attempted", "Summed", "Verified", "Decided")
     expected = [f"fault: {kind}" for kind in (*CHANCES, *RELAY_CHANCES, *BLOWS, "old disk", "empty disk")]
