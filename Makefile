@@ -58,9 +58,9 @@ CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 5 / 8 )))
 PYTEST = OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q --dist loadgroup --no-loadscope-reorder \
 	--durations 5 $(PYTEST_OPTIONS)
 
+# The extra worker is for the smoke test, which waits for much of its time.
 test: lint
-	$(PYTEST) -n $(WORKERS) -m "not (cluster or slow or tools)"
-	$(PYTEST) -n 0 -m smoke tests/cluster
+	$(PYTEST) -n $$(( $(WORKERS) + 1 )) -m "smoke or not (cluster or slow or tools)"
 
 test-all: setup
 	$(MAKE) --no-print-directory -j 2 --output-sync lint test-without-clusters

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 DURATIONS = Path(__file__).with_name("durations.csv")
-SLOW_S = 2.0  # for all of a test's variants together. Shorter tests are not recorded.
+SLOW_S = 1.0  # for all of a test's variants together. Shorter tests are not recorded.
 NEW_S = 30.0  # is assumed of a test that is marked as long, and has not been recorded
 
 _measured_s: Counter[str] = Counter()  # by node id
@@ -24,18 +24,20 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.hookimpl(tryfirst=True)  # before `-m` selects, and before xdist reads the groups
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     recorded, units = _read(), defaultdict(list)
+    marked_long = {item for item in items if any(map(item.get_closest_marker, ("slow", "cluster")))}
     for item in items:
-        if _function_of(item.nodeid) in recorded:
-            item.add_marker("slow")
         if _shares_a_fixture(item):  # One worker then sets it up, and runs its tests in their file's order.
             item.add_marker(pytest.mark.xdist_group(unit := item.nodeid.partition("::")[0]))
         else:
             unit = item.nodeid
         units[unit].append(item)
+    for together in units.values():  # A shared fixture's time is recorded only for the first to use it.
+        if any(_function_of(item.nodeid) in recorded for item in together):
+            for item in together:
+                item.add_marker("slow")
 
     def expected_s(item: pytest.Item) -> float:
-        is_long = item.get_closest_marker("slow") or item.get_closest_marker("cluster")
-        return recorded.get(_function_of(item.nodeid), NEW_S if is_long else 0.0)
+        return recorded.get(_function_of(item.nodeid), NEW_S if item in marked_long else 0.0)
 
     if hasattr(config, "workerinput"):
         longest_first = sorted(units.values(), key=lambda unit: -sum(map(expected_s, unit)))
