@@ -40,6 +40,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of the roll-out](an-independent-check-of-the-roll-out.md)
 - [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
 - [An independent reader](an-independent-reader.md)
+- [A second independent reader](a-second-independent-reader.md)
 - [The baseline](baseline.md)
 - [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
 - [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)

@@ -45,7 +45,9 @@ def restore(
         Path | None,
         typer.Option(help="This machine's replica.toml, when all disks are lost and nobody can log in."),
     ] = None,
-    force: Annotated[bool, typer.Option("--force", help="Even if it undoes later changes.")] = False,
+    force: Annotated[
+        bool, typer.Option("--force", help="Restore even if that undoes later changes.")
+    ] = False,
     yes: Yes = False,
 ) -> None:
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""

@@ -36,8 +36,8 @@ def join(
         "check the [driver] table that was already in" if config.driver else "add a [driver] table to"
     )
     shadow_step = (
-        "\nIt starts in shadow mode, and commands nothing. After the checks before going live, "
-        "set `shadow = false` and restart it."
+        "\nIt starts in shadow mode, and commands nothing. To go live, stop it, "
+        "run `lowmere farm check` with --go-live, and start it again."
     ) * config.shadow
     show(
         {"site_id": config.site.site_id, "feeder_id": config.feeder_id, "config": str(path)},
@@ -75,14 +75,19 @@ def check(
     go_live: Annotated[bool, typer.Option("--go-live", help="If it passes, set `shadow = false`.")] = False,
     percent: Annotated[
         float | None,
-        typer.Option(min=0, max=100, help="The charge on the battery's own display. Nothing is then asked."),
+        typer.Option(
+            min=0, max=100, help="The charge on the battery's display. If left out, it is asked for."
+        ),
     ] = None,
     read_only: Annotated[
         bool, typer.Option("--read-only", help="Show the readings, and command nothing.")
     ] = False,
     kw: Annotated[
         float | None,
-        typer.Option(min=0.1, help="By default a quarter of the battery's, within the farm's share."),
+        typer.Option(
+            min=0.1,
+            help="The power to test at. By default a quarter of the battery's, within the farm's share.",
+        ),
     ] = None,
 ) -> None:
     """Try the battery's signs, response and timeout, for a minute or two. Exits 1 unless it passes."""
@@ -103,7 +108,10 @@ def check(
         driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, clock))
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):
-            raise UserError("the controller is running: stop it first (sudo systemctl stop lowmere-farm)")
+            raise UserError(
+                f"the controller, or another check, is using {data_dir}: "
+                "stop it first (sudo systemctl stop lowmere-farm)"
+            )
         claim(data_dir)
     try:
         # The charge moves too little in two minutes to show a wrong unit, so only the display can.
@@ -186,16 +194,24 @@ def rotate(
 def import_history(
     config: FarmToml,
     csv: Annotated[Path, typer.Argument(help="The meter's history: CSV with named columns, or NEM12.")],
-    time_column: Annotated[str | None, typer.Option(help="By default, the one named like a time.")] = None,
+    time_column: Annotated[
+        str | None, typer.Option(help="The column of times, if its name doesn't say so.")
+    ] = None,
     demand_column: Annotated[
-        list[str] | None, typer.Option(help="All that the farm used, sun included. Several are added up.")
+        list[str] | None,
+        typer.Option(
+            help="The column of all that the farm used, from its panels too. Repeat it to add up several."
+        ),
     ] = None,
     solar_column: Annotated[str | None, typer.Option(help="By default solar_kw, if there is one.")] = None,
     unit: Annotated[
         str | None, typer.Option(help="kW, kWh, W or Wh, if the columns' names don't say.")
     ] = None,
     timezone: Timezone = None,
-    time_format: Annotated[str | None, typer.Option(help="If not ISO 8601: '%d/%m/%Y %H:%M'...")] = None,
+    time_format: Annotated[
+        str | None,
+        typer.Option(help="The form of the times, if it is not recognised, such as '%d-%b-%y %H:%M'."),
+    ] = None,
     stamp: Annotated[
         Literal["start", "end"] | None,
         typer.Option(

@@ -38,7 +38,7 @@ def set_cap(
     cap_kw: CapKw,
     least_noise_kw: Annotated[
         float | None,
-        typer.Option(help="Reset the least noise in sums. A farm that demands more refuses checks."),
+        typer.Option(help="The new least noise in sums. A farm whose farm.toml demands more refuses checks."),
     ] = None,
     insist: Insist = False,
 ) -> None:
@@ -56,7 +56,9 @@ def set_branch(
     sites: Annotated[
         list[str] | None, typer.Argument(help="All of its sites. If left out, they stay as they are.")
     ] = None,
-    firm_cap_kw: Annotated[float | None, typer.Option(help="No temporary cap on it will be lower.")] = None,
+    firm_cap_kw: Annotated[
+        float | None, typer.Option(help="The lowest temporary cap that the branch will ever have.")
+    ] = None,
     insist: Insist = False,
 ) -> None:
     """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""

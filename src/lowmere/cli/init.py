@@ -15,7 +15,10 @@ from lowmere.errors import UserError
 if TYPE_CHECKING:
     from lowmere.provision.folders import Server
 
-Timing = Annotated[float | None, typer.Option(help="By default it follows the length of a round.")]
+Timing = Annotated[
+    float | None,
+    typer.Option(help="A timing in seconds: see the settings reference. By default it follows --round-s."),
+]
 
 NEXT = """\
 Wrote {folder}, for {farms} farm(s) on {feeders} feeder(s). Next:
@@ -57,8 +60,8 @@ def init(
     ] = None,
     workers: Annotated[int, typer.Option(min=1, max=64, help="Worker processes on each replica.")] = 1,
     operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
-    timezone: Annotated[str, typer.Option(help="By whose clock the farms work: Europe/Dublin...")] = "UTC",
-    currency: Annotated[str, typer.Option(help="Of prices and battery wear: EUR...")] = "",
+    timezone: Annotated[str, typer.Option(help="The farms' time zone, such as Europe/Dublin.")] = "UTC",
+    currency: Annotated[str, typer.Option(help="The currency of prices and battery wear, such as EUR.")] = "",
     rule: Annotated[str, typer.Option(help="The merge rule.")] = "default",
     round_s: Annotated[int, typer.Option(min=1, max=3600, help="Short rounds are for trials.")] = 3600,
     upload_window_s: Timing = None,

@@ -43,9 +43,9 @@ def tokens(
         bool, typer.Option("--stdin", help="Bind the token that is piped in, not yours.")
     ] = False,
 ) -> None:
-    """Print, for each replica, a form of your token that only it takes: for the page, or for a program.
+    """Print your token for each replica, for the page or a program. Each works only at its own replica.
 
-    Whoever steals that replica then gets nothing that works at another, or at its replacement.
+    Whoever steals a replica then gets nothing that works at another, or at its replacement.
     """
     from lowmere.provision.operator import read_operator_config
 

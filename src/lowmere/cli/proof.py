@@ -24,7 +24,7 @@ def proof(
     feeder: FeederId,
     month: Annotated[str, typer.Argument(help="Such as 2027-03: this month, or one of the last 13.")],
     out: Annotated[Path | None, typer.Option(help="FEEDER-MONTH.csv, if left out.", dir_okay=False)] = None,
-    timezone: Annotated[str, typer.Option(help="Of the month and its times, if not the co-op's.")] = "",
+    timezone: Annotated[str, typer.Option(help="The time zone of the month, if not the co-op's.")] = "",
 ) -> None:
     """Write each quarter-hour's draw and cap as CSV, and the replicas' signatures beside it."""
     from lowmere.cli.revoked_keys import cluster_key_of

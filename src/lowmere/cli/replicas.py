@@ -31,7 +31,8 @@ Workers = Annotated[int, typer.Option(min=1, max=64, help="On this replica.")]
 Stolen = Annotated[
     bool,
     typer.Option(
-        "--stolen", help="Even if it still answers. No farm charges until `lowmere replicas confirm`."
+        "--stolen",
+        help="Revoke it even if it still answers. No farm charges until `lowmere replicas confirm`.",
     ),
 ]
 NOT_RECORDED = "The cluster has no quorum or can't be reached, so this is missing from `lowmere changes`."
@@ -86,7 +87,11 @@ def add(
     # can't reach the others runs alone, and what it confirms is lost. Give it only if no such copy will be
     # started. See journal/changing-replicas.md.
     no_old_images: Annotated[
-        bool, typer.Option("--no-old-images", help="To grow from one: no copy of it will ever be started.")
+        bool,
+        typer.Option(
+            "--no-old-images",
+            help="Needed to grow from one replica: your word that no old copy of it will be started.",
+        ),
     ] = False,
 ) -> None:
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
@@ -125,7 +130,9 @@ def replace(
     replica: Annotated[
         str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Give a host only to move it.")
     ],
-    workers: Annotated[int | None, typer.Option(min=1, max=64, help="By default, as many as it had.")] = None,
+    workers: Annotated[
+        int | None, typer.Option(min=1, max=64, help="Its worker processes. By default, as many as it had.")
+    ] = None,
     stolen: Stolen = False,
 ) -> None:
     """Write the folder of a new machine for a replica that has stopped for good, and revoke its old keys."""
@@ -180,7 +187,8 @@ def remove(
 def confirm(
     api: ApiClient,
     digest: Annotated[
-        str, typer.Option(help="Of caps and rosters that you have already reviewed; it then asks nothing.")
+        str,
+        typer.Option(help="The digest that --json gave for what you have reviewed. It then asks nothing."),
     ] = "",
 ) -> None:
     """After a theft: show the caps, rosters, orders and tariff, and if you confirm them, let farms charge.

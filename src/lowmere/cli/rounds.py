@@ -98,7 +98,7 @@ def pause(api: ApiClient, feeder: OneOrAll = None) -> None:
 
 
 def to_share(api: ApiClient, feeder: OneOrAll = None) -> None:
-    """Send every farm to its share, at once."""
+    """Hold every connected farm to its share of the cap, until `resume`."""
     api.change("POST", "to-share", {"feeder_id": feeder})
 
 

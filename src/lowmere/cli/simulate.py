@@ -27,7 +27,9 @@ OutOption = Annotated[
 FaultsFile = Annotated[Path | None, typer.Option(help="A faults file.")]
 RoundsOption = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
 RuleOption = Annotated[str, typer.Option(help="The merge rule.")]
-SeedOption = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")]
+SeedOption = Annotated[
+    int, typer.Option(min=0, max=2**63 - 1, help="The seed for the farms' own randomness.")
+]
 
 
 def simulate(
@@ -72,7 +74,9 @@ def study(
     rounds: RoundsOption = None,
     rule: RuleOption = "default",
     seed: SeedOption = 0,
-    check: Annotated[bool, typer.Option(help="Without it, the rule publishes whatever it likes.")] = True,
+    check: Annotated[
+        bool, typer.Option(help="Apply the cap check. Without it, what the rule proposes is published.")
+    ] = True,
     processes: Annotated[
         int | None, typer.Option(min=1, show_default="by cores", help="How many processes run the farms.")
     ] = None,

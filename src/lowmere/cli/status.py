@@ -31,7 +31,7 @@ def status(
 ) -> None:
     """Say whether rounds are running, and if not, why and what to do.
 
-    Alarms begin with `!`, and notices can wait. The runbook has an entry for each kind, given in brackets.
+    Alarms begin with `!`, and notices can wait. The list of alarms explains each kind, given in brackets.
     Exits with 0 if all is well, 1 for an alarm or a draw over the cap, and 3 if rounds don't run.
     With --feeder, it also exits with 1 while any of its farms runs other software than the replicas.
     """

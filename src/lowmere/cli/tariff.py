@@ -163,10 +163,10 @@ def show_tariff(
 @tariff.command()
 def locale(
     api: ApiClient,
-    timezone: Annotated[
-        str | None, typer.Option(help="By whose clock the farms work: Europe/Dublin...")
+    timezone: Annotated[str | None, typer.Option(help="The farms' time zone, such as Europe/Dublin.")] = None,
+    currency: Annotated[
+        str | None, typer.Option(help="The currency of prices and battery wear, such as EUR.")
     ] = None,
-    currency: Annotated[str | None, typer.Option(help="Of prices and battery wear: EUR...")] = None,
 ) -> None:
     """Set the co-op's time zone or its currency. No price is moved or converted."""
     api.change("POST", "locale", {"timezone": timezone, "currency": currency})
