@@ -50,7 +50,7 @@ None gave a wrong result.
 
 ## The sentences
 
-Each of these was rewritten, or had the missing fact added.
+Each of these was rewritten, or had the missing fact added, except that the one in `CONTRIBUTING.md` was only reported.
 
 | file | it said | the trouble |
 |---|---|---|
