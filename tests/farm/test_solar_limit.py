@@ -35,9 +35,10 @@ async def test_a_share_that_may_have_gone_to_others_is_not_used_until_the_next_o
     await (rig := Rig(tmp_path)).boot()
     rig.export_share = 0.5
     rig.publish(1)
-    assert (share_kw := rig.program.loop.battery.export_share_kw) > 0
+    share_kw = rig.program.loop.battery.export_share_kw
     await rig.boot()
-    assert (battery := rig.program.loop.battery).export_share_kw == 0, "its disk may be an old one"
+    battery = rig.program.loop.battery
+    assert battery.export_share_kw == 0 < share_kw, "its disk may be an old one"
     rig.publish(2)
     for checked_in, expected_kw in (3, share_kw), (4, 0):
         saved = battery._trust.saved
