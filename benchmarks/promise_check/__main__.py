@@ -57,7 +57,10 @@ def main() -> int:
     again = [*ISOLATED.split(), sys.executable, "-m", __package__, *sys.argv[1:], "--isolated"]
     if not options.recheck and subprocess.run(again, check=False).returncode:
         return 2
-    verdicts = judge(run := Timeline.read(options.out))
+    if not (run := Timeline.read(options.out))["log"]:
+        print(f"The run in {options.out} did not end, so it can't be judged.", file=sys.stderr)
+        return 2
+    verdicts = judge(run)
     print(*report(run, verdicts), sep="\n")
     return int(any(each.failures for each in verdicts.values()))
 
