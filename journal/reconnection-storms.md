@@ -23,12 +23,15 @@ Our processes used only five of each machine's eight cores, so the lapse of the 
 
 | change | why | shown by |
 |---|---|---|
-| A full relay ends a slow handshake only for an address with under half as many, or once none has finished for 10 s | A crowd gains nothing by displacing itself | a test with 40 farms and room for 4 |
+| A full relay ends a slow handshake only for an address with under half as many | A crowd gains nothing by displacing itself | a test; and those 10,000 connected in 140 s, at a load of 110 |
 | It closes a waiting connection whose client has gone | A farm that waits dials other relays too, and each dial cost a signature | a test that counts handshakes |
 | A relay that is linked to most replicas keeps its farms while none has a quorum | Any quorum would include one of those, so no relay could do better | a test |
 | A worker with no store keeps its feeders for 0.5 ms a farm in the cluster, if that is over ten heartbeats | The fence and the lease stop it anyway. Leaving costs every farm a deal | argument |
 | Feeders are rebalanced only after 2 ms a farm with the same workers, and a minute more after a loss | A move costs a deal too. With no such minute, 2,000 farms saw one 4 s after a takeover | tests |
 | Relays run at niceness 3 | etcd and the workers go first | not measured |
+
+My first version still let an address displace itself once no handshake had finished for 10 s. The 10,000 again never connected: each handshake that was ended fed the starved farms another to work on in vain.
+The price of dropping that is small. A farm that shares its address with a stranger who stalls handshakes waits 20 s for each 512 ahead of it, not 2.
 
 They were not timed one by one, which would take a run on separate machines for each. With them, four workers a replica and farms that ping less, the same cut lost no round.
 But turnaround's p99 was 36 s and the longest gap's 50 s, against targets of 15 and 30.

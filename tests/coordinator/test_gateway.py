@@ -159,7 +159,6 @@ def test_a_crowd_at_one_address_loses_no_handshake_to_itself_but_makes_way_for_a
     for name, value in (
         ("MAX_HANDSHAKES", 4),
         ("CROWDED_HANDSHAKE_S", 0),
-        ("STALLED_S", 600),
         ("HANDSHAKE_S", 600),
     ):
         monkeypatch.setattr(admission, name, value)

@@ -25,7 +25,6 @@ PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the eve
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
 CROWDED_HANDSHAKE_S = 2.0  # for the address with the most handshakes, while others wait for room
-STALLED_S = 10.0  # with no handshake finished, after which an address also makes room for itself
 MAX_WAITING = 16384
 CONNECTIONS_PER_FARM = 4  # counted by key: a revoked certificate has the name of a farm that joined again
 UNPROVEN_PER_NAME = 2 * CONNECTIONS_PER_FARM  # so that it takes more than one old key to crowd a farm
@@ -102,7 +101,6 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         self._tls, self._http, self._on_excess = tls, http, on_excess
         self._started, self._unproven, self._most_waiting = 0, _Unproven(), most_waiting
         self._is_registered = is_registered
-        self._progressed_s = time.monotonic()  # when a handshake last finished, or none was under way
 
     def peers(self) -> int:
         """How many keys have a connection."""
@@ -137,8 +135,6 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
             await _wait_for_idle_loop()
             while handshake_backlog() > HANDSHAKES_PER_BATCH:
                 await asyncio.sleep(PROBE_S)
-        if not self._anonymous:
-            self._progressed_s = time.monotonic()
         while len(self._anonymous) >= MAX_HANDSHAKES:
             if slow := self._must_make_way():
                 self._close(slow)
@@ -152,14 +148,13 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         Thousands of farms may share an address. Ending theirs for each other's would only make them dial
         again, until none finished.
         """
-        now_s = time.monotonic()
         oldest, most = self._oldest_of_busiest()
         # An address with one handshake keeps it: that may be a farm on a slow line.
-        if most == 1 or now_s < oldest.began_s + CROWDED_HANDSHAKE_S:
+        if most == 1 or time.monotonic() < oldest.began_s + CROWDED_HANDSHAKE_S:
             return None
         counts = Counter(each.address for each in self._anonymous.values())
         is_unfair = any(2 * counts[address] < most for address in self._queue.addresses)
-        return oldest if is_unfair or now_s >= self._progressed_s + STALLED_S else None
+        return oldest if is_unfair else None
 
     def _start(self, tasks: asyncio.TaskGroup, address: str, accepted: socket.socket) -> InboundConnection:
         self._started += 1
@@ -176,7 +171,6 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
             self._close(connection)
             return
-        self._progressed_s = time.monotonic()
         if self._identify(connection, holder):
             self._on_excess(*holder)
         if self._is_registered(*holder):
