@@ -45,7 +45,7 @@ With the changes to the price and [to cuts](cuts-that-chased-noise.md) that land
 
 | two meters | window | autumn | winter | january | mean of those | small | drift |
 |---|---|---|---|---|---|---|---|
-| now | .913 | .933 | .945 | .890 | .920 | .932 | .967 |
+| with it | .913 | .933 | .945 | .890 | .920 | .932 | .967 |
 | target | .91 | .90 | .91 | .85 | .93, missed | .87 | .96 |
 
 None had a breach, a fault or a farm worse off. Nor did `win50` with meters under a shock, an outage or a subtly wrong meter, or with none under a shock; nor `small` with hostile farms.
@@ -96,3 +96,17 @@ The last three could be mended. The second can't be wholly: any figure that says
 The live sum could instead add up the awards of the farms that do hear. That would serve for lines that are down too. It needs a second value in every report, and noise that only raises the total. It was not tried.
 
 Its tests went with it: `live_loop/test_returned_awards.py`, one in `coordinator/test_signal_sender.py`, and three planted bugs. `verify` again holds each farm to the award for its own bids.
+
+## Without it
+
+Seed 0, just after its removal. None had a breach, a fault or a farm worse off.
+
+| two meters | window | autumn | winter | january | mean of those | small | drift |
+|---|---|---|---|---|---|---|---|
+| measured | .887 | .921 | .934 | .877 | .905 | .913 | .925 |
+| target | .91, missed | .90 | .91 | .85 | .93, missed | .87 | .96, missed |
+
+With no meter, `window` gets .863, `small` .701 and `january` .763. Deaf farms' awards are 0.04 of the 0.075 that `drift` loses with meters.
+
+One more change was then tried in studies: 0.9 of a change in load moves the award, and half of the last hour's excess counts as usual.
+It gained .004 on `january` and on `win50`, and lost .005 on `small`, so it was not kept.
