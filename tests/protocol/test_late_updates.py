@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.messages import Receipt, Rejected, Update
-from lowmere.core.protocol.records import Accepted, Opened
+from lowmere.core.protocol.records import Accepted, Opened, Sealed
 from tests.protocol.world import World, of_type
 
 ONE = "farm-03"
@@ -36,4 +36,18 @@ def test_a_second_update_is_not_rejected_while_the_first_can_still_be_lost():
     world.deliver()
     assert not of_type(world.heard[ONE], Rejected)
     world.play()
+    assert [each.reason for each in of_type(world.heard[ONE], Rejected)] == ["duplicate"]
+
+
+def test_an_update_that_differs_only_in_the_sign_of_a_zero_gets_no_receipt():
+    def with_change(update, zero):
+        return replace(update, contribution=replace(update.contribution, reward_change=zero))
+
+    world = World()
+    world.network = lambda _, message: [with_change(message, 0.0) if isinstance(message, Update) else message]
+    world.run(1, until=Sealed)
+    world.deliver()
+    world.owner.received(world.now, ONE, with_change(of_type(world.said[ONE], Update)[0], -0.0))
+    world.deliver()
+    assert len(of_type(world.heard[ONE], Receipt)) == 1
     assert [each.reason for each in of_type(world.heard[ONE], Rejected)] == ["duplicate"]

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import (
     Reason,
     Receipt,
@@ -42,16 +43,14 @@ class Uploads:
         if log is None or update.base_version != log.opened.base_version:
             return "stale"
         if site_id in log.contributions:
-            if update.contribution != log.contributions[site_id]:
+            if not _is_same(update.contribution, log.contributions[site_id]):
                 return "duplicate"
             self._note_repeat(site_id)
             self._outbox.send([site_id], Receipt(update.round, update.digest()))
         elif log.sealed:
             return "late"
-        elif update.contribution == self._unstored.get(
-            site_id
-        ):  # The first one's receipt will answer it too.
-            self._note_repeat(site_id)
+        elif site_id in self._unstored and _is_same(update.contribution, self._unstored[site_id]):
+            self._note_repeat(site_id)  # The first one's receipt will answer it too.
         elif site_id in self._unstored or not open_to:
             self._unanswered[site_id] = update
         else:
@@ -88,3 +87,8 @@ class Uploads:
         """The updates that can be answered, now that the seal is stored."""
         unanswered, self._unanswered, self._all_in_s = self._unanswered, {}, math.inf
         return unanswered
+
+
+def _is_same(one: LocalUpdate, other: LocalUpdate) -> bool:
+    """Whether they have the same bytes, which are what a receipt names. `==` takes -0.0 for 0.0."""
+    return encode(one) == encode(other)
