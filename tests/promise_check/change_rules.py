@@ -104,11 +104,20 @@ def the_order_is_that_of_real_time(run: Timeline) -> Cases:
         yield place > order.confirmed.before(call.start) and call.who in order.states[place]["logins"], call
 
 
+def _reads(run: Timeline) -> Iterator[Event]:
+    """`status` is not promised to be of one instant, so each of its parts is a read of its own."""
+    for call in run.having("shows") + run.having("entries"):
+        if call.op == "status":
+            yield from (Event(**vars(call) | {"shows": dict([part])}) for part in call.shows.items())
+        else:
+            yield call
+
+
 @rule("OPS-1 OPS-2 OPS-3 OPS-5 USR-1 USR-3")
 def reads_are_current(run: Timeline) -> Cases:
     """A read shows the state after a prefix of the changes, with all that were confirmed or read before"""
     order, seen = Order(run), HighWater()
-    for read in sorted(run.having("shows") + run.having("entries"), key=lambda each: each.t):
+    for read in sorted(_reads(run), key=lambda each: each.t):
         if read.start < order.read_s or hasattr(read, "is_last"):
             least = max(order.confirmed.before(read.start), seen.before(read.start))
             places = range(least, order.last_sent_by(read.t, least) + 1)

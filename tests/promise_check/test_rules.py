@@ -128,6 +128,7 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
         ("P4 FRM-1", status(99, fallback=None)),
         ("P5", at_farm("HealthReport", 20, size=400)),
         ("OPS-1 USR-1 USR-2 P6", call(20, "caps south", shows=UNCAPPED)),
+        ("OPS-1 OPS-5", call(20, "status", shows={"orders": {}} | UNCAPPED)),
         ("OPS-3", call(5, "caps south", shows=CAPPED)),
         ("OPS-1 USR-3", change(20)),
         ("OPS-4", call(40, "all changes", entries=[ENTRY, ENTRY])),
