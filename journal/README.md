@@ -25,7 +25,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
 | With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
 | Devices are data, and the farmer has a page | [batteries that farms own](batteries-that-farms-own.md), [the farmer's page](the-farmers-page.md) |
-| Branches and export are constraints like the feeder's cap | [branches and export](branches-and-export.md), [exports in the live sum](exports-in-the-live-sum.md), [export shares and branches](export-shares-and-branches.md) |
+| Branches and export are constraints like the feeder's cap | [branches and export](branches-and-export.md), [exports in the live sum](exports-in-the-live-sum.md), [export shares and branches](export-shares-and-branches.md), [branch meters](branch-meters.md), [curtailing less](curtailing-less.md) |
 | The network operator sends caps, and gets a signed record | [OpenADR](openadr.md), [version 3](openadr-3.md), [the month's proof](the-months-proof.md) |
 | Real and simulated farms run one controller | [one battery controller](one-battery-controller.md), [lockstep by counting messages](lockstep-by-counting-messages.md) |
 | Histories are checked by code that shares nothing with the product's decisions | [history check](history-check.md), [schedules](schedules.md), [whole nodes](whole-nodes.md), [checking the closed loop](checking-the-closed-loop.md) |

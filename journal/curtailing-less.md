@@ -51,3 +51,20 @@ It had 50 farms, a branch, an export cap and six faults of replicas, over 13 hou
 
 - The narrowed ranges had no sections at first, so a feeder with branches dropped every sum, and sent almost no signal for nine hours. No cap was breached.
 - `verify` found 29 steps beyond an award, the first by 0.5 kW. An award is on top of the interval's mean load, which curtailment raises. A curtailed farm's limits now follow its load down.
+
+## The targets
+
+One study of two weeks each, on the 200 dairy farms. None had a breach.
+
+| changes | seed | of the optimum | target | curtailed | target |
+|---|---|---|---|---|---|
+| branches | 1 | 0.779 | 0.72 | | |
+| branches, `guard = declared` | 1 | 0.799 | 0.78 | | |
+| two meters, export cap | 1 | 0.894 | 0.89 | 0.51 | 0.8 |
+| export cap | 0 | 0.849 | 0.80 | 0.73 | 1.1 |
+| export cap | 1 | 0.829 | 0.80 | 0.72 | 1.1 |
+
+The third row has almost no margin, and another seed may miss it.
+
+Nor was there a breach on those farms with branches and hostile farms, or with branches, an export cap and a shock; or on 269 measured homes under any of these six changes.
+Most of those runs had a trial in them that passed unused awards on to other farms, and that was later taken out.
