@@ -87,10 +87,14 @@ def test_a_branch_is_held_through_a_step_in_load_and_an_export_cap_through_sudde
         asyncio.run(through_a_step_and_sudden_sun([Yard(coop.write_farm(site)) for site in SITES]))
         status = coop.run("status").stdout
         assert "branch mill: " in status and "export: " in status
-        assert "  mill, which BINDS: " in coop.run("why", "feeder").stdout
-        why = " ".join(coop.run("why", "feeder", "--branch=mill").stdout.split())
+        # The farms have left, so the latest round may have none.
+        last = max(
+            each["round"] for each in coop.ask("rounds", "feeder") if each["sites_checked"] == len(SITES)
+        )
+        assert "  mill, which BINDS: " in coop.run("why", "feeder", last).stdout
+        why = " ".join(coop.run("why", "feeder", last, "--branch=mill").stdout.split())
         assert "On branch mill: " in why and "Cap 450.0 450.0" in why
-        assert "checked no branch yard" in coop.run("why", "feeder", "--branch=yard").stderr
+        assert "checked no branch yard" in coop.run("why", "feeder", last, "--branch=yard").stderr
 
 
 def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refused(tmp_path):

@@ -137,8 +137,12 @@ class Deployment:
     def live(self, name: str) -> dict | None:
         return json.loads(self.farms[name].run(f"lowmere farm status {FARM_TOML} --json").stdout)["live"]
 
+    def prices(self) -> list[dict]:
+        """From the start of today to the market's last, which stays the same at midnight."""
+        return self.ask("tariff show --days 3")
+
     def load_last_price(self, price: float) -> None:
-        row = f"{self.ask('tariff show')[-1]['time']},{price},{price}"
+        row = f"{self.prices()[-1]['time']},{price},{price}"
         (self.engineer.home / "price.csv").write_text(f"time,import_price,export_price\n{row}")
         self.ask("tariff load price.csv --insist")
 
@@ -269,12 +273,11 @@ def a_revoked_farm_is_shut_out_and_a_backup_restored(coop: Deployment) -> None:
     last_heard = coop.live("brook")["round"]
     before = coop.next_round(outcome="published", sites_checked=8)
 
-    prices = coop.ask("tariff show")
+    prices = coop.prices()
     coop.load_last_price(9)
-    assert coop.ask("tariff show") != prices
+    assert coop.prices()[-1] != prices[-1]
     assert coop.engineer.run(restore).returncode == 0
-    restored = coop.ask("tariff show")  # from today on, and midnight may have passed
-    assert restored == prices[-len(restored) :]
+    assert coop.prices() in (prices, prices[trial.DAY :])  # Midnight may have passed.
 
     coop.running["a"].terminate()
     after = coop.next_round(outcome="published", sites_checked=8)
