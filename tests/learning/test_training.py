@@ -58,7 +58,8 @@ def test_farms_learn_to_count_on_more_room_while_it_has_no_price():
 
 def test_greedy_farms_capture_equal_weights_but_not_the_default():
     assert learned_pace("equal-weights", farms(greedy=0.7), CONGESTED, rounds=45) > 0.2
-    assert learned_pace("default", farms(greedy=0.7), CONGESTED, rounds=45) <= 0
+    for rounds in 15, 45:
+        assert learned_pace("default", farms(greedy=0.7), CONGESTED, rounds=rounds) <= 0
 
 
 def test_a_harmful_parameter_goes_back_faster_than_it_would_fade():

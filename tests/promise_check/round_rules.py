@@ -78,8 +78,10 @@ def receipts_are_for_one_update(run: Timeline) -> Cases:
 
 @rule("P2 RND-1 USR-3")
 def updates_count_once(run: Timeline) -> Cases:
-    """A round counts each farm that has a receipt, and no more farms than sent an update"""
-    sent, receipts = grouped(run["Update"], "round"), grouped(run["Receipt"], "round")
+    """A round counts each farm that has a receipt, and no more farms than sent an update on its base"""
+    bases = {(each.round, each.base_version) for each in run["Open"]}
+    sent = grouped((each for each in run["Update"] if (each.round, each.base_version) in bases), "round")
+    receipts = grouped(run["Receipt"], "round")
     for number, each in run.rounds.items():
         least, most = (len(grouped(found[number], "farm")) for found in (receipts, sent))
         yield least <= each.updates_counted <= most, (least, most, each)

@@ -148,3 +148,13 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
 )
 def test_a_wrong_answer_breaks_its_promises(promises, event):
     assert set(promises.split()) <= broken(event)
+
+
+def test_an_update_on_another_base_does_not_explain_a_rounds_count():
+    def is_broken(base_version):
+        sound = [each for each in SOUND if "rounds" not in each]
+        counted = call(30, "all rounds", rounds=[ROUND | {"updates_counted": 2}], newest=1)
+        update = at_farm("Update", 1, round=1, base_version=base_version, digest="dd", farm="other")
+        return bool(judge(Timeline([*sound, counted, update]))["P2"].failures)
+
+    assert is_broken(7) and not is_broken(0)
