@@ -106,7 +106,8 @@ BUGS = {
         "replica/coordinator/round_driver.py",
         "await self._fault_hook(self._feeder_id, entry, False)",
         "from lowmere.replica.coordinator.gateway import frame; "
-        "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
+        "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]"
+        "; [await asyncio.sleep(0) for _ in range(10)]",  # The links must have sent it before the kill.
         {Invariant.ONE_OUTCOME},
         stalls=True,
     ),

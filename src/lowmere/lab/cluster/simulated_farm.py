@@ -55,6 +55,7 @@ class SimulatedFarm:
         self._can_curtail = hosted.can_curtail
         self._noise, self._place = hosted.noise, hosted.place
         self._adoptions: list[control.Adoption] = []
+        self._adopted = 0  # the last. Saving it again, on a disk that had lost it, is no second adoption.
         self._version, self._cap_kw, self._stepped_s = 0, hosted.cap_kw, -math.inf
         self._recorder = HistoryRecorder(history, config, clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
@@ -164,9 +165,10 @@ class SimulatedFarm:
 
     def _on_saved(self, outcome: Outcome) -> None:
         held_s = time.time()
-        if outcome.version != self._version:
-            self._version = outcome.version
+        if outcome.version not in (self._version, self._adopted):
+            self._adopted = outcome.version
             self._adoptions.append(control.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
+        self._version = outcome.version
         self._report()
 
     def _report(self) -> None:
