@@ -333,6 +333,29 @@ def test_a_nem12_file_is_in_market_time_and_its_export_counts(load):
     assert quarters(load, FIRST - 40)[::2] == [(2 * a, 2 * b) for a, b in zip(imports, exports, strict=True)]
 
 
+@pytest.mark.parametrize("separator", [";", "; "])
+def test_a_nem12_file_saved_by_a_spreadsheet_loses_no_reading(load, separator):
+    def text(first):
+        values = ";".join([first, *(f"{1 + row * 7 % 5},5" for row in range(1, 48))])
+        return f"200;N1;E1;E1;E1;N1;7;KWH;30;\n  \n300;20240601;{values};A;;;;\n900".replace(";", separator)
+
+    load(text("1,500"), header="100;NEM12;202406020000;A;B")
+    assert quarters(load, FIRST - 40)[::2] == [(3 + 2 * (row * 7 % 5), 0) for row in range(48)]
+    with pytest.raises(UserError, match="row 4: .*'about 1'"):
+        load(text("about 1"), header="100;NEM12;202406020000;A;B")
+
+
+def test_a_columns_unit_may_be_repeated_under_it_and_in_its_cells(load):
+    load(",kWh\n2024-06-01T00:00Z,9 kWh\n2024-06-01T01:00Z,4 kWh", header="time,Usage (kWh)")
+    assert quarters(load, FIRST)[::4] == [(9, 0), (4, 0)]
+
+
+def test_home_assistants_download_may_end_its_lines_with_a_comma(load):
+    header = "entity_id,type,unit,2024-06-01T00:00Z,2024-06-01T01:00Z,"
+    load("sensor.x,grid_consumption,kWh,9,4,", header=header)
+    assert quarters(load, FIRST)[::4] == [(9, 0), (4, 0)]
+
+
 def test_home_assistants_energy_download_leaves_the_battery_out(load):
     sensors = (
         "grid_consumption,kWh,9,0",

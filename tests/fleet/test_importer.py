@@ -2,6 +2,8 @@
 
 import re
 import shutil
+from itertools import zip_longest
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
@@ -9,12 +11,14 @@ from typer.testing import CliRunner
 
 from examples.meter_files import plain_lines, write
 from lowmere.cli.main import app
+from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import read_fleet
 from lowmere.lab.fleet.shares import suggest_shares
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.provision.tariff_file import read_tariff
 
 MADE = generate(9, days=10, seed=1)
 FIRST, SECOND = MADE.site_ids[:2]  # with a plain file, and with ESB Networks'
@@ -172,3 +176,70 @@ def test_shares_cover_usual_peaks_and_the_rest_goes_by_battery():
     load_kw = np.array([[10.0] * 200, [30.0] * 199 + [500.0], [-5.0] * 199 + [np.nan]])
     assert suggest_shares(load_kw, np.array([0, 10, 30.0]), 80).tolist() == [10, 40, 30]
     assert suggest_shares(load_kw, np.array([0, 10, 30.0]), 20).tolist() == [5, 15, 0]
+
+
+def test_each_option_applies_to_the_files_that_it_fits(source):
+    times = (time_at(MADE.first_interval + n) for n in range(10 * DAY))
+    rows = [f"{at:%Hh%M %d%m%Y%z},{1000 * kw:.0f}" for at, kw in zip(times, MADE.demand_kw[0], strict=True)]
+    edit(source / f"meters/{FIRST}.csv", lambda _: ["When,Power", *rows])
+    columns = "--time-column", "When", "--demand-column", "Power"
+    printed = imported(source, *columns, "--unit", "W", "--time-format", "%Hh%M %d%m%Y%z")
+    assert "read without --demand-column 'Power'" in printed
+    fleet = read_fleet(source.with_name("fleet"))
+    np.testing.assert_allclose(fleet.demand_kw[::3], MADE.demand_kw[::3], atol=2e-3)
+
+
+@pytest.mark.parametrize("option", [("--solar-column", "sun"), ("--unit", "Wh"), ("--time-format", "%j")])
+def test_an_option_that_fits_no_file_is_refused(source, option):
+    with pytest.raises(UserError, match=f"{option[0]} .*fits none"):
+        imported(source, *option)
+
+
+def test_excels_short_dates_a_total_and_a_name_in_capitals_are_read(source):
+    times = (time_at(MADE.first_interval + n) for n in range(10 * DAY))
+    rows = [f"{at:%d-%b-%y %H:%M},{kw:.3f}" for at, kw in zip(times, MADE.demand_kw[0], strict=True)]
+    edit(path := source / f"meters/{FIRST}.csv", lambda _: ["time,demand_kw", *rows, "Total,2231.2"])
+    path.rename(path.with_name(path.name.upper()))
+    edit(source / ESB_FILE, lambda lines: [*lines, "Total,,2231.2,,"])
+    imported(source, "--timezone", "Europe/Dublin")
+    fleet = read_fleet(source.with_name("fleet"))
+    ahead = ZoneInfo("Europe/Dublin").utcoffset(time_at(MADE.first_interval)).seconds // 900
+    assert fleet.first_interval == MADE.first_interval
+    np.testing.assert_allclose(fleet.demand_kw[0], MADE.demand_kw[0, ahead:], atol=2e-3)
+
+
+def test_even_a_short_gap_is_told(source):
+    edit(source / f"meters/{FIRST}.csv", lambda lines: lines[:100] + lines[103:])
+    assert f"{FIRST}.csv lacks 3, the first at {when(MADE.first_interval + 99)}" in imported(source)
+
+
+def test_suggested_shares_keep_within_a_branchs_cap_and_the_rest_goes_to_the_others(tmp_path):
+    (source := tmp_path / "source").mkdir()
+    write(generate(16, days=8, seed=1), source)
+    edit(source / "sites.csv", with_column("branch_id", *["east"] * 8))
+    (source / "branches.csv").write_text("branch_id,feeder_id,cap_kw\neast,north,250\n")
+    imported(source)
+    (feeder,) = read_fleet(source.with_name("fleet")).feeders
+    for each, cap_kw in (feeder, 800), (feeder.on_branch(feeder.branches[0]), 250):
+        assert cap_kw - 0.2 < sum(site.share_kw for site in each.sites) <= cap_kw
+
+
+@pytest.mark.parametrize("name", ["MAIN", "main.", "e\u0301te\u0301"])
+def test_a_second_spelling_of_a_tariff_is_refused(source, name):
+    names = ["tariff_id", "\u00c9t\u00e9", name]
+    edit(source / "tariff.csv", lambda lines: map(",".join, zip_longest(lines, names, fillvalue="")))
+    with pytest.raises(UserError, match=r"row 3, column tariff_id: .* looks like the tariff"):
+        imported(source)
+
+
+def test_a_currency_is_the_same_however_its_accent_is_encoded(source):
+    text = (source / "tariff.csv").read_text().replace("EUR", "Kc\u030c", 1).replace("EUR", "K\u010d")
+    (source / "tariff.csv").write_text(text, encoding="utf-8")
+    imported(source)
+    assert read_fleet(source.with_name("fleet")).currency == "K\u010d"
+
+
+def test_a_tariff_is_the_same_however_its_accent_is_encoded(tmp_path):
+    rows = "2027-01-13T00:00Z,0.2,0,\u00e9\n2027-01-13T01:00Z,0.3,0,e\u0301\n"
+    (path := tmp_path / "t.csv").write_text(f"time,import_price,export_price,tariff_id\n{rows}", "utf-8")
+    assert list(read_tariff(path).tariffs) == ["\u00e9"]

@@ -12,7 +12,7 @@ from lowmere.cli.inputs import Insist, Timezone
 
 LONG_DAYS = 60  # beyond which a study takes long enough to mention
 
-AS_FOR_A_FARM = typer.Option(help="As for `lowmere farm import`. It applies to every file.")
+AS_FOR_A_FARM = typer.Option(help="As for `lowmere farm import`. It applies to each file that it fits.")
 
 
 class _GeneratesByDefault(TyperGroup):

@@ -6,9 +6,10 @@ import json
 import os
 import sys
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
 from lowmere.cli.apart import direct, part
 from lowmere.cli.backup import backup, recover, restore
@@ -29,7 +30,22 @@ from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
 from lowmere.errors import UserError
 
+
+class _PlainFlags(TyperGroup):
+    """Keeps `--help` from showing `<bool>` after a flag, which takes no value."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        chosen = [self.commands[name] for name in args[:1] if name in self.commands]
+        within = [each for group in chosen for each in getattr(group, "commands", {}).values()]
+        for command in (self, *chosen, *within):
+            for option in command.get_params(ctx):
+                if getattr(option, "is_flag", False):
+                    option.metavar = ""
+        return super().parse_args(ctx, args)
+
+
 app = typer.Typer(
+    cls=_PlainFlags,
     help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
     no_args_is_help=True,
     add_completion=False,

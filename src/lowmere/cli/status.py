@@ -169,7 +169,7 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         reserved = f"; {each.reserved_kw:.0f} kW is reserved" * bool(each.reserved_kw)
         yield f"{name}: {figure} of {each.cap_kw:.0f} kW" + ", which BINDS" * each.binds + reserved
     if reserves := [f"{each.label.lower()} {each.kw:.0f} kW" for each in now.reserves if each.kw >= 0.5]:
-        yield f"reserved now: {'; '.join(reserves)}"
+        yield f"reserved now: {'; '.join(reserves)} (with losses)"
     if is_charging_held:
         yield "room to charge: none, since charging is held until `lowmere replicas confirm`"
     elif now.bold_room_kw is None:

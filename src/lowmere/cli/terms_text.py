@@ -48,6 +48,9 @@ def terms_lines(found: dict[str, Any], picked: int | None) -> Iterator[str]:
     yield result("= Total", "total_kw")
     yield kw_row("  Cap", [found["caps_kw"]] * len(columns))
     yield result("  Spare", "spare_kw", "the cap less the total")
+    if (spare_kw := columns[0]["spare_to_charge_kw"][slot]) is not None:
+        cells = [f"{spare_kw:.1f}", ""][: len(columns)]
+        yield row("    with guard and cut", cells, "must be above zero for any fallback allowance")
     allowances = [_allowance(each, slot) for each in columns]
     yield row("  Allowance", allowances, columns[0]["allowance_unit"])
     if (price := columns[-1]["price"][slot]) is not None:

@@ -41,7 +41,7 @@ from lowmere.provision.rosters import (
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff, read_terms
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, read_rows, read_table
-from lowmere.runtime.tables.table import column_key, shortened
+from lowmere.runtime.tables.table import TOTALS, column_key, shortened
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS, EXPORT_CAP)
@@ -64,7 +64,6 @@ OTHER_WORDS = {
     "curtails": {"curtail", "curtailable", "curtailment"},
     "tariff_id": {"tariff", "plan"},
 }
-TOTALS = {"total", "totals", "subtotal", "grand_total", "sum", "summe", "gesamt", "totaal"}
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """Reading tariffs' files, for `lowmere tariff` and for fleet folders: prices in CSV, and terms in TOML."""
 
+import unicodedata
 from collections import defaultdict
 from collections.abc import Mapping
 from datetime import UTC, tzinfo
@@ -16,6 +17,7 @@ from lowmere.core.protocol.price_book import TariffTerms, checked_tariff_id
 from lowmere.core.protocol.settings import MAX_CURRENCY
 from lowmere.runtime.config import read_config
 from lowmere.runtime.tables import cells
+from lowmere.runtime.tables.table import column_key
 from lowmere.runtime.tables.times import by_row_order, steps_s, unix_times_s
 
 TARIFF_COLUMNS = ("time", *COLUMNS)
@@ -57,7 +59,7 @@ def read_tariff(path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TA
         given[tariff_id_in(row, default_id)].append(row)
         if row.cells.get("usual_price"):
             usual_price = row.get("usual_price", cells.positive)
-        if named := row.cells.get("currency"):
+        if named := unicodedata.normalize("NFKC", row.cells.get("currency", "")):
             if len(named) > MAX_CURRENCY:
                 raise row.bad(
                     "currency", f"found {named[:MAX_CURRENCY]!r} and more; expected a code such as EUR"
@@ -65,6 +67,7 @@ def read_tariff(path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TA
             if currency not in ("", named):
                 raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
             currency = named
+    _refuse_second_spellings(given, default_id)
     tariffs: dict[str, dict[int, PriceRow]] = {tariff_id: {} for tariff_id in given}
     for tariff_id, rows in given.items():
         either_s = [row.text("time", lambda text: unix_times_s(read_time(text), zone)) for row in rows]
@@ -77,9 +80,21 @@ def read_tariff(path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TA
     return TariffFile(tariffs, usual_price, currency)
 
 
+def _refuse_second_spellings(given: Mapping[str, list[cells.Row]], default_id: str) -> None:
+    """`Night` among rows of `night` would make another tariff, and take those prices from the first."""
+    spellings: dict[str, str] = {}
+    for name in (default_id, *given):
+        first = spellings.setdefault(column_key(unicodedata.normalize("NFKC", name)) or name, name)
+        if first != name:
+            problem = f"{name!r} looks like the tariff {first!r}; spell them alike, or clearly apart"
+            raise given[name][0].bad("tariff_id", problem)
+
+
 def tariff_id_in(row: cells.Row, default_id: str = MAIN_TARIFF) -> str:
     """The tariff that a row of prices or of sites names."""
-    return row.text("tariff_id", checked_tariff_id) if row.cells.get("tariff_id") else default_id
+    if not row.cells.get("tariff_id"):
+        return default_id
+    return row.text("tariff_id", lambda text: checked_tariff_id(unicodedata.normalize("NFC", text)))
 
 
 def read_terms(path: Path) -> TariffTerms:

@@ -56,6 +56,8 @@ class Breakdown(Struct, frozen=True):
     total_kw: list[float]
     spare_kw: list[float]  # the cap less the total
     why: tuple[str, ...] = ("",) * DAY  # a few sentences, where it allows no charging from the grid
+    # There the total leaves out the guard and an unannounced cut. This is the spare once they are counted.
+    spare_to_charge_kw: tuple[float | None, ...] = (None,) * DAY
 
 
 class Wording(NamedTuple):
@@ -89,9 +91,14 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     prices = price_at(steps, expected_price(limit, limit.issued)[: len(steps)]).tolist()
     awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
     found = broken_down(fallback, evidence, wording)
-    return found and replace(found, why=_why_closed(verdict, checked_caps_kw(evidence))), broken_down(
-        awards, evidence, wording
-    )
+    return found and _explained(found, evidence), broken_down(awards, evidence, wording)
+
+
+def _explained(fallback: Breakdown, evidence: Evidence) -> Breakdown:
+    why = _why_closed(evidence.verdict, caps_kw := checked_caps_kw(evidence))
+    spare_kw = _rounded(caps_kw - Terms.from_stored(evidence.verdict.idle_terms).total_kw)
+    shown_kw = tuple(kw if text else None for kw, text in zip(spare_kw, why, strict=True))
+    return replace(fallback, why=why, spare_to_charge_kw=shown_kw)
 
 
 def _why_closed(verdict: CapResult, caps_kw: Floats) -> tuple[str, ...]:

@@ -10,7 +10,17 @@ from collections.abc import Iterator, Sequence
 from datetime import UTC, tzinfo
 from itertools import islice, pairwise
 
-from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions, MeterRows, net_of_grid, reading
+from lowmere.farm.meter_files.rows import (
+    UNITS,
+    BadMeterFile,
+    ImportOptions,
+    MeterRows,
+    UnfitOption,
+    is_total,
+    net_of_grid,
+    reading,
+    unreadable,
+)
 from lowmere.runtime.tables.table import Table, column_key, is_row_of_units
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
@@ -103,10 +113,12 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
             else:
                 rows.add(number, time_of(stamp(cells)), total("demand", cells), sun or 0.0)
         except ValueError as error:
+            if is_total(cells, stamp(cells)):
+                continue
             hint = "; --time-format takes other forms" * bool(
                 re.search("is not a time|month first", str(error))
             )
-            raise BadMeterFile(f"row {number}: {error}{hint}") from None
+            raise unreadable(f"row {number}", error, hint) from None
     return rows
 
 
@@ -137,7 +149,7 @@ def _zone(column: str, given: str | None) -> tzinfo | None:
     if "utc" not in _words(column) or re.search("[-+] ?[0-9]", column):
         return zone_named(given)
     if given and not given.upper().endswith(("UTC", "GMT")):
-        raise BadMeterFile(f"--timezone is {given}, but the name `{column}` gives UTC; drop it")
+        raise UnfitOption(f"--timezone is {given}, but the name `{column}` gives UTC; drop it", "--timezone")
     return UTC
 
 
@@ -190,7 +202,9 @@ def _time_columns(header: list[str], first: list[str], given: str | None) -> lis
 def _is_stamped_at_end(column: str, given: bool | None) -> bool:
     named = [word == "end" for word in _words(column) & {"start", "end"}]
     if len(named) == 1 and given not in (None, named[0]):
-        raise BadMeterFile(f"--stamp gives one end of a row, but the name `{column}` gives the other")
+        raise UnfitOption(
+            f"--stamp gives one end of a row, but the name `{column}` gives the other", "--stamp"
+        )
     return named == [True] if given is None else given
 
 
@@ -237,7 +251,7 @@ def _quantity_columns(header: list[str], times: list[int], options: ImportOption
 
 def _named_unit(name: str) -> str | None:
     found = _NAMED_UNIT.findall(name.lower())
-    return found[0] if len(found) == 1 else None
+    return found[0] if len(set(found)) == 1 else None
 
 
 def _units(names: list[str], columns: list[int], given: str | None) -> dict[int, str]:
@@ -248,7 +262,9 @@ def _units(names: list[str], columns: list[int], given: str | None) -> dict[int,
             raise BadMeterFile(f"give the unit of `{names[column]}` with --unit: kW, kWh, W or Wh")
     if given and given.lower() not in units.values():
         name = names[columns[0]]
-        raise BadMeterFile(f"--unit is {given}, but the name `{name}` gives another; drop it, or rename that")
+        raise UnfitOption(
+            f"--unit is {given}, but the name `{name}` gives another; drop it, or rename that", "--unit"
+        )
     return units
 
 

@@ -12,9 +12,9 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.database import ENOUGH_S, Readings
 from lowmere.farm.meter_files.columns import likeness, read_columns
-from lowmere.farm.meter_files.rows import BadMeterFile, ImportOptions, MeterRows
+from lowmere.farm.meter_files.rows import BadMeterFile, ImportOptions, MeterRows, UnfitOption
 from lowmere.farm.meter_files.suppliers import reader_for
-from lowmere.runtime.tables.table import BadInput, Table
+from lowmere.runtime.tables.table import BadInput, Table, column_key
 from lowmere.runtime.tables.times import by_row_order, steps_s
 
 HOUR_S = LONGEST_STEP_S = 3600
@@ -35,6 +35,7 @@ class MeterFile(NamedTuple):
     step_s: float  # the usual time between rows
     has_solar: bool
     stamped_at_end: bool
+    unfit: tuple[str, ...] = ()  # the shared options that it was read without, as they are typed
 
 
 class _Series(NamedTuple):
@@ -45,10 +46,15 @@ class _Series(NamedTuple):
     values: Floats  # demand and solar x row
 
 
-def read_meter_file(path: Path, options: ImportOptions, peak_kw: float) -> MeterFile:
-    """The readings in a file. Raises UserError for anything doubtful, such as a row above `peak_kw`."""
+def read_meter_file(
+    path: Path, options: ImportOptions, peak_kw: float, *, are_shared: bool = False
+) -> MeterFile:
+    """The readings in a file. Raises UserError for anything doubtful, such as a row above `peak_kw`.
+
+    If the options `are_shared` with other files, those that this one contradicts are left out.
+    """
     try:
-        rows = _read_rows(path, options)
+        rows, unfit = _read_rows(path, options, are_shared)
         series = _in_order(rows)
         lengths_s = _lengths_s(series, rows.stamped_at_end)
         for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
@@ -62,12 +68,24 @@ def read_meter_file(path: Path, options: ImportOptions, peak_kw: float) -> Meter
         raise UserError(f"{path}: {error}; nothing was imported") from None
     except BadInput as error:
         raise UserError(f"{error}; nothing was imported") from None
-    return MeterFile(readings, float(np.nanmedian(lengths_s)), rows.has_solar, rows.stamped_at_end)
+    return MeterFile(readings, float(np.nanmedian(lengths_s)), rows.has_solar, rows.stamped_at_end, unfit)
 
 
-def _read_rows(path: Path, options: ImportOptions) -> MeterRows:
+def _read_rows(path: Path, options: ImportOptions, are_shared: bool) -> tuple[MeterRows, tuple[str, ...]]:
     table = Table.read(path, lambda names: 100 if reader_for(names) else likeness(names, options))
-    return (reader_for(table.header) or read_columns)(table, options)
+    supplier, unfit = reader_for(table.header), []
+    for option, name in options.columns() if are_shared else ():
+        if supplier or column_key(name) not in map(column_key, table.header):
+            options = options.without(option, name)
+            unfit.append(f"{option} {name!r}")
+    while True:
+        try:
+            return (supplier or read_columns)(table, options), tuple(unfit)
+        except UnfitOption as error:
+            if not are_shared:
+                raise
+            options = options.without(error.option)
+            unfit.append(error.option)
 
 
 def _in_order(rows: MeterRows) -> _Series:

@@ -5,8 +5,8 @@ from array import array
 from datetime import datetime, tzinfo
 from typing import NamedTuple
 
-from lowmere.runtime.tables.table import Table, shortened
-from lowmere.runtime.tables.times import SkippedTime, unix_times_s
+from lowmere.runtime.tables.table import TOTALS, Table, column_key, shortened
+from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
 UNITS = ("kw", "kwh", "w", "wh")
 _GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "unavailable")
@@ -14,6 +14,14 @@ _GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "
 
 class BadMeterFile(Exception):
     """What is wrong with a file, as a sentence that lacks only the file's name."""
+
+
+class UnfitOption(BadMeterFile):
+    """An option that the file itself contradicts, so that it may have been meant for another file."""
+
+    def __init__(self, problem: str, option: str) -> None:
+        super().__init__(problem)
+        self.option = option
 
 
 class ImportOptions(NamedTuple):
@@ -27,6 +35,25 @@ class ImportOptions(NamedTuple):
     time_format: str | None = None  # as for strptime
     stamped_at_end: bool | None = None
     insist: bool = False  # The file is right, though it looks like a running total or split numbers.
+
+    def columns(self) -> list[tuple[str, str]]:
+        """Each option that names a column, with that name."""
+        named = [("--time-column", self.time_column), ("--solar-column", self.solar_column)]
+        named += [("--demand-column", name) for name in self.demand_columns]
+        return [(option, name) for option, name in named if name]
+
+    def without(self, option: str, column: str = "") -> "ImportOptions":
+        """The same, as if this option had not been given."""
+        others = tuple(name for name in self.demand_columns if name != column)
+        return {
+            "--time-column": self._replace(time_column=None),
+            "--demand-column": self._replace(demand_columns=others),
+            "--solar-column": self._replace(solar_column=None),
+            "--unit": self._replace(unit=None),
+            "--timezone": self._replace(timezone=None),
+            "--time-format": self._replace(time_format=None),
+            "--stamp": self._replace(stamped_at_end=None),
+        }[option]
 
 
 class MeterRows:
@@ -49,10 +76,23 @@ class MeterRows:
                 raise
 
 
+def unreadable(where: str, error: ValueError, hint: str = "") -> BadMeterFile:
+    """The error for a row or column that can't be read."""
+    problem = f"{where}: {error}{hint}"
+    return UnfitOption(problem, "--time-format") if isinstance(error, WrongForm) else BadMeterFile(problem)
+
+
+def is_total(cells: list[str], stamp: str) -> bool:
+    """Whether a row has no time, and calls itself a total."""
+    return not any(map(str.isdigit, stamp)) and not TOTALS.isdisjoint(map(column_key, cells))
+
+
 def reading(table: Table, text: str, unit: str) -> float:
     """A cell's figure, or NaN for a gap. Raises ValueError."""
     if text.lower() in _GAPS:
         return math.nan
+    if text.lower().endswith(f" {unit}"):
+        text = text[: -len(unit) - 1]
     # Meters write kWh with three decimals, and watts with none.
     plain = table.number(text, else_decimal=unit[0] == "k")
     try:

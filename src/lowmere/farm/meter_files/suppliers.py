@@ -3,11 +3,23 @@
 import csv
 import math
 import re
+import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime, timedelta, timezone
 
-from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions, MeterRows, net_of_grid, reading
+from lowmere.farm.meter_files.rows import (
+    UNITS,
+    BadMeterFile,
+    ImportOptions,
+    MeterRows,
+    UnfitOption,
+    is_total,
+    net_of_grid,
+    reading,
+    unreadable,
+)
+from lowmere.runtime.tables.numbers import plain_number
 from lowmere.runtime.tables.table import Table, column_key, shortened
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
@@ -33,7 +45,7 @@ def _one_unit(found: set[str], options: ImportOptions) -> tuple[str, str]:
     if len(found) != 1 or (unit := min(found)) not in UNITS:
         raise BadMeterFile(f"its rows are in {' and '.join(sorted(found)) or 'no unit'}; expected kW or kWh")
     if options.unit and options.unit.lower() != unit:
-        raise BadMeterFile(f"--unit is {options.unit}, but the rows give another; drop it")
+        raise UnfitOption(f"--unit is {options.unit}, but the rows give another; drop it", "--unit")
     return unit, unit
 
 
@@ -47,9 +59,11 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
     try:
         for number, cells in table.rows():
             mprn, text, read_type, stamp = (cells[column] for column in columns)
+            if is_total(cells, stamp):
+                continue
             if len(meters := meters | {mprn}) > 1:
                 raise ValueError(f"it is for MPRN {shortened(mprn)}, but earlier rows are for another")
-            if not (kind := _ESB_READ_TYPE.fullmatch(read_type.lower())):
+            if not (kind := _ESB_READ_TYPE.fullmatch(" ".join(read_type.lower().split()))):
                 raise ValueError(
                     f"the Read Type is {shortened(read_type)!r}, not an Active Import or Export Interval; "
                     "download the 30-minute readings, not the daily ones"
@@ -67,17 +81,39 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
                 number, time, *net_of_grid(values.get("import", math.nan), values.get("export", 0), None)
             )
     except ValueError as error:
-        raise BadMeterFile(f"row {number}: {error}") from None
+        raise unreadable(f"row {number}", error) from None
     return rows
+
+
+def _nem12_records(table: Table) -> Iterator[list[str]]:
+    """The records with plain figures, since nemreader takes any other spelling for a missing reading."""
+    lines = csv.reader(table.text.splitlines()[table.header_row :], delimiter=table.delimiter)
+    count = 0
+
+    def plain(text: str) -> str:
+        text = unicodedata.normalize("NFKC", text)
+        mark = "." if "." in text else "," if table.delimiter == ";" else None
+        return text and str(float(plain_number(text, mark)))
+
+    for number, raw in enumerate(lines, table.header_row + 1):
+        if not any(cells := [cell.strip() for cell in raw]):
+            continue
+        try:
+            if cells[0] == "200":
+                count = 24 * 60 // int(cells[8])
+            elif cells[0] == "300":
+                cells[2 : 2 + count] = [plain(text) for text in cells[2 : 2 + count]]
+        except (ValueError, IndexError, ZeroDivisionError) as error:
+            raise ValueError(f"row {number}: {error}") from None
+        yield cells
 
 
 def _read_nem12(table: Table, options: ImportOptions) -> MeterRows:
     """Channels E1, E2... are imports, and B1... exports. A row of the file is a day, so none is named."""
     from nemreader.nem_reader import parse_nem12_rows
 
-    lines = csv.reader(table.text.splitlines()[table.header_row :], delimiter=table.delimiter)
     try:
-        meters = parse_nem12_rows(filter(any, lines)).readings
+        meters = parse_nem12_rows(list(_nem12_records(table))).readings
     except Exception as error:  # It raises whatever a bad row leads to.
         raise BadMeterFile(f"it is not valid NEM12 ({shortened(str(error))})") from None
     if len(meters) != 1:
@@ -112,6 +148,8 @@ def _read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
     )
     time_of = TimeReader(lambda: table.header[3:], options.time_format)
     for column, stamp in enumerate(table.header[3:], 3):
+        if not stamp and not any(cells[column] for cells in sensors):
+            continue
         kwh = dict.fromkeys(HOME_ASSISTANT_TYPES, 0.0)
         try:
             for cells in sensors:
@@ -121,5 +159,5 @@ def _read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
             solar = max(kwh["solar_production"], -load)
             rows.add(column + 1, time_of(stamp), load + solar, solar)
         except ValueError as error:
-            raise BadMeterFile(f"column {column + 1}: {error}") from None
+            raise unreadable(f"column {column + 1}", error) from None
     return rows

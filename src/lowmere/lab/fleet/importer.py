@@ -21,7 +21,14 @@ from lowmere.core.grid.time import checked_timezone
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.lab.fleet.folder import HISTORY, FleetSettings, read_fleet, review_fleet
-from lowmere.lab.fleet.meter_traces import MeterTrace, gap_warnings, meter_paths, read_trace
+from lowmere.lab.fleet.meter_traces import (
+    MeterTrace,
+    gap_notes,
+    gap_warnings,
+    meter_paths,
+    read_trace,
+    refuse_unused_options,
+)
 from lowmere.lab.fleet.shares import suggest_shares
 from lowmere.lab.fleet.traces import write_traces
 from lowmere.provision.review import KNOWN_SITE_COLUMNS, InputReview
@@ -120,6 +127,7 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFl
         for site in feeder.sites
     }
     traces = {each: read_trace(paths[each], peaks_kw[each], options.files) for each in site_ids}
+    refuse_unused_options(source, traces)
     common = _common_span(list(traces.values()))
     span = _chosen_span(common, options)
     demand_kw, solar_kw = np.stack([trace.during(span) for trace in traces.values()], axis=1)
@@ -146,6 +154,7 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFl
         summary.append(
             f"Suggested {len(shares_kw):,} shares, of {least_kw:g} to {most_kw:g} kW: see sites.csv."
         )
+    notes += gap_notes(traces, span)
     return ImportedFleet(len(span) // DAY, summary + notes + _assumptions(traces), warnings)
 
 
@@ -207,10 +216,25 @@ def _chosen_span(common: range, options: TrialOptions) -> range:
 
 
 def _shares(feeder: Feeder, unshared: set[str], loads_kw: Mapping[str, Floats]) -> dict[str, float]:
-    """Shares for the feeder's sites that have none, out of what the others leave of the cap."""
+    """Shares for the feeder's sites that have none. What a branch has no room for goes to the others."""
+    settled: dict[str, float] = {}
+    while True:
+        rest = unshared - settled.keys()
+        shares_kw = _split(feeder, rest, loads_kw, sum(settled.values()))
+        by_branch = [_split(feeder.on_branch(branch), rest, loads_kw) for branch in feeder.branches]
+        full = [most for most in by_branch if sum(most.values()) < sum(shares_kw[each] for each in most)]
+        if not full:
+            return settled | shares_kw
+        settled |= full[0]
+
+
+def _split(
+    feeder: Feeder, unshared: set[str], loads_kw: Mapping[str, Floats], taken_kw: float = 0.0
+) -> dict[str, float]:
+    """What the listed shares and `taken_kw` leave of one cap, split among its sites that have no share."""
     if not (sites := [site for site in feeder.sites if site.site_id in unshared]):
         return {}
-    spare_kw = max(feeder.cap_kw - sum(site.share_kw for site in feeder.sites), 0.0)
+    spare_kw = max(feeder.cap_kw - taken_kw - sum(site.share_kw for site in feeder.sites), 0.0)
     load_kw = np.array([loads_kw[site.site_id] for site in sites])
     shares_kw = suggest_shares(load_kw, np.array([site.battery.kw for site in sites]), spare_kw)
     return {site.site_id: float(kw) for site, kw in zip(sites, shares_kw, strict=True)}

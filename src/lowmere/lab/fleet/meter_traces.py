@@ -1,6 +1,7 @@
 """Finding each farm's meter file for `lowmere fleet import`, and reading it as a trace."""
 
 import re
+import unicodedata
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +31,7 @@ class MeterTrace(NamedTuple):
     first: int  # interval
     kw: Floats  # demand and solar, by interval from `first`; NaN in a gap
     assumptions: tuple[str, ...]
+    unfit: tuple[str, ...]  # the options that it was read without
 
     @property
     def end(self) -> int:
@@ -54,6 +56,9 @@ def meter_paths(source: Path, rows: Sequence[Row], candidates: Sequence[Path]) -
         else:
             column, wanted = "site_id", f"one file named {row.cells['site_id']}.csv"
             found = [path for path in candidates if path.stem == row.cells["site_id"]]
+            found = found or [
+                path for path in candidates if _folded(path.stem) == _folded(row.cells["site_id"])
+            ]
         if len(found) != 1:
             names = " and ".join(map(str, found[:3])) or "none"
             raise row.bad(
@@ -64,9 +69,13 @@ def meter_paths(source: Path, rows: Sequence[Row], candidates: Sequence[Path]) -
     return {row.cells["site_id"]: path for path, row in owners.items()}
 
 
+def _folded(name: str) -> str:
+    return unicodedata.normalize("NFC", name).casefold()
+
+
 def read_trace(path: Path, peak_kw: float, options: ImportOptions) -> MeterTrace:
     """A file's readings. Raises UserError for anything doubtful, such as a row above `peak_kw`."""
-    found = read_meter_file(path, options, peak_kw)
+    found = read_meter_file(path, options, peak_kw, are_shared=True)
     if not found.readings:
         raise BadInput(f"{path}: has no readings")
     intervals, first, last = np.array(list(found.readings)), min(found.readings), max(found.readings)
@@ -82,7 +91,26 @@ def read_trace(path: Path, peak_kw: float, options: ImportOptions) -> MeterTrace
         tell_apart(used_kw, np.full(len(used_kw), found.step_s))
         kw += used_kw
         assumptions.append("demand is not known while the farm exports, but its draw is exact.")
-    return MeterTrace(path, first, kw, tuple(assumptions))
+    assumptions += [f"read without {option}, which does not fit." for option in found.unfit]
+    return MeterTrace(path, first, kw, tuple(assumptions), found.unfit)
+
+
+def refuse_unused_options(source: Path, traces: Mapping[str, MeterTrace]) -> None:
+    """Raises BadInput for an option that fits no file. The time zone is also the fleet's, so it has a use."""
+    if unused := set.intersection(*(set(trace.unfit) for trace in traces.values())) - {"--timezone"}:
+        raise BadInput(f"{source}: {min(unused)} fits none of its meter files; correct it, or drop it")
+
+
+def gap_notes(traces: Mapping[str, MeterTrace], span: range) -> list[str]:
+    """A sentence on the quarter-hours that have no reading, if there are any."""
+    gaps = {trace.path: np.flatnonzero(np.isnan(trace.during(span)[0])) for trace in traces.values()}
+    if not (counts := {path: len(each) for path, each in gaps.items() if len(each)}):
+        return []
+    worst = max(counts, key=counts.__getitem__)
+    return [
+        f"Quarter-hours with no reading: {sum(counts.values()):,}, in {len(counts):,} of the files. "
+        f"{worst.name} lacks {counts[worst]:,}, the first at {when(span.start + int(gaps[worst][0]))}."
+    ]
 
 
 def gap_warnings(traces: Mapping[str, MeterTrace], span: range) -> list[str]:

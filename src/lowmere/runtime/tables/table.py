@@ -17,6 +17,7 @@ MAX_COLUMNS = 50_000  # Home Assistant's download has one for each hour.
 LONGEST_PREAMBLE = 30  # lines before the columns' names
 DELIMITERS = ",;\t|"
 LONGEST_QUOTE = 80
+TOTALS = {"total", "totals", "subtotal", "grand_total", "sum", "summe", "gesamt", "totaal"}
 _LINE = re.compile(r"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
 
 

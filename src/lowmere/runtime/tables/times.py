@@ -23,10 +23,17 @@ STEP_ROWS_AT_AN_END = 4  # or this many at the start or the end of the file.
 _YEAR_FIRST = r"[0-9]{4}[-/.][0-9]{1,2}[-/.][0-9]{1,2}"
 _YEAR_LAST = r"[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9]{4}"
 _NAMED_MONTH = r"(?:[0-9]{1,2}[-. ]+[a-z]{3,9}|[a-z]{3,9}\.? [0-9]{1,2})[-,. ]+[0-9]{4}"
-_STAMP = re.compile(rf"({_YEAR_FIRST}|{_YEAR_LAST}|{_NAMED_MONTH})(?:[T, ]+(.+))?", re.IGNORECASE)
+_SHORT_YEAR = r"[0-9]{1,2}-[a-z]{3,4}-[0-9]{2}"  # Excel's 18-Oct-25
+_STAMP = re.compile(
+    rf"({_YEAR_FIRST}|{_YEAR_LAST}|{_NAMED_MONTH}|{_SHORT_YEAR})(?:[T, ]+(.+))?", re.IGNORECASE
+)
 _CLOCK = re.compile(
     r"([0-9]{1,2})(:[0-9:.]+) ?(?:([ap])\.?m\.?)? ?(?:z|utc|gmt)?([-+][0-9:]+)?", re.IGNORECASE
 )
+
+
+class WrongForm(ValueError):
+    """Not even a column's first time is in the form that was given."""
 
 
 class TimeReader:
@@ -53,7 +60,8 @@ class TimeReader:
             found = self._parse(stamp)
         except (ValueError, OverflowError, re.error):
             wanted = self._form or "2026-10-25 17:30+01:00"
-            raise ValueError(f"{shortened(text)!r} is not a time like {wanted}") from None
+            kind = WrongForm if self._form and not self._offsets else ValueError
+            raise kind(f"{shortened(text)!r} is not a time like {wanted}") from None
         if found is None:
             raise ValueError(f"{text!r} may have the day or the month first; write it like 2026-10-25 17:30")
         if found.year not in YEARS:
@@ -98,7 +106,9 @@ class TimeReader:
 @lru_cache(4096)
 def _date(text: str, is_day_first: bool) -> date | None:
     words = re.findall("[0-9]+|[a-z]{3}(?<![a-z]{4})", text.lower())
-    if not all(word.isdigit() for word in words):
+    if re.fullmatch(_SHORT_YEAR, text.lower()):
+        form = "%d %b %y"
+    elif not all(word.isdigit() for word in words):
         form = "%d %b %Y" if words[0].isdigit() else "%b %d %Y"
     elif len(words[0]) == 4:
         form = "%Y %m %d"
