@@ -341,7 +341,7 @@ def test_a_nem12_file_saved_by_a_spreadsheet_loses_no_reading(load, separator):
 
     load(text("1,500"), header="100;NEM12;202406020000;A;B")
     assert quarters(load, FIRST - 40)[::2] == [(3 + 2 * (row * 7 % 5), 0) for row in range(48)]
-    with pytest.raises(UserError, match="row 4: .*'about 1'"):
+    with pytest.raises(UserError, match=r"row 4: .*'about 1'"):
         load(text("about 1"), header="100;NEM12;202406020000;A;B")
 
 
