@@ -33,3 +33,7 @@ after a step in load the feeder was over its cap for 23 s at most, and after the
 - A load that steps during the pause can mislead it. A rise makes a stall look like a frozen gauge, which idles the battery until it next charges. A fall of the battery's
   own size, just as it stops, hides one lease; the fall in the load as discharge resumes then starts the count again.
 - After a start, a gauge that reports only every five minutes can halt a full discharge for about three of them.
+
+**A gauge that flickers.** An independent check stuck a gauge at 70.0 and 70.1 kWh in turn. Each change renewed the lease, and the battery ran empty against a backup of 30 kWh.
+With no reserve, a figure now renews the lease only if it is half a step from both of the last two that did. Renewing only at a new low was the other option:
+it needs a rule for when charging forgets the low, and a battery that something else charges would then be taken for stuck. A dead gauge that wanders over three or more steps still passes.

@@ -132,6 +132,15 @@ async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(far
     assert rig.stored_kwh >= BACKUP_KWH
 
 
+@pytest.mark.parametrize("flicker_kwh", [0.1, -0.1, 2.0])
+async def test_with_no_reserve_a_stuck_gauge_that_flickers_keeps_the_backup(farm, flicker_kwh):
+    rig = await farm(55.0, has_reserve=False)
+    for turn in range(24):
+        show(rig, stored_kwh=55.0 + flicker_kwh * (turn % 2))
+        await rig.run(120)
+    assert rig.stored_kwh >= BACKUP_KWH and "its charge is stuck" in rig.program.loop.troubles["battery"]
+
+
 async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
