@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.farm.machine import Saved, SiteReading
-from lowmere.core.protocol.messages import Ack
+from lowmere.core.protocol.messages import Ack, NewRoundInputs, Open, SignedOutcome
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -29,6 +29,18 @@ def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_he
     world.tell(ONE, world.head.outcome)
     battery_kw, version, fallback, *_ = one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY)
     assert battery_kw > 0 and (version, fallback) == (2, False)
+
+
+def test_a_rebooted_farm_hears_the_prices_before_the_outcome_that_lets_it_run():
+    world = World()
+    world.play(1)
+    world.farms[ONE] = world.boot(ONE)
+    world.heard[ONE].clear()
+    world.owner.joined(world.now, world.owner.participants.present[ONE], has_rebooted=True)
+    world.deliver()
+    prices, outcome, opened = world.heard[ONE]
+    assert [type(prices), type(outcome), type(opened)] == [NewRoundInputs, SignedOutcome, Open]
+    assert prices.outlook == opened.outlook
 
 
 def test_a_farm_with_no_version_still_discharges_to_keep_within_its_share():

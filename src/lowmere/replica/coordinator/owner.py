@@ -166,6 +166,7 @@ class Owner:
         card: SignedMaskKey,
         ready: Ready | None = None,
         relay: ShareHolder | None = None,
+        has_rebooted: bool = False,
     ) -> None:
         """Take in an admitted farm, and bring it up to date. With no `relay`, its shares come here."""
         if not (machine := self.machine):
@@ -176,7 +177,7 @@ class Owner:
         self.connections[card.site_id], self._cards[card.site_id] = connection, card
         if relay:
             self._relays[relay.name] = relay
-        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL)
+        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL, has_rebooted)
         self._flush(machine)
         self.live_sum.joined(card, ready, holder)
 

@@ -202,10 +202,13 @@ class RoundMachine:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
 
-    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL) -> None:
+    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL, has_rebooted: bool = False) -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
         self.participants.joined(now, card)
         self._returning.discard(card.site_id)
+        outlook = self._revised[1] if self._revised else self._opened_outlook()
+        if has_rebooted and outlook and self._publisher.announced:
+            self._send([card.site_id], NewRoundInputs(outlook))  # or it runs the version on its disk's prices
         self._bring_up_to_date(now, [card.site_id])
         self._attempts.joined(now, card.site_id, relay)
 
