@@ -3,7 +3,7 @@
 **The problem.** `default` was [at most 0.002 above `frozen`](learning-the-price.md), where a model with no sale had shown 0.005.
 
 **Method.** A model of the planner, the sale, its noise, deaf farms and the loop's cuts, by quarter-hours, with two meters. It ran every third battery of the large fleets,
-has no training, and reads 0.01 to 0.02 high. Figures are shares of the optimum, one run each, on seeds 0 and 1. [The planner's entry](a-better-planner.md) describes the fleets.
+has no training, and reads 0.01 to 0.02 high. It also passed deaf farms' awards on, which adds about 0.02, and which the product did only for a while. Figures are shares of the optimum, one run each, on seeds 0 and 1. [The planner's entry](a-better-planner.md) describes the fleets.
 
 ## The planner alone, with no cap and no sale
 
@@ -65,11 +65,25 @@ So violation now starts at the 1.2 shares that a neutral plan counts on, and cos
 | that ladder, and 0.8 of a share for any farm that wants it | .947; 5% | .933; 36% | .929; 12% |
 | no prices: even shares of what is wanted | .946; 1% | .922; 0% | .923; 0% |
 | half the price, and a bid gives up at most 3% of the day's saving | .947; 6% | .926; 7% | .929; 5% |
-| **the same, at most 5%** | .947; 9% | .929; 10% | .932; 6% |
+| the same, at most 5% | .947; 9% | .929; 10% | .932; 6% |
 
 The large gains were those of farms with thin margins, which honest bids priced out of nearly all their saving. What the feeder gains from bids is what some farms give up, so fairness
 costs up to 0.015 of the optimum. The bound is for each hour and on planned figures, so it is no guarantee: in the model one business gained 11%, and one home in winter 16%.
 A farm that also ignored the price in its plan gained up to 19%, with a steeper ladder.
+
+With no passing on of awards, a bound of 5% cost the dairy farms, who are the co-op's own case: 50 fell from .900 to .892 in a study.
+
+| model, with no passing on: share; the most that one farm gains | dairy | evening | businesses |
+|---|---|---|---|
+| at most 5% | .898; 9% | .907; 13% | .901; 15% |
+| 8% | .904; 9% | .912; 19% | .902; 17% |
+| 12% | .908; 12% | .916; 26% | .903; 17% |
+| 7%, and an even share is free of the price | .906; 15% | .903; 24% | .895; 24% |
+
+So the bound is **9%**, about the most that keeps dairy farms to a gain of 10%. The 50 farms are back at .900, and 200 went from .887 to .890. **Single homes and businesses can gain more than the 10% that was aimed for.**
+
+In a study at 5%, six of 80 homes were made to bid their ceilings even while their meters were doubted, which no model can do. The three whose meters often read zero gained 23 to 49%, and the others 5 to 12%.
+Probably that is because an honest farm whose meter is doubted as the round opens bids nothing for the whole hour. Letting it bid was not tried.
 
 ## Tried, and not kept
 

@@ -37,7 +37,7 @@ def part_of_ceilings(later_price, expected_price):
 
 @pytest.mark.parametrize("expected_price", [0.0, 0.05, 1.0])
 def test_a_farm_with_a_thin_margin_is_not_priced_out_of_its_only_saving(expected_price):
-    assert (part_of_ceilings(0.26, expected_price) > 0.9).all()
+    assert (part_of_ceilings(0.26, expected_price) > 0.86).all()
 
 
 def test_a_farm_gives_way_at_lower_steps_in_an_hour_that_is_expected_to_be_dear():

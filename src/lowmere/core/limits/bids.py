@@ -30,7 +30,7 @@ LIFTS = np.linspace(0, 1, STEPS).clip(max=0.5)
 # The most that a farm may bid at each price but the first, in even shares of the headroom. They bound what
 # a farm gains by overbidding: see journal/a-fair-share-of-the-room.md.
 CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8
-YIELDS = 0.05  # of its day's saving: the most that a farm gives up in an hour, by bidding under a ceiling
+YIELDS = 0.09  # of its day's saving: the most that a farm gives up in an hour, by bidding under a ceiling
 ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award
 REACH = 4.0  # times its bid: the most that a fall in its load can raise the award to
 PRICE_GAIN = 0.3  # the weight of the newest day in an hour's usual price
