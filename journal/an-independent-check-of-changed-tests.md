@@ -1,7 +1,7 @@
 # An independent check of changed tests
 
 A test's limits, timing, workload or seed may not be changed to make it pass, and a replaced test must be as strict.
-I wrote none of these changes. I read every change from a6500b63 to b87e928e in an existing test or helper, `lab/checker`, the promises and the build.
+I wrote none of these changes. I read every change from a6500b63 to ab6a44ea in an existing test or helper, `lab/checker`, the promises and the build.
 Most verdicts are by reading. I did not run the whole suite.
 
 ## Weaker
@@ -10,6 +10,7 @@ Most verdicts are by reading. I did not run the whole suite.
 |---|---|---|
 | `limits/test_over_listing.py`, an absent farm's excess over the cap | It had to refuse the round, and must now publish it | **Open: the system fails the old assertion**, [by design](one-farms-word.md). A farm whose excess has rounds refused gets the next one published by missing the sum. Every slot stays closed |
 | `learning/test_training.py`, greedy farms | 45 rounds, since it failed at 15 | The default must hold at both again, and does. **Open:** equal weights, the control, reach 0.075 by round 15 where 0.2 was asked |
+| `control/test_demand_curve.py`, a thin margin; itself new since a6500b63 | 86% of each ceiling, from 90%, when bids came to give up 9% and not 5% | **Open: the system fails the old assertion**, with 86.5%. [Its author says so](replaced-tests-the-price.md) |
 | `deployment/test_guide.py`, the restore | Any tail of the earlier prices would do | Restored: all of them, less one whole day if midnight has passed |
 | the same test | It is skipped without root, for Home Assistant's sake | Left. As root it runs |
 | `verify/test_planted_bugs.py` | Three more runs stop once their bug shows, so need not exit with 0 | Left. Each bug must still be caught by the same rules |
