@@ -190,8 +190,10 @@ def test_the_deployment_guide(tmp_path, capfd):
         coop.engineer.follow("8. Watch it")
         assert not any(each["alarms"] for each in coop.ask("rounds north --last 720"))
         nothing_secret_or_large_is_where_it_should_not_be(coop)
-        the_network_operators_cap_is_obeyed_and_proved(coop)
+        first_month = this_month()
+        the_network_operators_cap_is_obeyed(coop)
         the_setpoint_follows_the_cap(coop)
+        the_caps_are_proved_hours_later(coop, first_month)
         coop.load_last_price(0.2)  # A restore turns back only the loaded prices that the backup holds.
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
@@ -216,22 +218,29 @@ def nothing_secret_or_large_is_where_it_should_not_be(coop: Deployment) -> None:
         assert not any(secret in path.read_bytes() for path in files for secret in private)
 
 
-def the_network_operators_cap_is_obeyed_and_proved(coop: Deployment) -> None:
-    months = {f"{local_time(time.time(), 'Europe/Dublin'):%Y-%m}"}
+def this_month() -> str:
+    return f"{local_time(time.time(), 'Europe/Dublin'):%Y-%m}"
+
+
+def the_network_operators_cap_is_obeyed(coop: Deployment) -> None:
     eventually(coop.uses_the_room)
     eventually(lambda: coop.measured("draw_kw") > 500)
     coop.vtn.send(event("storm", [500], resources=["FDR-0417"]))
     eventually(lambda: ("storm", 0, "optIn") in coop.vtn.answers)
-    list_caps, prove = commands("8. Watch it", 2)
+    list_caps, _ = commands("8. Watch it", 2)
     assert "storm" in coop.engineer.run(list_caps).stdout
     eventually(lambda: max(coop.charging_kw) < 10)  # The load and the guard alone fill it.
     eventually(lambda: coop.measured("cap_kw") == 500 and coop.measured("draw_kw") < 500)
     coop.vtn.cancel("storm")
     eventually(coop.uses_the_room)
 
+
+def the_caps_are_proved_hours_later(coop: Deployment, first_month: str) -> None:
+    """Farms come back from the clocks' jump at different moments, so their grants may then be unequal."""
+    _, prove = commands("8. Watch it", 2)
     load_alone_kw = 6 * trial.demand_kw(0) + 3 * DEVICES_LOAD_KW
     eventually(lambda: coop.measured("mean_kw") > 1.25 * load_alone_kw, within_s=600)
-    months.add(f"{local_time(time.time(), 'Europe/Dublin'):%Y-%m}")
+    months = {first_month, this_month()}
     coop.put_clocks_forward(4 * 3600)
     eventually(lambda: coop.engineer.run("lowmere confirm-clock").returncode == 0)
 
