@@ -423,6 +423,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Synthetic fleets, and reading fleet folders](synthetic-fleet.md)
 - [The tests' farms compiled their planner in mid-round](test-farms-that-compiled-in-mid-round.md)
 - [A quick tier of tests, and the full suite](test-tiers.md)
+- [Tests that can't fail by chance, and a quicker suite](quick-checks.md), with [the tests that changed](replaced-tests-quick-checks.md)
 - [A restarted farm left its battery out of the last hour's draw](the-battery-after-a-restart.md)
 - [The design event was not laid on a weekly peak](the-design-event-on-a-weekly-peak.md)
 - [The design event breached on homes](the-design-event-on-homes.md)
