@@ -110,7 +110,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One farm that hid its draw breached the cap](a-farm-that-hides-its-draw.md)
 - [A farm that had lost its readings was counted at its share](a-farm-that-lost-its-readings.md)
 - [A farm's start](a-farms-start.md)
-- [A faster study](a-faster-study.md)
+- [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
 - [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)

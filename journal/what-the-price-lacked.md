@@ -85,6 +85,25 @@ So the bound is **9%**, about the most that keeps dairy farms to a gain of 10%. 
 In a study at 5%, six of 80 homes were made to bid their ceilings even while their meters were doubted, which no model can do. The three whose meters often read zero gained 23 to 49%, and the others 5 to 12%.
 Probably that is because an honest farm whose meter is doubted as the round opens bids nothing for the whole hour. Letting it bid was not tried.
 
+At 9%, and only while their meters were believed, the same six gained 15% together and 5 to 31% each. Four of the 50 dairy farms gained 4 to 7%, and cost their feeder 0.034. Both groups were picked as those that gained most in the model.
+
+## What it comes to
+
+`lowmere study` with two meters, on seed 312, on which nothing was tuned. One run each, and none had a breach or a farm worse off.
+
+| | homes | evening | businesses | dairy | winter |
+|---|---|---|---|---|---|
+| `frozen` | .9155 | .8794 | .9262 | .8893 | |
+| `default` | .9267 | .8827 | .9357 | .8888 | .9391 |
+| money over the whole run | +0.06% | +0.14% | +0.94% | **−0.17%** | |
+| the loop's mean cut, weighted by charging | +4% | +1% | −4% | +8% | |
+| with the bound at 5%: `frozen` | .9147 | .8786 | .9257 | .8840 | |
+| `default` | .9258 | .8791 | .9319 | .8820 | .9372 |
+| `default`, 10% lying | .9265 | | | | |
+| 60% greedy: `default`; `equal-weights` | .9242; .9073 | | | | |
+
+The aim of 0.003 is met on this seed. Money leaves out the last charge, which on the dairy farms was 367 kWh more under `default`. The mean of all but the evening is .923, against an aim of .93.
+
 ## Tried, and not kept
 
 - **Selling less on a heavy day** left the loop half as much to cut, or less, on homes and businesses. It cost 0.004 to 0.008. A feeder whose loop never cuts isn't full, so **the aim of a third less was not pursued**.
