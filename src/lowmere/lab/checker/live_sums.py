@@ -32,9 +32,19 @@ class EpochSums:
     """Judges every sum of one epoch that a keeper answered."""
 
     def __init__(
-        self, terms: Terms, told: EpochObservations, feeder: Feeder, lost: Container[str], expect: Expect
+        self,
+        terms: Terms,
+        told: EpochObservations,
+        feeder: Feeder,
+        lost: Container[str],
+        expect: Expect,
+        last_tick: float = math.inf,
     ) -> None:
-        """`lost` has the farms whose histories may lack a report."""
+        """`lost` has the farms whose histories may lack a report.
+
+        Any may from `last_tick` on: that follows a farm's last dispatch, so nothing shows if it was cut off.
+        """
+        self._last_tick = last_tick
         self._terms, self._told, self._expect = terms, told, expect
         self._groups = {seat.card.site_id: n for n, group in enumerate(terms.groups) for seat in group}
         sites, self._has_two_meters = {each.site_id: each for each in feeder.sites}, feeder.has_two_meters
@@ -93,7 +103,8 @@ class EpochSums:
         )
         slots = (tick - ages - self._terms.first_tick).clip(0, PADS - 1)
         sent = self._ciphers[numbers, slots]
-        is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & self._may_be_lost[numbers])
+        may_be_lost = self._may_be_lost[numbers] | (tick >= self._last_tick)
+        is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & may_be_lost)
         self._expect_all(Invariant.FRESH_FARMS, is_sent, numbers, tick, "did not send what the sum holds")
         is_known = self._is_known[numbers]
         is_once = np.bincount(self._farms[numbers])[self._farms[numbers]] == 1

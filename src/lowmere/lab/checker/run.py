@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.signal_messages import Signal
@@ -92,8 +92,9 @@ def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, repo
                 claim, holds, "feeder {}, round {}, tick {}: {}", feeder.feeder_id, round, tick, example
             )
 
+    last_tick = int((data.first_interval + data.rounds * INTERVALS_PER_HOUR) * INTERVAL_S // TICK_S)
     for terms, told in observed.epochs.items():
-        EpochSums(terms, told, feeder, observed.blind, expect).judge()
+        EpochSums(terms, told, feeder, observed.blind, expect, last_tick).judge()
 
 
 def _replay_all(data: RunData, processes: int) -> Replayed:
