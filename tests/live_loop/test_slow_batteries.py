@@ -67,6 +67,17 @@ async def test_a_battery_that_stalls_on_a_full_feeder_is_reported(tmp_path):
     assert set(idle.program.loop.troubles) == {"setpoint"}
 
 
+@still_open("only cuts even grants out, and a steady load brings none")
+async def test_a_battery_that_starts_late_on_a_full_and_steady_feeder_catches_up_with_the_others(tmp_path):
+    plant = await Plant.start(tmp_path, [1] * FARMS)
+    late, other, *_ = plant.farms.values()
+    late.forced_kw = 0.0
+    await plant.run(100)
+    late.forced_kw = None
+    await plant.run(120)
+    assert late.battery_kw > 0.8 * other.battery_kw
+
+
 def feeder_of(reports, sizes_kw=None, response_s=5.0):
     sites = tuple(
         replace(SITE, site_id=str(n), battery=replace(SITE.battery, kw=kw))
