@@ -354,6 +354,9 @@ def _live_noises(fleet: Fleet, seed: int) -> dict[str, tuple[LiveNoise, int]]:
     for feeder in fleet.feeders:
         sites = feeder.installed_sites
         noise = LiveNoise(seed, feeder.feeder_id, first_tick, len(sites), feeder.section_count)
+        noises.update(
+            {site.site_id: (noise, 0) for site in feeder.sites}
+        )  # Those not installed never report.
         noises.update({site.site_id: (noise, place) for place, site in enumerate(sites)})
     return noises
 
