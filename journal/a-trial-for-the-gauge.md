@@ -37,3 +37,6 @@ after a step in load the feeder was over its cap for 23 s at most, and after the
 **A gauge that flickers.** An independent check stuck a gauge at 70.0 and 70.1 kWh in turn. Each change renewed the lease, and the battery ran empty against a backup of 30 kWh.
 With no reserve, a figure now renews the lease only if it is half a step from both of the last two that did. Renewing only at a new low was the other option:
 it needs a rule for when charging forgets the low, and a battery that something else charges would then be taken for stuck. A dead gauge that wanders over three or more steps still passes.
+
+A second check broke that rule twice. The earlier figure was not saved, so three restarts spent the backup. And a sound gauge in steps of 1% was called stuck after three small cycles.
+The rule is now that a step up counts only after charging, which needs no second figure. Wider wandering is an open bug. Holding each figure against the energy counted since the last is untried.

@@ -12,6 +12,7 @@ from pytest import approx
 from lowmere.cli.farm_text import _now
 from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
+from tests.open_bugs import still_open
 
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
@@ -129,6 +130,25 @@ async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(far
     for _ in range(4):
         await rig.run(900)
         await restart(rig, how)
+    assert rig.stored_kwh >= BACKUP_KWH
+
+
+@pytest.mark.parametrize("how", ["stop", "crash"])
+async def test_with_no_reserve_restarts_behind_a_flickering_gauge_keep_the_backup(farm, how):
+    rig = await farm(55.0, has_reserve=False)
+    for turn in range(28):
+        show(rig, stored_kwh=55.0 + 2 * (turn % 2))
+        await rig.run(120)
+        await restart(rig, "none" if turn % 7 else how)
+    assert rig.stored_kwh >= BACKUP_KWH
+
+
+@still_open("each fall of a dead figure is taken for a sound gauge's")
+async def test_with_no_reserve_a_dead_gauge_that_wanders_keeps_the_backup(farm):
+    rig = await farm(55.0, has_reserve=False)
+    for turn in range(24):
+        show(rig, stored_kwh=55.0 + 2 * (turn % 3))
+        await rig.run(120)
     assert rig.stored_kwh >= BACKUP_KWH
 
 

@@ -18,7 +18,7 @@ from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 GAUGE_REPORT_S = 300.0  # the longest between a sound gauge's reports, while the battery runs
 GAUGE_STEP = 0.01  # of the battery
 SETTLE_S = MAX_RESPONSE_S + LAG_S  # from a command until the meter must show it
-LEAST_MOVE = GAUGE_STEP / 2  # Less is the flicker of a stuck gauge, as is a return to its figure before.
+LEAST_MOVE = GAUGE_STEP / 2  # Less is a stuck gauge's flicker, as is a step up with no charging.
 TRIAL = 1.25 * GAUGE_STEP
 # Parts of the charge above the backup. Some gauges stay at 100% for the first few percent of a discharge.
 TRIAL_WHEN_FULL, STUCK_AFTER = 0.1, 0.25
@@ -54,7 +54,7 @@ class GaugeLease:
     def __init__(self, figure_kwh: float = math.nan, left_kwh: float = 0.0) -> None:
         """Starts from an earlier run's lease, which holds only if the gauge still shows its figure."""
         self.figure_kwh, self.left_kwh = figure_kwh, left_kwh
-        self._earlier_kwh = math.nan  # the figure before that one
+        self._was_charged = False  # by our commands, since it showed that figure
         self._whole_kwh: float | None = None  # what it was at the start; None before the first sample
         self._unseen_kwh = 0.0  # used only by commands, since the power figure last changed
         self._battery_kw, self._sampled_s = math.nan, math.inf
@@ -86,6 +86,7 @@ class GaugeLease:
         if not math.isfinite(sample.stored_kwh + sample.battery_kw):
             return
         elapsed_s, self._sampled_s = min(max(now_s - self._sampled_s, 0.0), LONGEST_GAP_S), now_s
+        self._was_charged |= (told_kw or 0.0) > 0
         if self._whole_kwh is None or self._has_moved(sample.stored_kwh, site, told_kw is None):
             self._renew(sample.stored_kwh, site, has_reserve=told_kw is None)
         else:
@@ -102,12 +103,12 @@ class GaugeLease:
     def _has_moved(self, figure_kwh: float, site: Site, has_reserve: bool) -> bool:
         if has_reserve:
             return figure_kwh != self.figure_kwh
-        least_kwh = LEAST_MOVE * site.battery.kwh
-        return not any(abs(figure_kwh - kwh) <= least_kwh for kwh in (self.figure_kwh, self._earlier_kwh))
+        least_rise, kwh = LEAST_MOVE if self._was_charged else LEAST_MOVE + GAUGE_STEP, site.battery.kwh
+        return not -LEAST_MOVE * kwh <= figure_kwh - self.figure_kwh <= least_rise * kwh
 
     def _renew(self, figure_kwh: float, site: Site, has_reserve: bool) -> None:
         is_resumed = not self._has_moved(figure_kwh, site, has_reserve)
-        self._earlier_kwh, self.figure_kwh = self.figure_kwh, figure_kwh
+        self.figure_kwh, self._was_charged = self.figure_kwh if is_resumed else figure_kwh, False
         above_kwh, earned_kwh = figure_kwh - site.backup_kwh, 0.0
         if has_reserve or self._whole_kwh is not None:
             earned_kwh = max(_gauge_error_kwh(site), STUCK_AFTER * above_kwh)
