@@ -103,7 +103,7 @@ class EpochSums:
         )
         slots = (tick - ages - self._terms.first_tick).clip(0, PADS - 1)
         sent = self._ciphers[numbers, slots]
-        may_be_lost = self._may_be_lost[numbers] | (tick >= self._last_tick)
+        may_be_lost = self._may_be_lost[numbers] | (tick - ages >= self._last_tick)
         is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & may_be_lost)
         self._expect_all(Invariant.FRESH_FARMS, is_sent, numbers, tick, "did not send what the sum holds")
         is_known = self._is_known[numbers]
