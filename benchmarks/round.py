@@ -119,7 +119,7 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
-    parser.add_argument("--out", type=Path, help="keep the fleet and the run here, for `lowmere verify`")
+    parser.add_argument("--out", type=Path, help="keep the fleet and the run here; `verify` needs all ticks")
     arguments = parser.parse_args(words)
     if arguments.rounds < 2:
         parser.error("--rounds must be at least 2")

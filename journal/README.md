@@ -13,7 +13,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | Each farm has its own tariff, and a co-op can try it on its own files | [tariffs](tariffs.md), [their changed tests](replaced-tests-tariffs.md), [the trial](trial-on-meter-files.md) |
 | A price shares out scarce power | [bids](bids.md), [unused awards](awards-that-go-unused.md), [passing them on, which was taken out](passing-awards-on.md), [fairness](a-fair-share-of-the-room.md) |
 | A round is a fenced log in etcd: store first, then speak | [round log](round-log.md), [failover](failover.md), [ownership and connections](ownership-and-connections.md) |
-| Relays hold farms' connections and add up their shares | [relays that add](relays-that-add.md), [reconnection storms](reconnection-storms.md), [fewer wake-ups](fewer-wake-ups.md), [memory](a-relays-memory.md), [the tests that changed](replaced-tests-relays.md) |
+| Relays hold farms' connections and add up their shares | [relays that add](relays-that-add.md), [100,000 farms](a-hundred-thousand-farms-live.md), [reconnection storms](reconnection-storms.md), [fewer wake-ups](fewer-wake-ups.md), [memory](a-relays-memory.md), [the tests that changed](replaced-tests-relays.md) |
 | A replica votes only on a disk that is known to be current | [start gate](start-gate.md), [resuming on a proved disk](resuming-on-a-proved-disk.md), [damaged disks](damaged-disks.md), [an outside copy](an-outside-copy.md) |
 | A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [what a cheat keeps](what-a-cheating-replica-keeps.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
 | A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
