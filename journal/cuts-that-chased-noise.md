@@ -40,3 +40,8 @@ In the model, with a guard of 12%, as a mean of six fleets:
 **A wrong guess.** No farm exports at night, so I expected narrower ranges to shrink the guard then. Worked out for seven fleets, it fell by 0.8% of the cap at most, and the floors rose by more.
 
 [A long silence](awards-that-go-unused.md#a-long-silence-with-no-meter) stays open. None of this touches the absent farms' reserve, which takes half of that feeder's cap.
+
+## Taken out again
+
+On the real programs, with one farm's meter at zero and its load near its connection, the draw then stayed over the cap for 62 s, and reached 103%. The outside check allows 60 s.
+Before the change, that scenario never passed the cap. The noise was being left out of a reserve that was really in use. So the change is reverted, with the test of its gain. The test of the cap stays.

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.core.live.regulator import Measurement, Regulator, aim_kw
+from lowmere.core.live.regulator import Measurement, Regulator
 
 CAP_KW, LOAD_KW, GUARD_KW, NOISE_KW, BATTERY_KW = 1000.0, 550.0, 200.0, 15.0, 1000.0
 
@@ -21,10 +21,6 @@ def means_kw(taken: float, late_ticks: int) -> np.ndarray:
         kept_kw = min(charging_kw[-1], (1 - cut) * measured_kw) if cut else charging_kw[-1]
         charging_kw.append(kept_kw + taken * added_kw[-1])
     return LOAD_KW + GUARD_KW + np.reshape(charging_kw[:90_000], (-1, 90)).mean(1)
-
-
-def test_noise_does_not_hold_the_mean_under_the_aim():
-    assert means_kw(0.3, 0).mean() > aim_kw(CAP_KW, NOISE_KW, 10.0) - 0.002 * CAP_KW
 
 
 @pytest.mark.parametrize(("taken", "late_ticks"), [(0.3, 0), (1.0, 0), (1.0, 3)])

@@ -10,9 +10,7 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
 
 The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
 may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
-Every battery obeys a cut, but only some take an increment, so chasing noise would lower the mean. While the
-interval is behind its aim, a cut therefore leaves out what noise can explain, up to the size of the reserve.
-journal/one-signal.md and journal/cuts-that-chased-noise.md have the trials.
+journal/one-signal.md has the trials.
 """
 
 import math
@@ -103,10 +101,8 @@ class Regulator:
             return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
         charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
-        soon_kw = self._over_kw + self._ahead / (LEAST_LEFT_S + response_s)
-        to_cut_kw = _within(soon_kw, excess_kw - min(clear_kw, max(seen.reserve_kw, 0.0)), excess_kw)
-        count = self._cuts.count(now_s, to_cut_kw > clear_kw, shown_s)
-        cut = _within(max(4.0**count / 2, 1.0) * to_cut_kw / charging_kw, 0.0, 1.0)
+        count = self._cuts.count(now_s, excess_kw > clear_kw, shown_s)
+        cut = _within(max(4.0**count / 2, 1.0) * excess_kw / charging_kw, 0.0, 1.0)
         self._stopped_s = min(self._stopped_s, now_s) if cut == 1 else math.inf
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
