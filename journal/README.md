@@ -34,6 +34,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 ## Measurements and checks
 
+- [The saving with the learned price](the-saving-with-the-learned-price.md)
 - [100,000 farms, steered live](a-hundred-thousand-farms-live.md)
 - [An independent check of relays and branches](an-independent-check-of-relays-and-branches.md)
 - [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
