@@ -100,6 +100,8 @@ def timed_hours(meter: Meter, has_ticks: bool):
     async def some_steps(lockstep, start_s, *rest):
         if has_ticks or start_s % 3600 >= 3540:
             await step(lockstep, start_s, *rest)
+        else:
+            await lockstep.step_farms_alone(start_s)
 
     with patch.multiple(Lockstep, run_hour=timed_hour, _step=some_steps):
         yield
@@ -119,7 +121,7 @@ def parse(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
-    parser.add_argument("--out", type=Path, help="keep the fleet and the run here; `verify` needs all ticks")
+    parser.add_argument("--out", type=Path, help="keep the fleet and the run here, for `lowmere verify`")
     arguments = parser.parse_args(words)
     if arguments.rounds < 2:
         parser.error("--rounds must be at least 2")

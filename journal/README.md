@@ -460,6 +460,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Reporting a round that is unsigned](unsigned-rounds-reported.md)
 - [The updates showed a named farm's hourly draw](updates-in-the-clear.md)
 - [`verify` passed a record that was not whole](verifying-a-damaged-record.md)
+- [A run with no ticks, which `verify` called broken](a-run-with-no-ticks.md)
 - [Viewers see the draw as quarter-hours' means](viewers-see-means.md)
 - [A recovery called a version unsigned that farms held](votes-that-a-recovery-lost.md)
 - [The operator's waits, and standing still](waits-and-standing-still.md)

@@ -17,6 +17,7 @@ from lowmere.cli.main import app
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.messages import Report
 from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
 from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError
@@ -24,6 +25,7 @@ from lowmere.lab.checker.farm_history import FarmHistory
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import Broadcasts
+from lowmere.lab.cluster.lockstep import Lockstep
 from lowmere.lab.fleet.folder import HISTORY, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import EVIDENCE, stored_evidence
@@ -160,6 +162,53 @@ def test_a_farm_with_an_empty_disk_draws_without_its_earlier_readings(tmp_path):
     for event in events:
         history.add(replace(event, readings_from=0) if isinstance(event, Booted) else event)
     assert Invariant.DRAW in verify_run(run, fleet, processes=1).broken
+
+
+@pytest.mark.parametrize("farms_step", [True, False])
+def test_a_run_that_skips_the_live_loop_breaks_nothing_and_is_whole_if_its_farms_step(
+    tmp_path, monkeypatch, farms_step
+):
+    async def step(lockstep, start_s, *_):
+        if farms_step:
+            await lockstep.step_farms_alone(start_s)
+
+    monkeypatch.setattr(Lockstep, "_step", step)
+    fleet = generate(12, days=8, seed=8)
+    run = simulate(fleet, tmp_path, {}, rounds=2, replicas=1, farms_per_process=12).path
+    report = verify_run(run, fleet, processes=1)
+
+    assert report.examples == {} and report.checked[Invariant.DRAW] > len(fleet.site_ids)
+    assert report.verdict("P3") == ("kept" if farms_step else "in part")
+
+
+@pytest.mark.parametrize(
+    ("ticks_before_the_last", "is_altered", "verdict"),
+    [(0, False, "in part"), (1, False, "BROKEN"), (0, True, "BROKEN")],
+)
+def test_only_a_missing_report_of_the_last_tick_is_excused_and_it_is_a_gap(
+    original, tmp_path, ticks_before_the_last, is_altered, verdict
+):
+    run = copy_of(original, tmp_path)
+    events = list(read_events(run / "history/host-0"))
+    sent = [each for event in events if isinstance(event, Stepped) for _, each in event.live_sum_ticks()]
+    tick = max(each.tick for each in sent if isinstance(each, Report)) - ticks_before_the_last
+
+    def falsified(message):
+        if not isinstance(message, Report) or message.tick != tick:
+            return message
+        return replace(message, ciphers={name: c ^ 1 for name, c in message.ciphers.items() if is_altered})
+
+    (run / "history/host-0").unlink()
+    history = History(str(run / "history"), 0)
+    for event in events:
+        if isinstance(event, Stepped):
+            ticks = [(before, falsified(message)) for before, message in event.live_sum_ticks()]
+            event = replace(event, ticks=zlib.compress(encode(ticks)))
+        history.add(event)
+    report = verify_run(run, processes=1)
+
+    assert report.verdict("P5") == verdict
+    assert (Invariant.FRESH_FARMS in report.broken) == (verdict == "BROKEN")
 
 
 def test_a_farm_whose_meter_seems_dead_may_report_more_than_it_reads(tmp_path):

@@ -336,6 +336,8 @@ class FarmHistory:
             return
         self._drew.add(draw.round)
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
+        for interval in range(self._interval, self._data.start_of(draw.round)):
+            self._meter.discard(interval)  # It was not stepped through these, so it has no reading of them.
         self._meter.absences = disk.absences if disk else ()
         bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
         self._shares.judge(check, draw, self._meter, bids)

@@ -45,6 +45,7 @@ class EpochSums:
         Any may from `last_tick` on: that follows a farm's last dispatch, so nothing shows if it was cut off.
         """
         self._last_tick = last_tick
+        self.unrecorded = 0  # reports in its sums that no history has, and that are excused for that
         self._terms, self._told, self._expect = terms, told, expect
         self._groups = {seat.card.site_id: n for n, group in enumerate(terms.groups) for seat in group}
         sites, self._has_two_meters = {each.site_id: each for each in feeder.sites}, feeder.has_two_meters
@@ -105,6 +106,7 @@ class EpochSums:
         sent = self._ciphers[numbers, slots]
         may_be_lost = self._may_be_lost[numbers] | (tick - ages >= self._last_tick)
         is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & may_be_lost)
+        self.unrecorded += int(((sent == UNSENT) & may_be_lost).sum())
         self._expect_all(Invariant.FRESH_FARMS, is_sent, numbers, tick, "did not send what the sum holds")
         is_known = self._is_known[numbers]
         is_once = np.bincount(self._farms[numbers])[self._farms[numbers]] == 1

@@ -92,9 +92,12 @@ def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, repo
                 claim, holds, "feeder {}, round {}, tick {}: {}", feeder.feeder_id, round, tick, example
             )
 
-    last_tick = int((data.first_interval + data.rounds * INTERVALS_PER_HOUR) * INTERVAL_S // TICK_S)
+    end_tick = int((data.first_interval + data.rounds * INTERVALS_PER_HOUR) * INTERVAL_S // TICK_S)
+    # Ticks' numbers run a little ahead of the clock.
+    last_tick = max([end_tick, *(entry.tick for told in observed.epochs.values() for entry in told.answers)])
     for terms, told in observed.epochs.items():
-        EpochSums(terms, told, feeder, observed.blind, expect, last_tick).judge()
+        (sums := EpochSums(terms, told, feeder, observed.blind, expect, last_tick)).judge()
+        report.gaps["reports in live sums that no history has"] += sums.unrecorded
 
 
 def _replay_all(data: RunData, processes: int) -> Replayed:

@@ -165,6 +165,12 @@ class Lockstep:
             given_up |= {feeder.feeder_id for feeder in troubled if _is_overdue(feeder, patience)}
         return sorted(given_up)
 
+    async def step_farms_alone(self, start_s: float) -> None:
+        """Take a step with no live loop. Farms still meter and dispatch, so the run's record is whole."""
+        await self._step_farms(float(start_s))
+        for feeder in self._feeders.values():
+            self._file(feeder, start_s)
+
     async def _inject(self, round: int, into_s: int) -> None:
         first = next(iter(self._feeders.values()))
         if await self._injector.inject_live(round, into_s, first.owner):
