@@ -173,6 +173,40 @@ def test_a_keeper_that_is_away_for_two_minutes_costs_no_deal():
     assert (len(feeder.run(60)), feeder.owner.deals) == (60, 1)
 
 
+@pytest.mark.parametrize("count", [9, 24])
+def test_a_keeper_that_restarts_is_replaced_at_once_so_a_second_failure_in_its_group_costs_no_tick(count):
+    feeder = Feeder(count)
+    feeder.run(5.5)
+    first, second, _ = feeder.keepers()[0]
+    feeder.reboot(first, 1.0)
+    feeder.run(1.1)
+    second.is_silent = True
+    feeder.run(10)
+    assert longest_gap_s(feeder) < 1.2 * TICK_S
+    assert_exact(feeder)
+
+
+@pytest.mark.parametrize("down_s", [1.0, 200.0])
+def test_a_keeper_that_keeps_restarting_with_no_farm_to_replace_it_earns_three_deals(down_s):
+    feeder = Feeder(9)
+    for _ in range(12):
+        feeder.run(25)
+        feeder.reboot(feeder.farms[0], down_s)
+    assert (len(feeder.readings), feeder.owner.deals) == (300, 1 + 3)
+
+
+def test_keepers_that_restart_one_after_another_leave_a_deal_for_a_failure():
+    feeder = Feeder(24)
+    for group in range(3):
+        feeder.run(2)
+        feeder.reboot(feeder.keepers()[group][0], 1.0)
+    feeder.run(2.8)
+    for farm in feeder.keepers()[0][:2]:
+        feeder.disconnect(farm)
+    feeder.run(10)
+    assert longest_gap_s(feeder) < 1.5 * TICK_S
+
+
 def test_two_keepers_of_a_group_that_restart_cost_no_more_than_a_tick():
     feeder = Feeder(24)
     feeder.run(5.8)

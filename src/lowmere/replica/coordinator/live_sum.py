@@ -13,6 +13,7 @@ from typing import NoReturn
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
@@ -41,9 +42,11 @@ class LiveSum:
         connections: Mapping[str, Peer],
         feedback: FeederLoop,
         tell_meters: Callable[[Compare | None], None],
+        window: DealWindow | None = None,
     ) -> None:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
-        self.machine = OwnerLiveSum(feeder_id, fence, clock.now_s())
+        self.machine = OwnerLiveSum(feeder_id, fence, clock.now_s(), window)
+        self.machine.on_deals = self._flush
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
         self.noise_kw, self.has_posted_meter = 0.0, False
@@ -89,6 +92,11 @@ class LiveSum:
         """Start, once the feeder's roster and meters are known."""
         self.signals = signals
         self.follow()
+
+    def end(self) -> None:
+        """Stop for good, and leave the deals' window to the worker's other feeders."""
+        self.signals = None
+        self.machine.follow(self._clock.now_s(), None)
 
     def follow(self) -> None:
         """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""

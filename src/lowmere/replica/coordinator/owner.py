@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
     Ack,
@@ -82,6 +83,7 @@ class Owner:
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
         fences: FenceReader | None = None,
+        deals: DealWindow | None = None,
         tell_meters: Callable[[Compare | None], None] = lambda compare: None,
         on_change: Callable[[], None] = lambda: None,
     ) -> None:
@@ -102,7 +104,7 @@ class Owner:
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
-        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters)
+        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters, deals)
         self._relays = self.live_sum.relays
         self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
@@ -154,7 +156,8 @@ class Owner:
         except* Fenced:
             log.info("feeder %s has another owner, or other replicas", self.feeder_id, extra=self.fields)
         finally:
-            self.machine = self.clock_check.machine = self.signals = self.live_sum.signals = None
+            self.machine = self.clock_check.machine = self.signals = None
+            self.live_sum.end()
             self.loaded.set()
             self._on_change()  # First, so that relays keep the farms' connections for the next owner.
             for connection in self.connections.values():

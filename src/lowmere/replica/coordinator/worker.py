@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
 from lowmere.core.protocol.settings import Timings
 from lowmere.replica.coordinator import link_messages as wire
@@ -81,6 +82,7 @@ class Worker:
         self._client = Client(config.member.local_client_url, config.member.tls.client(), None, self._kept)
         self._heartbeats = HeartbeatSender(self._client, self._id)
         self._fences = FenceReader(self._client)
+        self._deals = DealWindow()
         self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
@@ -228,6 +230,7 @@ class Worker:
             compare_clocks=self._compare_clocks,
             guard=ClockGuard(self._clock_judge.jumps, self._is_clock_disputed),
             fences=self._fences,
+            deals=self._deals,
             tell_meters=partial(self._meters.tell, feeder_id),
             on_change=self._claim,
         )

@@ -3,6 +3,7 @@
 import math
 import secrets
 from collections.abc import Callable, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -39,6 +40,7 @@ from lowmere.core.secagg.masked_sum import QUORUM
 from lowmere.core.secagg.ranges import Integers
 
 BATCH_WAIT_S = 1.0  # from a batch's first stock, for those of the other farms that were dealt to
+STALLED_S = 5.0  # with no stock asked for or handed in, after which the rest are no longer awaited
 FAILED_TICKS = 2  # in a row, after which a group is taken to have failed
 # A keeper's missed or false answers count for this much less with each tick. It is unreliable above the
 # second figure, which 15 misses in a row reach: a reconnection of two minutes is not worth a deal.
@@ -92,7 +94,10 @@ class Epoch:
         self._numbers_at: dict[str, list[int]] = {}  # by relay: those of its stocks
         self._silent_relays: set[str] = set()  # They let the last tick down, so their stocks are left out.
         self._places = {site_id: place for place, site_id in enumerate(plan.site_ids)}
+        self.undealt: dict[str, None] = {}  # farms that are yet to be asked for a stock, in order
+        self.dealt_tick = terms.first_tick  # the last that began with any of those
         self._dealt: set[str] = set()  # farms whose stocks are awaited
+        self._progress_s = -math.inf  # when one of those was last asked for, or came
         self._names: dict[str, dict[int, str]] = {}  # each farm's stocks, and the relay that holds each
         self._lost: set[tuple[str, int]] = set()  # the farms and names of those whose relay is gone
         self._offers: list[Offer] = []  # for the next batch
@@ -113,33 +118,58 @@ class Epoch:
         """How many farms have a stock that has passed."""
         return len(self._stocked)
 
+    @property
+    def is_totalling(self) -> bool:
+        """Whether a tick has been put to the keepers, and its sum is yet to come."""
+        return bool(self._asked and not self._parts(self._asked))
+
     def greet(self, site_id: str, ready: Ready) -> None:
-        """Send a farm all that it lacks: when the epoch is dealt, and whenever the farm connects."""
+        """Queue a farm for a deal if it has no stock, and send a keeper all that it lacks."""
         names = self._names.get(site_id, {})
         if site_id in self._places and len(names) < STOCKS_PER_FARM and not set(names) & set(ready.stocks):
-            self._dealt.add(site_id)
-            above_kw = self.plan.ranges.above_kw
-            own_kw = int(above_kw[self._places[site_id]]) if len(above_kw) else 0
-            self._send([site_id], Deal(self.terms, self._range(site_id), own_kw))
+            self.undealt[site_id] = None
         if site_id in self.seats and self.seats[site_id].nonce == ready.nonce:
             for batch in self._batches.values():
                 self._seeds_sent.pop((site_id, batch.first), None)
                 self._query(site_id, batch)
                 self._pass_seeds(site_id, batch)
 
+    def send_deals(self, now_s: float, most: int) -> int:
+        """Ask at most so many of the queued farms for a stock. Returns how many it asked."""
+        site_ids, above_kw = list(islice(self.undealt, most)), self.plan.ranges.above_kw
+        for site_id in site_ids:
+            del self.undealt[site_id]
+            self._dealt.add(site_id)
+            self._progress_s, own_kw = now_s, int(above_kw[self._places[site_id]]) if len(above_kw) else 0
+            self._send([site_id], Deal(self.terms, self._range(site_id), own_kw))
+        return len(site_ids)
+
+    def awaited(self, now_s: float) -> set[str]:
+        """The farms whose stocks are still expected."""
+        if abs(now_s - self._progress_s) >= STALLED_S:
+            self._dealt.clear()
+        return self._dealt
+
+    def left(self, site_id: str) -> None:
+        """Expect no stock from a farm whose connection has ended."""
+        self.undealt.pop(site_id, None)
+        self._dealt.discard(site_id)
+
     def add_stock(self, now_s: float, relay: str, card: SignedMaskKey, pads: SharedPads) -> None:
         """Take a stock that this relay holds for the next batch, if its farm may have another."""
         site_id = card.site_id
         if (site_id, pads.name) in self._lost:
             return
-        self._dealt.discard(site_id)
+        if site_id in self._dealt:
+            self._dealt.remove(site_id)
+            self._progress_s = now_s
         names = self._names.setdefault(site_id, {})
         if site_id in self._places and len(names) < STOCKS_PER_FARM and pads.name not in names:
             names[pads.name], sections = relay, self.plan.ranges.sections
             section = int(sections[self._places[site_id]]) if len(sections) else 0
             self._offers.append(Offer(card, self._range(site_id), pads, section, relay))
             self.batch_due_s = min(self.batch_due_s, now_s + BATCH_WAIT_S)
-        if self._offers and (not self._dealt or len(self._offers) == STOCKS_PER_QUERY):
+        if self._offers and (not (self._dealt or self.undealt) or len(self._offers) == STOCKS_PER_QUERY):
             self.check_batch()
 
     def check_batch(self) -> None:
@@ -254,9 +284,10 @@ class Epoch:
             return None
         return reading_of(ranges, noise_kw, asked.entry.tick, asked.taken_s, units, asked.ages, asked.beyond)
 
-    def end_tick(self) -> None:
+    def end_tick(self, next_tick: int) -> None:
         """Stop waiting for the keepers, and note which of them let the tick down."""
         asked, self._asked = self._asked, None
+        self.dealt_tick = next_tick if self.undealt else self.dealt_tick
         if asked:
             self._silent_relays = self._numbers_at.keys() - asked.partial_sums.keys()
         self._overdue = [batch for batch in self._overdue if not all(map(batch.has_heard, self.seats))]

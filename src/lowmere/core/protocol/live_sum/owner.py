@@ -6,7 +6,9 @@ It stores nothing. A new owner deals a new epoch, which takes three round trips.
 import math
 import zlib
 from collections import deque
+from collections.abc import Callable
 
+from lowmere.core.protocol.live_sum.deal_window import QUEUE_S, DealWindow
 from lowmere.core.protocol.live_sum.epoch import BATCH_WAIT_S, Epoch, SumPlan
 from lowmere.core.protocol.live_sum.messages import (
     LiveFromFarm,
@@ -37,7 +39,8 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
 EARLY_S = 0.25  # by which a promised report may beat our own timer
 GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
-# For this long after a failure, farms that come back together get an early tick, with this gap at least.
+# For this long after a failure, farms that come back together get an early tick. It costs as much as any
+# other, so it waits until none has come, and no tick has begun, for the second figure.
 CATCH_UP_S, CATCH_UP_GAP_S = 30.0, 2.0
 RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
 OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
@@ -45,6 +48,8 @@ OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every 
 DEAL_EVERY_S, MOST_DEALS = 300.0, 4
 # Keepers are drawn afresh this often. A keeper of 900 farms uses 1 MB an hour, and new ones must agree keys.
 KEEPER_TERM_S = 4 * 3600.0
+# One farm's restarts earn a deal once in such a term, which is 3 MB a month. This many can be saved up.
+MOST_RESTARTS = 3
 _KEEPERS = GROUPS * GROUP_SIZE
 
 
@@ -54,14 +59,16 @@ class OwnerLiveSum:
     After any call, send what `outbox` returns, and call `advance` once the clock shows `wake_s`.
     """
 
-    def __init__(self, feeder_id: str, fence: int, now_s: float) -> None:
+    def __init__(self, feeder_id: str, fence: int, now_s: float, window: DealWindow | None = None) -> None:
         self._feeder_id, self._fence = feeder_id, fence
+        self._window, self._window_due_s = window or DealWindow(), math.inf
+        self.on_deals: Callable[[], None] = lambda: None  # Another feeder's call can fill our `outbox`.
         self.plan: SumPlan | None = None
         self.epochs: list[Epoch] = []  # the one in use, and perhaps one that is to follow it
         self.deals = 0
         self._catch_up_until_s, self._polled_farms = -math.inf, 0  # that had stocks at the last poll
         self.tick, self._polled_s, self._poll_due_s = int(now_s // TICK_S), -math.inf, now_s
-        self._close_due_s = self._deal_due_s = math.inf
+        self._close_due_s = self._deal_due_s = self._early_due_s = math.inf
         self._present: dict[str, Seat] = {}
         self._heard: dict[str, int] = {}  # the tick in which each of those last connected or reported
         self._awaited: set[str] = set()  # in this tick
@@ -71,6 +78,7 @@ class OwnerLiveSum:
         # the feeder until two of their own shared a group.
         self._passed_over: deque[str] = deque(maxlen=_KEEPERS)
         self._deals_spent_until_s = -math.inf
+        self._restarts_spent_until_s: dict[str, float] = {}  # by farm
         self._is_urgent = False  # No epoch works, so the next poll need not wait for its time.
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
         self._relays, self._holding = Relays(), HoldStocks(0, ())
@@ -80,8 +88,8 @@ class OwnerLiveSum:
     def wake_s(self) -> float:
         """When `advance` next has something to do."""
         batches_s = (epoch.batch_due_s for epoch in self.epochs)
-        poll_s = self._poll_due_s if self.epochs else math.inf
-        return min(poll_s, self._close_due_s, self._deal_due_s, *batches_s)
+        poll_s = min(self._poll_due_s, self._early_due_s) if self.epochs else math.inf
+        return min(poll_s, self._close_due_s, self._deal_due_s, self._window_due_s, *batches_s)
 
     def outbox(self) -> list[tuple[list[str], LiveToFarm]]:
         """Each message to send since the last call, in order, with its recipients."""
@@ -100,6 +108,7 @@ class OwnerLiveSum:
             return
         if not (plan and self.plan and plan.can_replace(self.plan)):
             self.epochs, self._close_due_s = [], math.inf
+            self._window.leave(self)
             self._tell_relays()
         self.plan = plan
         self._consider_deal(now_s)
@@ -118,6 +127,8 @@ class OwnerLiveSum:
         """A farm's connection has ended."""
         if self._present.pop(site_id, None):
             del self._heard[site_id]
+            for epoch in self.epochs:
+                epoch.left(site_id)
             self._stop_awaiting(now_s, site_id)
             self._consider_deal(now_s)
 
@@ -155,7 +166,10 @@ class OwnerLiveSum:
             case HeldStocks() if relay in self._relays.names:
                 for site_id, stock in message.stocks:
                     if (seat := self._present.get(site_id)) and (dealt := self._epoch(stock.epoch)):
+                        if site_id in dealt.awaited(now_s):
+                            self._window.stock_came(now_s)
                         dealt.add_stock(now_s, relay, seat.card, stock.pads)
+                self._window.serve(now_s, self)
                 self._hear_local_relay(now_s)
             case StockSketches() if dealt := self._epoch(message.epoch):
                 stocked = dealt.farms
@@ -173,6 +187,26 @@ class OwnerLiveSum:
                     epoch.greet(site_id, Ready(seat.nonce, ()))
             self._polled_farms = min(self._polled_farms, epoch.farms)
         self._catch_up_until_s = now_s + CATCH_UP_S
+        self._ask_for_room(now_s)
+
+    def awaited_stocks(self, now_s: float) -> int:
+        """How many stocks it has asked for, and still expects."""
+        return sum(len(epoch.awaited(now_s)) for epoch in self.epochs)
+
+    def send_deals(self, now_s: float, most: int) -> int:
+        """Ask at most so many farms for a stock, but none while its keepers could not check it."""
+        sent = 0
+        for epoch in self.epochs:
+            if epoch.undealt and not epoch.has_failed(self._is_there):
+                sent += epoch.send_deals(now_s, most - sent)
+        if sent:
+            self.on_deals()
+        return sent
+
+    def _ask_for_room(self, now_s: float) -> None:
+        if any(epoch.undealt for epoch in self.epochs):
+            self._window.serve(now_s, self)
+        self._window_due_s = now_s + QUEUE_S if any(epoch.undealt for epoch in self.epochs) else math.inf
 
     def _take_report(self, now_s: float, site_id: str, report: Report) -> None:
         if report.tick == self.tick + 1 and self.epochs and now_s >= self._poll_due_s - EARLY_S:
@@ -207,6 +241,8 @@ class OwnerLiveSum:
         for epoch in self.epochs:
             if now_s >= epoch.batch_due_s:
                 epoch.check_batch()
+        if self.epochs and now_s >= self._early_due_s:
+            self._hasten_poll(now_s)
         if self.epochs and now_s >= self._poll_due_s:
             self._poll(now_s)
         if now_s >= self._close_due_s:
@@ -219,13 +255,23 @@ class OwnerLiveSum:
 
     def _begin_polling(self, now_s: float, epoch: Epoch) -> None:
         """Poll early when stocks have passed after a failure, since every grant is about to lapse."""
-        is_catching_up = now_s < self._catch_up_until_s and epoch.farms >= self._polled_farms + MIN_SUM
-        if epoch is self.epochs[-1] and epoch.farms >= MIN_SUM and (self._is_urgent or is_catching_up):
+        if epoch is not self.epochs[-1] or epoch.farms < MIN_SUM:
+            return
+        if self._is_urgent:
             due_s = now_s if epoch.farms >= len(self._answering()) else now_s + 2 * BATCH_WAIT_S
-            if not self._is_urgent:
-                due_s = max(due_s, self._polled_s + CATCH_UP_GAP_S)
-            self._poll_due_s, self._named = min(self._poll_due_s, due_s), ()
+            self._early_due_s = min(self._early_due_s, due_s)
+        elif now_s < self._catch_up_until_s and epoch.farms >= self._polled_farms + MIN_SUM:
+            is_whole = epoch.farms == len(epoch.plan.site_ids)
+            self._early_due_s = (self._polled_s if is_whole else now_s) + CATCH_UP_GAP_S
+        if now_s >= self._early_due_s:
             self.advance(now_s)
+
+    def _hasten_poll(self, now_s: float) -> None:
+        """A poll ends the tick before it. So under load, early ones that did not wait would leave no sums."""
+        if not self._is_urgent and self.epochs[0].is_totalling:
+            self._early_due_s = now_s + QUEUE_S
+        else:
+            self._poll_due_s, self._named = min(self._poll_due_s, now_s), ()
 
     def _poll(self, now_s: float) -> None:
         """Begin a tick. A farm that promised a report is polled only if the epochs or the timing changed."""
@@ -234,10 +280,10 @@ class OwnerLiveSum:
         promised = self._promised if (self.tick, named) == (last + 1, self._named) else set()
         is_late = now_s > self._poll_due_s - TICK_S + EARLY_S  # So would the reports be that it sets off.
         self._named, self._promised = () if is_late else named, set()
-        self._polled_farms = self.epochs[-1].farms
+        self._polled_farms, self._early_due_s = self.epochs[-1].farms, math.inf
         self._is_urgent = self._is_urgent and self.epochs[-1].farms < MIN_SUM
         for epoch in self.epochs:
-            epoch.end_tick()
+            epoch.end_tick(self.tick)
         self._polled_s, self._close_due_s, self._awaited = now_s, now_s + REPORT_WAIT_S, set(self._present)
         self._send([site_id for site_id in self._present if site_id not in promised], Poll(self.tick, named))
 
@@ -266,11 +312,16 @@ class OwnerLiveSum:
         if len(self.epochs) < 2:
             return False
         old, new = self.epochs
-        if old.has_failed(self._is_there) or self.tick >= new.terms.first_tick + OVERLAP_TICKS - 1:
+        is_overdue = self.tick >= new.dealt_tick + OVERLAP_TICKS - 1 or not old.terms.covers(self.tick)
+        if is_overdue or old.has_failed(self._is_there):
             return True
         return not ((old.ages(self.tick) <= LATE_TICKS) & (new.ages(self.tick) == NOT_COUNTED)).any()
 
     def _consider_deal(self, now_s: float) -> None:
+        self._deal_if_due(now_s)
+        self._ask_for_room(now_s)
+
+    def _deal_if_due(self, now_s: float) -> None:
         if not self.plan or len(self._present) < MIN_SUM or not self._needs_deal(now_s, self.plan):
             self._deal_due_s = math.inf
             return
@@ -288,13 +339,20 @@ class OwnerLiveSum:
         is_ending = self.tick >= newest.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
         if is_ending or newest.plan is not plan or newest.has_failed(self._is_there):
             return True
+        # A keeper that has restarted will never answer again. But the last deal is kept for a failure.
+        spent_s = [self._restarts_spent_until_s.get(keeper, now_s) for keeper in self._restarted(newest)]
+        if spent_s and min(spent_s) <= now_s + (MOST_RESTARTS - 1) * KEEPER_TERM_S:
+            return self._deals_spent_until_s <= now_s + (MOST_DEALS - 2) * DEAL_EVERY_S
         # Better keepers can wait, so that one farm can't use up the deals that a failure would need.
-        is_weak = len(newest.seats) < _KEEPERS or bool(newest.unreliable())
-        return (
-            is_weak
-            and now_s >= self._deals_spent_until_s
-            and self._draw(now_s) not in ((), newest.terms.groups)
-        )
+        unreliable = set(newest.unreliable())
+        if now_s < self._deals_spent_until_s or (len(newest.seats) == _KEEPERS and not unreliable):
+            return False
+        drawn = {seat.card.site_id for group in self._draw(now_s) for seat in group}
+        return len(drawn - unreliable) > len(newest.seats) - len(unreliable)
+
+    def _restarted(self, epoch: Epoch) -> list[str]:
+        """The keepers that have come back without their shares."""
+        return [keeper for keeper, seat in epoch.seats.items() if self._present.get(keeper, seat) != seat]
 
     def _deal(self, now_s: float, plan: SumPlan) -> None:
         if not self.epochs:  # No poll has counted the ticks.
@@ -303,6 +361,9 @@ class OwnerLiveSum:
         if not (groups := self._draw(now_s)):
             return
         self._passed_over = self._to_pass_over()
+        for keeper in self._restarted(self.epochs[-1]) if self.epochs else ():
+            spent_s = self._restarts_spent_until_s.get(keeper, now_s)
+            self._restarts_spent_until_s[keeper] = max(spent_s, now_s) + KEEPER_TERM_S
         self._deals_spent_until_s = max(self._deals_spent_until_s, now_s) + DEAL_EVERY_S
         self.deals, self._is_urgent = (
             self.deals + 1,
@@ -319,7 +380,9 @@ class OwnerLiveSum:
             epoch.greet(site_id, Ready(seat.nonce, ()))
 
     def _to_pass_over(self) -> deque[str]:
-        unreliable = [keeper for epoch in self.epochs for keeper in epoch.unreliable()]
+        unreliable = [
+            keeper for epoch in self.epochs for keeper in epoch.unreliable() + self._restarted(epoch)
+        ]
         return deque(reversed(dict.fromkeys(reversed([*self._passed_over, *unreliable]))), _KEEPERS)
 
     def _draw(self, now_s: float) -> tuple[tuple[Seat, ...], ...]:

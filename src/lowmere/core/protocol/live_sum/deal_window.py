@@ -1,0 +1,52 @@
+"""Flow control for deals, shared by all the feeders of one worker.
+
+A stock is 15 KB, and shares its links with rounds and ticks. If every farm were asked for one at once, those
+would queue behind the stocks, keepers would seem to have failed, and the feeder would be dealt again. So no
+more stocks are awaited than came in the last QUEUE_S. By Little's law, nothing then waits longer behind them.
+"""
+
+from collections import deque
+from typing import Protocol
+
+QUEUE_S = 0.5
+LEAST_WINDOW = 256  # stocks that may be awaited, however slowly they come
+
+
+class Dealer(Protocol):
+    """One feeder's live sum."""
+
+    def awaited_stocks(self, now_s: float) -> int:
+        """How many stocks it has asked for, and still expects."""
+
+    def send_deals(self, now_s: float, most: int) -> int:
+        """Ask at most so many farms for a stock. Returns how many it asked."""
+
+
+class DealWindow:
+    """Serves feeders in the order that they came, so that under overload one after another gets its sum."""
+
+    def __init__(self) -> None:
+        self._dealers: dict[Dealer, None] = {}  # that await stocks, or may have farms to ask
+        self._came_s: deque[float] = deque()
+
+    def stock_came(self, now_s: float) -> None:
+        """Note a stock that was awaited."""
+        self._came_s.append(now_s)
+
+    def serve(self, now_s: float, dealer: Dealer) -> None:
+        """Put this feeder in line, unless it is, and give out whatever room there is."""
+        self._dealers.setdefault(dealer)
+        while self._came_s and not now_s - QUEUE_S <= self._came_s[0] <= now_s:
+            self._came_s.popleft()
+        awaited = {each: each.awaited_stocks(now_s) for each in self._dealers}
+        room = max(LEAST_WINDOW, len(self._came_s)) - sum(awaited.values())
+        for each, count in awaited.items():
+            if room <= 0:
+                return
+            room -= (sent := each.send_deals(now_s, room))
+            if not sent and not count:
+                self.leave(each)
+
+    def leave(self, dealer: Dealer) -> None:
+        """Take a feeder out of the line."""
+        self._dealers.pop(dealer, None)
