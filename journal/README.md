@@ -7,7 +7,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 | decision | entries |
 |---|---|
-| Every feeder is steered by one signal, whose grants fit measured room | [one signal](one-signal.md), [a takeover in mid-rise](a-takeover-in-mid-rise.md), [cuts that chased noise](cuts-that-chased-noise.md), [gain check](gain-check.md), [pooled probes](pooling-the-meters-probes.md), [two meters](two-meters.md) |
+| Every feeder is steered by one signal, whose grants fit measured room | [one signal](one-signal.md), [a takeover in mid-rise](a-takeover-in-mid-rise.md), [cuts that chased noise](cuts-that-chased-noise.md), [a battery that starts late](a-battery-that-starts-late.md), [gain check](gain-check.md), [pooled probes](pooling-the-meters-probes.md), [two meters](two-meters.md) |
 | With no meters, farms add up their own draws under proved one-time pads | [the live sum](the-live-sum.md) |
 | A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](a-small-check.md), [the guard](the-guard.md), [one farm's word](one-farms-word.md), [a weeks fallback](a-weeks-fallback.md) |
 | Each farm has its own tariff, and a co-op can try it on its own files | [tariffs](tariffs.md), [their changed tests](replaced-tests-tariffs.md), [the trial](trial-on-meter-files.md) |

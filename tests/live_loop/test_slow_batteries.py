@@ -12,6 +12,7 @@ from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import SITE
 from tests.farm.test_signal import FULL, hear, signed, with_an_award
 from tests.live_loop.battery_plant import CAP_KW, FARMS, PhysicalRig, Plant
+from tests.live_loop.feeder_model import BOTH, FeederModel
 from tests.open_bugs import still_open
 
 
@@ -67,7 +68,17 @@ async def test_a_battery_that_stalls_on_a_full_feeder_is_reported(tmp_path):
     assert set(idle.program.loop.troubles) == {"setpoint"}
 
 
-@still_open("only cuts even grants out, and a steady load brings none")
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["two meters", "no meter"])
+def test_a_late_battery_catches_up_within_40_minutes_even_if_no_load_ever_moves(meters):
+    feeder = FeederModel(meters=meters, noise=1e-4)
+    feeder.is_stalled[0] = True
+    feeder.run(100)
+    feeder.is_stalled[0] = False
+    feeder.run(2400)
+    assert feeder.power_kw[0] > 0.8 * feeder.power_kw[1:].mean() > 0
+
+
+@still_open("to do so in two minutes, a safe signal must leave a fifteenth of the room unused")
 async def test_a_battery_that_starts_late_on_a_full_and_steady_feeder_catches_up_with_the_others(tmp_path):
     plant = await Plant.start(tmp_path, [1] * FARMS)
     late, other, *_ = plant.farms.values()
