@@ -12,7 +12,6 @@ from pytest import approx
 from lowmere.cli.farm_text import _now
 from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
-from tests.open_bugs import still_open
 
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
@@ -143,7 +142,6 @@ async def test_with_no_reserve_restarts_behind_a_flickering_gauge_keep_the_backu
     assert rig.stored_kwh >= BACKUP_KWH
 
 
-@still_open("each fall of a dead figure is taken for a sound gauge's")
 async def test_with_no_reserve_a_dead_gauge_that_wanders_keeps_the_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(24):

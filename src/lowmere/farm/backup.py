@@ -16,12 +16,13 @@ import numpy as np
 from lowmere.core.grid.site import Site
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm import gauge
+from lowmere.farm.charge_count import GAUGE_REPORT_S
 from lowmere.runtime.files import write_atomically
 
 log = logging.getLogger(__name__)
 
 RESERVE_CHECK_S = 60.0  # An inverter's app, or a reset, may change its reserve at any time.
-SAVES_IN_A_TRIAL = 25
+SAVE_STEP = 0.0025  # of the battery: the count is written each time that it moves so far
 SAVE_WAIT_S = 0.5  # A slower write goes on by itself, as the battery can't wait.
 
 
@@ -35,11 +36,11 @@ class BackupGuard:
         self._asked_kwh, self._asked_s = 0.0, -math.inf
         self._has_failed = False  # to set it, when last asked
         self._told_kw = 0.0
-        self._saved: tuple[float, float] | None = None  # the lease's figure, and no more than is left of it
+        self._saved: gauge.SavedLease | None = None
         self._saving: asyncio.Task[None] | None = None
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._saved = msgspec.json.decode(self._path.read_bytes(), type=tuple[float, float])
-        self.lease = gauge.GaugeLease(*self._saved or ())
+            self._saved = msgspec.json.decode(self._path.read_bytes(), type=gauge.SavedLease)
+        self.lease = gauge.GaugeLease(self._saved)
 
     async def set_reserve(self, now_s: float, site: Site) -> None:
         """Have the inverter keep the backup. With no backup, its reserve is the farmer's own, and stays."""
@@ -61,14 +62,14 @@ class BackupGuard:
             return 0.0
         return gauge.margin_kwh(site)
 
-    def cautious(self, now_s: float, sample: DeviceSample, site: Site) -> DeviceSample:
+    def cautious(self, now_s: float, clock_s: float, sample: DeviceSample, site: Site) -> DeviceSample:
         """The sample, with the margin taken off its charge.
 
         A charge within the margin reads as just the backup, so it is neither spent nor refilled at any price.
         The margin fades above that, so that a full battery still reads as full.
         """
         backup_kwh, margin_kwh = site.backup_kwh, self.margin_kwh(site)
-        self.lease.sampled(now_s, sample, self._told_kw if margin_kwh else None, site)
+        self.lease.sampled(now_s, clock_s, sample, self._told_kw if margin_kwh else None, site)
         self.trouble = self.lease.trouble(now_s)
         if not (margin_kwh and sample.stored_kwh > backup_kwh):
             return sample
@@ -85,20 +86,28 @@ class BackupGuard:
         return max(setpoint_kw, 0.0) if self.lease.is_pausing(now_s) else setpoint_kw
 
     async def save(self, site: Site) -> None:
-        """Save the lease, rounded down, while it is less than a new start would get. That is seldom."""
-        lease, trial_kwh, wanted = self.lease, self.lease.trial_kwh(site), None
-        if self.margin_kwh(site) and lease.left_kwh < trial_kwh and not math.isnan(lease.figure_kwh):
-            part_kwh = trial_kwh / SAVES_IN_A_TRIAL
-            wanted = (
-                lease.figure_kwh,
-                0.0 if lease.is_spent else max(lease.left_kwh // part_kwh, 0) * part_kwh,
-            )
-        if wanted != self._saved and (self._saving is None or self._saving.done()):
+        """Save the lease and the count, rounded down so that no crash adds to the count."""
+        lease, saved, wanted = self.lease, self._saved, None
+        if self.margin_kwh(site) and not math.isnan(lease.low_kwh):
+            step_kwh = SAVE_STEP * site.battery.kwh
+            is_short = lease.left_kwh < lease.trial_kwh(site)  # A trial has little to spare for rounding.
+            left_kwh = _round_down(lease.left_kwh, step_kwh / 5 if is_short else step_kwh)
+            counted_kwh = _round_down(lease.count.kwh, step_kwh)
+            clock_s = _round_down(lease.clock_s, GAUGE_REPORT_S)
+            wanted = gauge.SavedLease(lease.low_kwh, left_kwh, counted_kwh, clock_s)
+            # The figure, or a long lease, is not worth a write by itself.
+            if saved and wanted[2:] == saved[2:] and (left_kwh == saved.left_kwh or not is_short):
+                return
+        if wanted != saved and (self._saving is None or self._saving.done()):
             self._saved, self._saving = wanted, asyncio.create_task(asyncio.to_thread(self._write, wanted))
             await asyncio.wait([self._saving], timeout=SAVE_WAIT_S)
 
-    def _write(self, lease: tuple[float, float] | None) -> None:
+    def _write(self, lease: gauge.SavedLease | None) -> None:
         try:
-            write_atomically(self._path, msgspec.json.encode(lease and tuple(map(float, lease))))
+            write_atomically(self._path, msgspec.json.encode(lease, enc_hook=lambda number: number.item()))
         except OSError as error:
-            log.warning("can't save how far the battery has discharged since its gauge moved: %s", error)
+            log.warning("can't save the count of the battery's charge: %s", error)
+
+
+def _round_down(value: float, step: float) -> float:
+    return math.floor(value / step + 1e-9) * step

@@ -104,7 +104,9 @@ class ControlLoop:
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
         cautious = sample
         if self._is_commanding:
-            cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
+            cautious = self.backup.cautious(
+                self._clock.uptime_s(), self._clock.now_s(), sample, self.battery.site
+            )
         interval = self._clock.now_s() // INTERVAL_S
         self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._round_client.turn(cautious)
