@@ -258,6 +258,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`tariff load` crashed on a time that has no date in UTC](a-time-with-no-date.md)
 - [A running total with one gap was imported as demand](a-total-with-a-gap.md)
 - [A trial for the gauge](a-trial-for-the-gauge.md)
+- [Counting the charge](counting-the-charge.md)
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
