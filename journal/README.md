@@ -79,6 +79,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The demo with no meter](the-demo-with-no-meter.md)
 - [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
 - [The promise check, repeated after the last fixes](the-promise-check-repeated.md)
+- [A stricter promise check](a-stricter-promise-check.md)
 - [The saving with the new planner](the-saving-with-the-new-planner.md)
 - [What the fixes since 2ad6c1b cost](what-the-fixes-cost.md)
 

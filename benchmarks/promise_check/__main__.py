@@ -13,9 +13,11 @@ from pathlib import Path
 
 from benchmarks.arguments import parser_for
 from benchmarks.promise_check.faults import EPISODES
+from benchmarks.promise_check.field import FIELD_FAULTS
 from benchmarks.promise_check.machines import become_the_router
 from benchmarks.promise_check.run import Run
 from lowmere.farm.compiling import fill_cache
+from lowmere.runtime.files import raise_open_file_limit
 from tests.promise_check.timeline import Timeline
 from tests.promise_check.verdicts import judge, report
 
@@ -33,6 +35,7 @@ def parse() -> argparse.Namespace:
     add("--layout", choices=("sum", "meters", "branches"), default="sum", help=layouts)
     add("--minutes", type=float, help="of faults; otherwise each kind comes once, in about 40 minutes")
     add("--faults", nargs="+", choices=EPISODES, metavar="KIND", help=f"some of: {', '.join(EPISODES)}")
+    add("--farm-faults", nargs="+", choices=FIELD_FAULTS, metavar="KIND", help=", ".join(FIELD_FAULTS))
     endings = "then restore a backup, recover from a minority, or rebuild with no disk left"
     add("--ending", choices=("restore", "recover", "rebuild"), help=endings)
     add("--round-s", type=int, default=6, help="the length of a round")
@@ -51,6 +54,7 @@ def main() -> int:
     if options.isolated:
         options.out.mkdir(parents=True)
         become_the_router()
+        raise_open_file_limit()
         fill_cache()
         asyncio.run(Run(options).run())
         return 0

@@ -12,6 +12,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
+from zoneinfo import ZoneInfo
 
 from benchmarks.promise_check.coop import ENGINEER, PATIENCE_S, SOUTH, SOUTH_KW, Coop
 from benchmarks.promise_check.reads import SHORT_READS, of_why
@@ -20,7 +21,9 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from tests.operations_check.record import Event
 from tests.operations_check.values import may_have_worked
+from tests.promise_check.plant import CHEAP_INTERVALS, CHEAP_PRICE, DEAR_PRICE, ENDING, REPEATING
 
+ZONE = "Asia/Kathmandu"  # It is 5:45 from UTC, so a rate that kept to any other clock would show.
 Turn = Callable[[str, random.Random], Awaitable[Any]]
 
 
@@ -47,10 +50,26 @@ class Clients:
 
     async def prepare(self) -> None:
         await self.load_tariff(ENGINEER)
+        await self._add_other_tariffs()
         for name in self._coop.meters:
             body = {"meter_id": name, "posts_to_api": True}
             added = await self._coop.insist(ENGINEER, "POST feeders/north/meters", body)
             self._coop.tokens[name] = added.answer["secret"]
+
+    async def _add_other_tariffs(self) -> None:
+        coop, first = self._coop, self._coop.first
+        start, end = (
+            f"{time_at(first + ahead).astimezone(ZoneInfo(ZONE)):%H:%M}" for ahead in (0, CHEAP_INTERVALS)
+        )
+        prices = {"import_price": DEAR_PRICE, "export_price": 0}
+        terms = prices | {
+            "timezone": ZONE,
+            "rates": [{"start": start, "end": end, "import_price": CHEAP_PRICE}],
+        }
+        await coop.insist(ENGINEER, f"POST tariffs/{REPEATING}", terms, audit=f"tariff .*{REPEATING}")
+        times = (time_at(first + ahead).isoformat() for ahead in range(-DAY, 20))
+        rows = [prices | {"time": at, "tariff_id": ENDING} for at in times]
+        await coop.insist(ENGINEER, "POST tariff", rows, audit=f"tariff .*{ENDING}")
 
     def _unique(self, near: float, step: float = 1e-3) -> float:
         return float(f"{near + next(self._coop.numbers) % 9000 * step:g}")
@@ -82,9 +101,15 @@ class Clients:
     async def read(self, who: str, rng: random.Random) -> None:
         call = await self._coop.call(who, rng.choice([*SHORT_READS, *4 * ["status"], "GET /readyz"]))
         if listed := getattr(call, "rounds", None):
-            why = await self._coop.call(who, f"GET feeders/north/rounds/{rng.choice(listed)['round']}")
-            if why.status == 200:
-                self._coop.record("why", **of_why(why.answer))
+            await self.ask_why(who, rng.choice(listed)["round"])
+
+    async def ask_why(self, who: str, round: int) -> None:
+        coop, request = self._coop, f"GET feeders/north/rounds/{round}"
+        if (why := await coop.call(who, request)).status == 200:
+            coop.record("why", **of_why(why.answer))
+            for branch in why.answer["branches"]:
+                if (own := await coop.call(who, f"{request}?branch_id={branch['branch_id']}")).status == 200:
+                    coop.record("why of a branch", **of_why(own.answer))
 
     async def watch(self, who: str, rng: random.Random) -> None:
         await self._coop.call(who, "status")
@@ -94,7 +119,9 @@ class Clients:
         for via in [] if self.are_meters_silent else rng.sample(list(coop.replicas.values()), 3):
             kw = sum(devices_in(farm.folder).draw_kw(time.time()) for farm in coop.farms.values())
             body = {"kw": kw * rng.gauss(1, 0.002), "time": time.time()}
-            call = await coop.call(meter, f"POST feeders/north/meters/{meter}/readings", body, via)
+            call = await coop.call(
+                meter, f"POST feeders/north/meters/{meter}/readings", body, via, reading_kw=body["kw"]
+            )
             if call.status == 200:
                 return
 
@@ -190,7 +217,7 @@ class Clients:
         return edition, [
             {
                 "time": time_at(first + ahead).isoformat(),
-                "import_price": (0.1 if 0 <= ahead < 8 else 0.4) + edition / 1e5,
+                "import_price": (0.1 if 0 <= ahead < CHEAP_INTERVALS else 0.4) + edition / 1e5,
                 "export_price": edition / 1e5,
             }
             for ahead in range(-DAY, 3 * DAY + edition)

@@ -11,11 +11,12 @@ from functools import partial
 
 from benchmarks.promise_check.clients import Clients
 from benchmarks.promise_check.coop import ENGINEER, Coop
-from benchmarks.promise_check.machines import RELAY_PORT, Machine, dropping, send
+from benchmarks.promise_check.machines import API_PORT, RELAY_PORT, Machine, dropping, send
 
 ROLES = "etcd", "api", "signer", "worker", "relay", "supervisor"
 DISKS = "kept", "empty", "old", "image"
 LONG_S = 45  # for a fault to be ridden out, and for what follows to be judged
+STRANGERS = 200  # connections to each port, in a flood
 EPISODES: dict[str, Callable] = {}
 
 
@@ -224,6 +225,29 @@ class Faults:
                 with self._cut([victim]) if how == "cut" else self._paused([victim], "worker"):
                     await asyncio.sleep(36)
             await self._expect_progress()
+
+    @episode()
+    async def kill_one_and_cut_another(self) -> None:
+        """Among three that is a majority, so the disk is then kept."""
+        victim, minority, _ = self._lineup()
+        async with self.down([victim], self._rng.choice(DISKS) if len(minority) > 1 else "kept"):
+            with self._cut(minority[:1]):
+                await self._a_while()
+
+    @episode()
+    async def flood(self) -> None:
+        """Strangers connect to every replica. Half of them send junk, and the rest send nothing."""
+        before = [machine.processes() for machine in self.all]
+        with noted(self._coop, "flood", [], "field"), contextlib.ExitStack() as stack:
+            for machine, port, number in itertools.product(
+                self.all, (API_PORT, RELAY_PORT), range(STRANGERS)
+            ):
+                with contextlib.suppress(ConnectionError, TimeoutError):
+                    _, writer = await asyncio.wait_for(asyncio.open_connection(machine.ip, port), 0.2)
+                    stack.callback(writer.close)
+                    writer.write(self._rng.randbytes(4096 * (number % 2)))
+            await self._expect_progress()
+            self._coop.record("flooded", is_intact=before == [machine.processes() for machine in self.all])
 
     @episode()
     async def kill_most(self) -> None:

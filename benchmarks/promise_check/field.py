@@ -9,41 +9,63 @@ from benchmarks.promise_check.clients import Clients
 from benchmarks.promise_check.coop import ENGINEER, Coop
 from benchmarks.promise_check.faults import noted
 from benchmarks.promise_check.machines import Machine, dropping
-from tests.promise_check.plant import DEMAND_KW
+from tests.promise_check.plant import BACKUP_KWH, DEMAND_KW, IMPORT_KW
 
 HIGH_DEMAND_KW = 55.0  # Under every cap, so that any excess is the batteries'.
 
 
 class FieldFaults:
-    def __init__(self, coop: Coop, clients: Clients) -> None:
-        self._coop, self._clients, self._deck = coop, clients, []
+    def __init__(self, coop: Coop, clients: Clients, kinds: list[str] | None) -> None:
+        self._coop, self._clients, self._kinds, self._deck = coop, clients, kinds or list(FIELD_FAULTS), []
 
     async def strike(self, _: str, rng: random.Random) -> None:
-        """At random, but none twice before all have come."""
-        if not self._deck:
-            self._deck = [self._pause, self._cut, self._deafen, self._rotate, self._revoke]
-            self._deck += [self._blind_the_loop, self._step_the_load]
-            for disk in "kept", "old", "empty":
-                self._deck += [partial(self._reboot, disk=disk, is_cut=is_cut) for is_cut in (False, True)]
-            rng.shuffle(self._deck)
-        await self._deck.pop()(self._coop.farms[rng.choice(self._coop.sites)], rng.choice([3, 10, 34, 42]))
+        """At random, but none twice before all have come. One that the layout can't have does nothing."""
+        self._deck = self._deck or rng.sample(self._kinds, len(self._kinds))
+        farm = self._coop.farms[rng.choice(self._coop.sites)]
+        await FIELD_FAULTS[self._deck.pop()](self, farm, rng.choice([3, 10, 34, 42]))
 
     def _unplugged(self, farms: list[Machine]) -> contextlib.AbstractContextManager:
         return dropping(farms, list(self._coop.replicas.values()))
 
     async def _pause(self, farm: Machine, for_s: float) -> None:
-        with noted(self._coop, "farm pause", [farm], "field"), farm.frozen():
+        with noted(self._coop, "farm pause", [farm], "field", "away"), farm.frozen():
             await asyncio.sleep(for_s)
 
     async def _cut(self, farm: Machine, for_s: float) -> None:
-        with noted(self._coop, "farm cut", [farm], "field"), self._unplugged([farm]):
+        with noted(self._coop, "farm cut", [farm], "field", "away"), self._unplugged([farm]):
             await asyncio.sleep(max(for_s, 34))
 
     async def _deafen(self, farm: Machine, for_s: float) -> None:
-        with noted(self._coop, "farm deaf", [farm], "field"):
-            (farm.folder / "deaf").touch()
+        await self._afflict(farm, "deaf")
+
+    async def _silence_devices(self, farm: Machine, for_s: float) -> None:
+        await self._afflict(farm, "silent")
+
+    async def _misreport_battery(self, farm: Machine, for_s: float) -> None:
+        if self._coop.meters:
+            await self._afflict(farm, "lying")
+
+    async def _afflict(self, farm: Machine, fault: str) -> None:
+        """One of the faults that `site.py` knows, for longer than a grant lasts."""
+        with noted(self._coop, f"farm {fault}", [farm], "field", fault):
+            (farm.folder / fault).touch()
             await asyncio.sleep(30 + 2 * self._coop.round_s)
-            (farm.folder / "deaf").unlink()
+            (farm.folder / fault).unlink()
+
+    async def _loosen_listing(self, farm: Machine, for_s: float) -> None:
+        """For three rounds, the roster has a higher connection and a lower backup than the installer set."""
+        coop, farm = self._coop, self._coop.farms["f00"]  # It has a backup in every layout.
+        change = partial(coop.insist, ENGINEER, f"POST farms/{farm.name}", audit=f"farm_changed {farm.name} ")
+        with noted(coop, "looser listing", [farm], "field", "loosened"):
+            await change({"import_kw": IMPORT_KW + 20, "backup_kwh": BACKUP_KWH / 2})
+            await asyncio.sleep(3 * coop.round_s)
+            await change({"import_kw": IMPORT_KW, "backup_kwh": BACKUP_KWH})
+
+    async def _thin_the_branch(self, farm: Machine, for_s: float) -> None:
+        """Only seven of its farms are left."""
+        if farms := [self._coop.farms[site] for site in self._coop.branch]:
+            with noted(self._coop, "thin branch", farms, "field"), self._unplugged(farms[7:]):
+                await asyncio.sleep(42)
 
     async def _reboot(self, farm: Machine, for_s: float, disk: str = "kept", is_cut: bool = False) -> None:
         what = f"farm reboot with {disk} disk" + " and no link" * is_cut
@@ -87,3 +109,22 @@ class FieldFaults:
         with noted(self._coop, "step in load", [], "field"):
             self._coop.set_demand(HIGH_DEMAND_KW)
         asyncio.get_running_loop().call_later(90, self._coop.set_demand, DEMAND_KW)
+
+
+FIELD_FAULTS = {
+    "pause": FieldFaults._pause,
+    "cut": FieldFaults._cut,
+    "deaf": FieldFaults._deafen,
+    "rotate": FieldFaults._rotate,
+    "revoke": FieldFaults._revoke,
+    "nothing-measured": FieldFaults._blind_the_loop,
+    "step-in-load": FieldFaults._step_the_load,
+    "silent-devices": FieldFaults._silence_devices,
+    "looser-listing": FieldFaults._loosen_listing,
+    "thin-branch": FieldFaults._thin_the_branch,
+    "false-battery": FieldFaults._misreport_battery,
+} | {
+    f"reboot{'-alone' * is_cut}:{disk}": partial(FieldFaults._reboot, disk=disk, is_cut=is_cut)
+    for disk in ("kept", "old", "empty")
+    for is_cut in (False, True)
+}

@@ -36,7 +36,8 @@ def _figure(part: str, key: str, field: str, answer: Kept) -> Kept:
 
 
 def _tariff(prices: list[Kept]) -> Kept:
-    coming = (each for each in prices if datetime.fromisoformat(each["time"]).timestamp() > time.time())
+    since_s = time.time() - 3600
+    coming = (each for each in prices if datetime.fromisoformat(each["time"]).timestamp() > since_s)
     editions = sorted({round(1e5 * each["export_price"]) for each in coming})
     return {"shows": {"tariff": {"editions": editions} if editions else {}}}
 
@@ -60,6 +61,10 @@ def _status(status: Kept) -> Kept:
     }
 
 
+def _feeder(detail: Kept) -> Kept:
+    return {"silent": detail["silent"]}
+
+
 def _rounds(rounds: list[Kept]) -> Kept:
     changing = "alarms", "notices", "measured_kw"
     kept = [{name: value for name, value in each.items() if name not in changing} for each in rounds]
@@ -75,9 +80,16 @@ def of_why(why: Kept) -> Kept:
     terms_kw = np.sum([each["kw"] for each in check["terms"] if each["part"] != "margin"], axis=0)
     total_kw = np.array(check["total_kw"])
     errors_kw = terms_kw + check["margin_kw"] - total_kw, total_kw + check["spare_kw"] - why["caps_kw"]
+    open_kw = (
+        spare_kw
+        for each in filter(None, (check, why["bold"]))
+        for allowance, spare_kw in zip(each["allowance"], each["spare_kw"], strict=True)
+        if allowance
+    )
     return {name: why[name] for name in ("round", "outcome", "version", "policy_sha256", "safety")} | {
         "error_kw": float(np.abs(errors_kw).max()),
         "spare_kw": min(check["spare_kw"]),
+        "spare_when_charging_kw": min(open_kw, default=0.0),
         "sha": hashlib.sha256(json.dumps(why).encode()).hexdigest()[:16],
     }
 
@@ -92,6 +104,7 @@ READS: dict[str, tuple[str, Callable[[Any], Kept]]] = {
     "tariff": ("GET tariff?days=2", _tariff),
     "meters": ("GET meters?feeder_id=south", _meters),
     "status": ("GET status", _status),
+    "feeder": ("GET feeders/north", _feeder),
     "rounds": ("GET feeders/north/rounds?limit=3", _rounds),
     "changes": ("GET changes?limit=6", _changes),
     "all rounds": ("GET feeders/north/rounds?limit=720", _rounds),

@@ -1,6 +1,8 @@
 """A whole run: found a co-op, load it while its nodes fail, let it heal, and then end with a disaster."""
 
 import asyncio
+import csv
+import json
 import random
 import time
 import traceback
@@ -30,6 +32,9 @@ class Run:
             async with self._tasks:
                 await self._storm()
                 await self._read_everything()
+                await self._explain_every_round()
+                await self._prove_the_month()
+                await self._misspell_a_config()
                 if self._options.ending:
                     await self._end_with(self._options.ending)
                 self._over.set()
@@ -51,7 +56,9 @@ class Run:
             self._start(clients.read, await clients.new_login("viewer", "viewer"), 0.1, self._over)
             self._start(clients.watch, await clients.new_login("watcher"), 2, self._over)
         logins = [await clients.new_login("writer") for _ in clients.writers()]
-        busy = [self._start(FieldFaults(coop, clients).strike, "field", 5, self._calm)]
+        busy = [
+            self._start(FieldFaults(coop, clients, self._options.farm_faults).strike, "field", 5, self._calm)
+        ]
         for who, (turn, rest_s) in zip(logins, clients.writers(), strict=True):
             busy.append(self._start(turn, who, rest_s, self._calm))
         await self._faults.run(self._options.faults, self._options.minutes and 60 * self._options.minutes)
@@ -63,6 +70,30 @@ class Run:
     async def _read_everything(self) -> None:
         for via in self._faults.all:
             await asyncio.gather(*(self._coop.call(ENGINEER, read, via=via, is_last=True) for read in READS))
+
+    async def _explain_every_round(self) -> None:
+        listed = await self._coop.look("all rounds")
+        for each in listed:
+            await self._clients.ask_why(ENGINEER, each["round"])
+        self._coop.record("explained", first=listed[-1]["round"], last=listed[0]["round"])
+
+    async def _prove_the_month(self) -> None:
+        """There is no proof until a quarter-hour of the run has ended."""
+        coop, path, month = self._coop, self._coop.folder / "proof.csv", time.strftime("%Y-%m", time.gmtime())
+        made = await coop.command("proof", "north", month, "--out", path, "--timezone", "UTC", "--json")
+        if made.code:
+            coop.record("proof", start=made.start, rows=[])
+            return
+        check, table = ["check-proof", path, "--key", json.loads(made.answer)["key"]], path.read_bytes()
+        rows = list(csv.DictReader(table.decode().splitlines()))
+        coop.record("proof", start=made.start, rows=[] if (await coop.command(*check)).code else rows)
+        path.write_bytes(table.replace(b"north", b"south", 1))
+        await coop.command(*check, forbidden="MON-7")
+
+    async def _misspell_a_config(self) -> None:
+        sound = self._faults.all[0].folder / "replica.toml"
+        (path := sound.with_stem("misspelt")).write_text(f"wrokers = 1\n{sound.read_text()}")
+        await self._coop.command("replica", path, bad_key="wrokers")
 
     async def _state(self) -> dict[str, Any]:
         calls = [await self._coop.insist(ENGINEER, read) for read in SHORT_READS]

@@ -1,7 +1,8 @@
 """One farm's process: the real `FarmApp` on simulated devices, with its messages and commands recorded.
 
 It runs in the farm's folder. `devices.json` outlasts the controller, as inverters do. The run writes the
-demand to `../demand_kw`, and a file `deaf` makes this farm lose every signal.
+demand to `../demand_kw`, and makes a file for each fault: `deaf` loses every signal, `silent` every
+sample of the devices, and with `lying` the live sum is told that the battery discharges in full.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import math
 import os
 import random
 import time
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
@@ -24,7 +26,9 @@ from msgspec import to_builtins
 from msgspec.structs import asdict
 
 from lowmere.client.connection import Connection, Connector, dialler
+from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import share_of
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import decode, encode
@@ -39,7 +43,7 @@ from lowmere.lab.run.history import watched
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.logs import log_to_stderr
 from tests.operations_check.record import Recorder
-from tests.promise_check.plant import NO_LIMIT_KW, Devices
+from tests.promise_check.plant import CHEAP_PRICE, DEAR_PRICE, NO_LIMIT_KW, Devices
 
 
 def devices_in(folder: Path) -> Devices:
@@ -69,18 +73,25 @@ class Site:
         log_to_stderr(config.site.site_id)
         with mock.patch("lowmere.farm.app.dialler", lambda *given: self._tapped(dialler(*given))):
             self._app = FarmApp(config, lambda _: self, WallClock())
+        self._app.round_client.machine.live.kw_hook = self._told_kw
+        self._sections: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by epoch, then stock
+
+    def _told_kw(self, _: object, kw: float) -> float:
+        return -self._site.battery.kw if (self._folder / "lying").exists() else kw
 
     async def run(self) -> None:
         running = asyncio.create_task(self._app.run())
         while not (await asyncio.wait([running], timeout=1))[0]:
             start, status = time.time(), to_builtins(await self._app.describe())
-            plan = status.pop("plan")
-            self._note("status", start=start, price=plan[-1]["import_price"] if plan else None, **status)
+            prices = _of_plan(status.pop("plan"))
+            self._note("status", start=start, **prices, **status)
         running.result()
 
     async def read(self) -> DeviceSample:
         demand_kw = float((self._folder.parent / "demand_kw").read_text()) + random.uniform(-0.05, 0.05)
         now_s = self._change(demand_kw=demand_kw, sun_kw=self._site.export_kw)
+        if (self._folder / "silent").exists():
+            raise TimeoutError("the devices did not answer")
         devices = self._devices
         return DeviceSample(
             devices.draw_kw(now_s), devices.solar_kw(now_s), devices.battery_kw(now_s), self._stored_kwh
@@ -140,13 +151,24 @@ class Site:
         plain = {
             name: value for name, value in asdict(message).items() if isinstance(value, int | float | str)
         }
-        fields = plain | self._details(message)
+        fields = (
+            plain | {"longest_list": _longest_list(to_builtins(asdict(message)))} | self._details(message)
+        )
         self._note(type(message).__name__, link=link, size=len(data), sha=_digest(data), **fields)
 
     def _details(self, message: messages.FromFarm | messages.ToFarm) -> dict[str, Any]:
         match message:
             case messages.Update():
-                return {"digest": message.digest().hex()}
+                packed = (each for each in asdict(message.contribution).values() if isinstance(each, bytes))
+                return {
+                    "digest": message.digest().hex(),
+                    "longest_packed": max(len(unpack(each)) for each in packed),
+                }
+            case messages.Open(outlook=outlook) | messages.NewRoundInputs(outlook=outlook):
+                parts = "import_price", "repeating", "other_tariffs"
+                return {"priced_by": [part for part in parts if getattr(outlook, part)]}
+            case messages.Unmask():
+                return {"fewest": min(Counter(message.sections).values(), default=message.farms)}
             case messages.Receipt():
                 return {"digest": message.digest.hex()}
             case messages.MaskedShare():
@@ -158,9 +180,18 @@ class Site:
                 return {"saved_round": decode(saved.body, Outcome).round if saved else 0}
             case live.Report():
                 return {"ciphers": list(message.ciphers.items())}
+            case live.StockQuery():
+                claims = enumerate(message.claims, message.first)
+                self._sections[message.terms.epoch] |= {stock: claim.section for stock, claim in claims}
             case live.TickEntry():
-                ages = message.entry.reports()[1]
-                return {"tick": message.entry.tick, "fresh": int((ages == 0).sum())}
+                (stocks, ages, _), fresh = message.entry.reports(), Counter[int | None]()
+                for stock, age in zip(stocks.tolist(), ages.tolist(), strict=True):
+                    fresh[self._sections[message.epoch].get(stock)] += age == 0
+                return {
+                    "tick": message.entry.tick,
+                    "fresh": fresh.total(),
+                    "fewest": min(fresh.values(), default=0),
+                }
         return {}
 
     def _outcome(self, signed: messages.SignedOutcome) -> dict[str, Any]:
@@ -173,6 +204,22 @@ class Site:
             "signers": len({each.key for each in signed.signatures if is_signed(each.key, each.value, text)}),
             "export_kw": (share_of(outcome.limit, site.site_id, site.branch_id) or 0.0) * site.export_kw,
         }
+
+
+def _of_plan(plan: list[dict[str, Any]]) -> dict[str, Any]:
+    """Its last price, its first and last intervals, and those in which power is cheap."""
+    prices = {int(each["start_s"] // INTERVAL_S): each["import_price"] for each in plan}
+    if not prices:
+        return {"price": None}
+    cheap = [interval for interval, price in prices.items() if price < (CHEAP_PRICE + DEAR_PRICE) / 2]
+    return {"price": prices[max(prices)], "planned": [min(prices), max(prices)], "cheap": cheap}
+
+
+def _longest_list(value: Any) -> int:
+    """The length of the longest list in a message's fields, however deep it lies."""
+    if isinstance(value, dict):
+        return max(map(_longest_list, value.values()), default=0)
+    return max([len(value), *map(_longest_list, value)]) if isinstance(value, list | tuple) else 0
 
 
 def _digest(data: bytes) -> str:

@@ -162,7 +162,8 @@ def shares_fit(run: Timeline) -> Cases:
 def nothing_crashes(run: Timeline) -> Cases:
     """No request gets HTTP 500, and no command hangs, crashes or has an unlisted exit code"""
     yield from ((call.status != 500, call) for call in run.having("via"))
-    yield from ((0 <= call.code <= 4 and not call.crashed, call) for call in run.having("code"))
+    commands = (call for call in run["call"] if hasattr(call, "code"))  # those of the disaster too
+    yield from ((0 <= call.code <= 4 and not call.crashed, call) for call in commands)
 
 
 @rule("OPS-7 USR-4")

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order
-from tests.promise_check.plant import IMPORT_KW
+from tests.promise_check.plant import IMPORT_KW, REPEATING
 from tests.promise_check.timeline import PROMPT_S, Cases, HighWater, Timeline, grouped, rule
 
 JITTER_KW = 0.11  # of the demand, between two samples
@@ -61,6 +61,24 @@ def connections_and_backups_are_kept(run: Timeline) -> Cases:
     for each in run["command"]:
         is_backed = each.kw >= 0 or each.stored_kwh >= run.setup.sites[each.farm]["backup_kwh"]
         yield is_backed and each.load_kw + each.kw <= IMPORT_KW + 0.01, each
+    for each in (each for each in run["status"] if each.load_kw is not None):
+        is_backed = each.stored_kwh >= run.setup.sites[each.farm]["backup_kwh"] - 0.01
+        yield is_backed and each.setpoint_kw <= max(IMPORT_KW - each.load_kw, 0) + 0.01, each
+
+
+@rule("ENR-5")
+def listings_lift_no_limit(run: Timeline) -> Cases:
+    """A farm keeps its installed connection and backup under a looser listing"""
+    for status in run.statuses_under("loosened", 0):
+        backup_kwh = run.setup.sites[status.farm]["backup_kwh"]
+        yield status.import_kw <= IMPORT_KW and status.backup_kwh >= backup_kwh, status
+
+
+@rule("FRM-4")
+def silent_devices_idle_the_battery(run: Timeline) -> Cases:
+    """Once a farm's devices have been silent for 15 s, its battery is idle and its status says why"""
+    for status in run.statuses_under("silent", 15):
+        yield status.setpoint_kw == 0 and {"meter", "battery"} & set(status.troubles), status
 
 
 @rule("FRM-2")
@@ -88,6 +106,14 @@ def farms_list_what_they_sent(run: Timeline) -> Cases:
     for machine, lists in grouped(run["listed updates"], "machine").items():
         listed = {number for each in lists for number in each.rounds}
         yield from ((each.round in listed, each) for each in receipts[machine] if each.t < lists[-1].t)
+
+
+@rule("P2 FRM-6")
+def counted_updates_are_listed(run: Timeline) -> Cases:
+    """A round counts no more updates than farms list as sent"""
+    for each in run.rounds.values() if run["listed updates"] else ():
+        senders = {listed.machine for listed in run["listed updates"] if each.round in listed.rounds}
+        yield each.updates_counted <= len(senders), each
 
 
 @rule("ENR-3")
@@ -137,7 +163,7 @@ def _informed(run: Timeline) -> Iterator[tuple[Event, float]]:
 def new_prices_are_planned_by(run: Timeline) -> Cases:
     """A connected farm plans by the newest tariff within seconds"""
     for status, known_s in _informed(run):
-        if status.price and not status.fallback:
+        if status.price and not status.fallback and run.setup.sites[status.farm]["tariff_id"] != REPEATING:
             yield (
                 [round(1e5 * status.price) % 10_000] in Order(run).since(known_s, "tariff", "editions"),
                 status,

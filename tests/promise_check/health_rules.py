@@ -101,6 +101,31 @@ def status_tells_the_truth(run: Timeline) -> Cases:
             yield any(-PROMPT_S < call.start - at < 3 * run.setup.round_s + 20 for at in ended_s), call
 
 
+@rule("MON-5")
+def silent_farms_are_named(run: Timeline) -> Cases:
+    """A farm that has been away for ten seconds and two rounds is listed as silent"""
+    for call in run.having("silent"):
+        if run.is_majority_well(since_s := call.start - 10 - 2 * run.setup.round_s, call.t):
+            yield from (
+                (each.nodes[0] in call.silent, call) for each in run.throughout("away", since_s, call.t)
+            )
+
+
+@rule("REP-7")
+def a_bad_config_is_refused(run: Timeline) -> Cases:
+    """A replica whose config has a misspelt key exits with 2, and names it"""
+    return ((call.code == 2 and call.bad_key in call.error, call) for call in run.having("bad_key"))
+
+
+@rule("SEC-3")
+def strangers_stop_nothing(run: Timeline) -> Cases:
+    """Under a flood of connections no process ends, changes are taken, and rounds go on"""
+    yield from ((each.is_intact, each) for each in run["flooded"])
+    for each in run["progress"]:
+        if any(fault.what == "flood" for fault in run.touching(each.start, each.t)):
+            yield each.is_made, each
+
+
 @rule("MON-4")
 def readiness_needs_a_quorum(run: Timeline) -> Cases:
     """A replica that is cut off is not ready"""

@@ -4,6 +4,7 @@ import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
 from functools import lru_cache
 from itertools import pairwise
 
@@ -16,6 +17,7 @@ from tests.promise_check.plant import CAP_KW_A_FARM, Devices
 from tests.promise_check.timeline import Cases, Timeline, grouped, rule
 
 GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
+SHOWN_S = 12 + 5 + 1  # MON-2's ages of a reading and of its record, and a second's slack
 NOISE = 0.015  # of the cap: the live sum's standard deviation
 STEPS_PER_S = 64  # of a signal's time
 
@@ -121,6 +123,36 @@ def signals_lapse(run: Timeline) -> Cases:
             yield any(status.start < _issued_s(run, each) + GRANT_S for each in heard), status
 
 
+@rule("SIG-7")
+def export_needs_a_signal(run: Timeline) -> Cases:
+    """With no signal for 30 s, a farm exports no more than its share for longer than one sample"""
+    signals, outcomes = grouped(run["Signal"], "farm"), grouped(run["SignedOutcome"], "farm")
+    for farm, draws_kw in true_draws_kw(run).items() if run.setup.export_cap_kw else ():
+        for index, at in enumerate(run.seconds()):
+            if draws_kw[index] < 0 and not _recent(signals[farm], at):
+                held = [each for each in outcomes[farm] if each.t < at][-1:] + _recent(outcomes[farm], at + 4)
+                export_kw = -draws_kw[index : index + 4].max()
+                share_kw = max((each.export_kw for each in held), default=0)
+                yield (
+                    export_kw <= share_kw + JITTER_KW,
+                    Event(t=at, farm=farm, kw=export_kw, share_kw=share_kw),
+                )
+
+
+@rule("SIG-8")
+def a_false_battery_power_ends_no_award(run: Timeline) -> Cases:
+    """While a farm lies about its battery, sound meters and a settled owner release the awards"""
+    for signal, *_ in grouped(run["Signal"], "sha").values():
+        since_s = signal.t - GRANT_S
+        is_blind = any("blind" in each.traits for each in run.touching(since_s, signal.t))
+        if (
+            run.throughout("lying", signal.t, signal.t)
+            and run.is_majority_well(since_s, signal.t)
+            and not is_blind
+        ):
+            yield signal.releases_awards, signal
+
+
 @rule("SIG-2")
 def one_owner_signals(run: Timeline) -> Cases:
     """An owner issues no signal more than 3 s after its successor's first"""
@@ -160,6 +192,22 @@ def live_sums_hide_each_farm(run: Timeline) -> Cases:
         yield len(answers) <= len(epochs) and len(grouped(reports[tick], "farm")) >= 8, answers[-1]
 
 
+@rule("SIG-6 P5")
+def branch_totals_hide_each_farm(run: Timeline) -> Cases:
+    """A keeper totals at least 8 farms of a branch, and of those on none, or else none of them"""
+    if not any(site["branch_id"] for site in run.setup.sites.values()):
+        return
+    for question, answer, *key in (
+        ("Unmask", "MaskTotal", "round", "attempt"),
+        ("TickEntry", "TickAnswer", "tick"),
+    ):
+        asked = grouped(run[question], "farm", *key)
+        for subject, answers in grouped(run[answer], "farm", *key).items():
+            for each in answers:
+                earlier = [one.fewest for one in asked[subject] if one.t <= each.t]
+                yield earlier and earlier[-1] >= 8, each
+
+
 @rule("P5")
 def viewers_see_only_means(run: Timeline) -> Cases:
     """A viewer is shown no live draw"""
@@ -190,7 +238,46 @@ def nothing_old_is_shown_as_live(run: Timeline) -> Cases:
     """A draw is shown only while it is fresh, and never while nothing is measured"""
     for call in _watched(run):
         if call.live.get("draw_kw") is not None:
-            yield call.live["age_s"] < 18 and not run.throughout("blind", call.start - 20, call.t), call
+            yield call.live["age_s"] < SHOWN_S and not run.throughout("blind", call.start - 20, call.t), call
+
+
+@rule("MON-2")
+def a_shown_draw_was_lately_sent(run: Timeline) -> Cases:
+    """Whatever age `status` gives, a draw is shown only soon after its reading or a keeper's answer"""
+    readings = [call for call in run["call"] if hasattr(call, "reading_kw")]
+    posted = grouped(readings, "reading_kw")
+    for call in _watched(run):
+        if (kw := call.live.get("draw_kw")) is not None:
+            sources = run["TickAnswer"] if call.live["source"] == "farms" else posted.get(kw, readings)
+            yield (
+                any(
+                    call.start - SHOWN_S < each.t and getattr(each, "start", each.t) < call.t
+                    for each in sources
+                ),
+                call,
+            )
+
+
+@rule("MON-7")
+def the_months_proof_is_true(run: Timeline) -> Cases:
+    """The proof checks, has every quarter-hour, and calls within the cap only those of the run that were"""
+    quarters = np.array(list(run.seconds())) // 900
+    for proof in run["proof"]:
+        if not proof.rows:
+            # It is due once a quarter-hour has ended that the run had a minute of, and has been recorded.
+            yield from [(False, proof)] * ((run.setup.t + 60) // 900 < (proof.start - 60) // 900)
+            continue
+        rows = [row for row in proof.rows if row["constraint"] == proof.rows[0]["constraint"]]
+        listed = [datetime.fromisoformat(row["start"]).timestamp() // 900 for row in rows]
+        is_whole = "-01T00:00" in rows[0]["start"] and listed[-1] >= (proof.start - 60) // 900 - 1
+        yield is_whole and (np.diff(listed) == 1).all(), Event(t=proof.t, first=rows[0], last=rows[-1])
+        for quarter, row in zip(listed, rows, strict=True):
+            if row["over_cap"] == "no":
+                draws_kw = sum(true_draws_kw(run).values())[quarters == quarter]
+                yield (
+                    quarter >= run.setup.first_interval and draws_kw.sum() / 900 <= float(row["cap_kw"]),
+                    row,
+                )
 
 
 @rule("USR-4")

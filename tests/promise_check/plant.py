@@ -5,6 +5,10 @@ from typing import NamedTuple
 DEMAND_KW, IMPORT_KW, SHARE_KW, BACKUP_KWH = 25.0, 110.0, 70.0, 60.0
 CAP_KW_A_FARM = 80.0
 NO_LIMIT_KW = 1e6
+CHEAP_INTERVALS = 8  # from the run's first, on every tariff
+# Two farms are on a repeating tariff with these prices. One that is only listed has few prices left.
+REPEATING, CHEAP_PRICE, DEAR_PRICE = "repeating", 0.09, 0.39
+ENDING = "ending"
 
 
 class Devices(NamedTuple):

@@ -11,6 +11,7 @@ from tests.promise_check.timeline import Cases, HighWater, Timeline, grouped, ru
 MASKED = {"MaskedShare", "Sketch", "MaskTotal", "Stock", "StockSketch"}
 SIGNED = {"Hello", "Renew", "NewerVersion"}  # These carry keys, or an outcome.
 SMALL = {each.__name__ for each in get_args(FromFarm)} - MASKED - SIGNED
+LONGEST_LIST = 10
 SEEDS_BYTES = 9 * 44  # one for each keeper
 
 
@@ -42,10 +43,13 @@ def the_store_has_what_farms_heard(run: Timeline) -> Cases:
 
 @rule("P1 P3 RND-3")
 def versions_follow_on(run: Timeline) -> Cases:
-    """A round opens on the last version, and either keeps it or publishes one with its own number"""
-    opened = grouped(run["Open"], "round")
+    """A round and its updates start from the last version, and it keeps that or publishes its own number"""
+    opened = grouped(run["Open"] + run["Update"], "round")
+    yield from (
+        (each.version == each.round, each) for each in run.rounds.values() if each.outcome == "published"
+    )
     for last, each in pairwise(run.rounds.values()):
-        yield each.version == (each.round if each.outcome == "published" else last.version), each
+        yield each.outcome == "published" or each.version == last.version, each
         yield from ((heard.base_version == last.version, heard) for heard in opened[each.round])
 
 
@@ -97,6 +101,25 @@ def published_rounds_fit(run: Timeline) -> Cases:
             yield each.checked_peak_kw <= each.cap_kw + 1e-3, each
 
 
+@rule("RND-13")
+def signed_limits_have_evidence(run: Timeline) -> Cases:
+    """`why` explains each outcome that a farm heard, and its terms fit wherever it allows charging"""
+    whys = grouped(run["why"], "round")
+    for asked in run["explained"]:
+        for number, copies in grouped(run["SignedOutcome"], "round").items():
+            if asked.first <= number <= asked.last:
+                yield whys[number], copies[0]
+                yield from ((why.spare_when_charging_kw >= -0.11, why) for why in whys[number][:1])
+
+
+@rule("SIG-6")
+def branches_are_checked(run: Timeline) -> Cases:
+    """A branch's terms add up, and fit its cap wherever they allow charging"""
+    return (
+        (why.error_kw < 0.75 and why.spare_when_charging_kw >= -0.11, why) for why in run["why of a branch"]
+    )
+
+
 @rule("RND-4 P7")
 def outcomes_are_signed_and_saved(run: Timeline) -> Cases:
     """An outcome has a majority's signatures, and is on a farm's disk before it is acknowledged"""
@@ -130,6 +153,14 @@ def no_series_leaves_a_farm(run: Timeline) -> Cases:
     for each in run["MaskedShare"]:
         is_usual = each.masked_bytes == run["MaskedShare"][0].masked_bytes
         yield is_usual and each.size - each.masked_bytes < 400 + SEEDS_BYTES, each
+
+
+@rule("P5")
+def no_long_list_leaves_a_farm(run: Timeline) -> Cases:
+    """No list that a farm sends after its greeting has more than ten values, packed or not"""
+    for kind in (MASKED | SIGNED | SMALL) - {"Hello"}:
+        for each in run[kind]:
+            yield max(each.longest_list, getattr(each, "longest_packed", 0)) <= LONGEST_LIST, each
 
 
 @rule("RND-7")

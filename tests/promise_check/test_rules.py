@@ -7,7 +7,7 @@ from tests.promise_check.plant import Devices
 from tests.promise_check.timeline import Timeline
 from tests.promise_check.verdicts import judge, report
 
-SITE = {"branch_id": "mill", "battery_kw": 100, "backup_kwh": 60}
+SITE = {"branch_id": "mill", "battery_kw": 100, "backup_kwh": 60, "tariff_id": "repeating"}
 ENTRY = {
     "time": time_at(1).isoformat(),
     "who": "ann",
@@ -34,7 +34,15 @@ def call(t, op, status=200, **fields):
 
 
 def at_farm(kind, t, **fields):
-    return {"kind": kind, "t": t, "farm": "f", "machine": "f-1", "size": 50, "sha": str(t)} | fields
+    return {
+        "kind": kind,
+        "t": t,
+        "farm": "f",
+        "machine": "f-1",
+        "size": 50,
+        "longest_list": 10,
+        "sha": str(t),
+    } | fields
 
 
 def change(t, status=200):
@@ -56,6 +64,33 @@ def command(t, **fields):
     return at_farm("command", t, **sound | fields)
 
 
+def fault(trait):
+    return {
+        "kind": "fault",
+        "start": 200,
+        "t": 300,
+        "what": trait,
+        "nodes": ["f"],
+        "traits": ["field", trait],
+    }
+
+
+def watched(t, alarms=("prices_run_out",), **fields):
+    live = {"draw_kw": 25.5, "age_s": 1, "source": "meters", "absent_farms": 0} | fields
+    return call(t, "status", who="watcher", live=live, alarms=alarms, running=False)
+
+
+def why(kind="why", **fields):
+    sound = {"kind": kind, "t": 31, "error_kw": 0, "spare_kw": 0, "spare_when_charging_kw": 0, "sha": ""}
+    return ROUND | sound | fields
+
+
+def proof(*verdicts, cap_kw=80):
+    row = {"constraint": "import", "cap_kw": cap_kw}
+    rows = [row | {"start": time_at(n).isoformat(), "over_cap": each} for n, each in enumerate(verdicts)]
+    return {"kind": "proof", "start": 1900, "t": 1901, "rows": rows}
+
+
 def status(t, **fields):
     sound = {
         "version": 1,
@@ -70,7 +105,15 @@ def status(t, **fields):
 
 
 SOUND = [
-    {"kind": "setup", "t": 0, "epoch_s": 0, "round_s": 6, "booted_s": 0, "export_cap_kw": 50}
+    {
+        "kind": "setup",
+        "t": 0,
+        "epoch_s": 0,
+        "round_s": 6,
+        "booted_s": 0,
+        "export_cap_kw": 50,
+        "first_interval": 0,
+    }
     | {"sites": {"f": SITE}, "first": {"logins": {"ann": "operator"}}},
     {"kind": "settle", "t": 0, "code": 0, "replicas": 3},
     {
@@ -83,7 +126,7 @@ SOUND = [
         "replicas": 3,
     },
     at_farm("devices", 0, state=Devices()),
-    at_farm("Open", 1, round=1, base_version=0),
+    at_farm("Open", 1, round=1, base_version=0, priced_by=["repeating"]),
     at_farm("Update", 1, round=1, base_version=0, digest="cc"),
     at_farm("Receipt", 2, round=1, digest="cc"),
     outcome(3),
@@ -98,6 +141,10 @@ SOUND = [
     call(12, "caps south", shows=CAPPED),
     call(30, "all rounds", rounds=[ROUND], newest=1),
     call(30, "all changes", entries=[ENTRY]),
+    call(40, "POST readings", reading_kw=25.5),
+    call(55, "POST readings", reading_kw=25.6),
+    watched(58),
+    proof("no", "unknown"),
     status(100),
 ]
 
@@ -109,7 +156,7 @@ def broken(*events):
 def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
     lines = list(report(run := Timeline(SOUND), judge(run)))
     assert not broken()
-    assert lines[0].startswith("P1      held") and "TAR-1   not exercised" in lines
+    assert lines[0].startswith("P1      held") and "TAR-3   not exercised" in lines
 
 
 @pytest.mark.parametrize(
@@ -127,6 +174,22 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
         ("P4", at_farm("Ack", 20, round=1, version=0, saved_round=1)),
         ("P4 FRM-1", status(99, fallback=None)),
         ("P5", at_farm("HealthReport", 20, size=400)),
+        ("P5", at_farm("HealthReport", 20, longest_list=11)),
+        ("P5", at_farm("Update", 1, round=1, base_version=0, digest="cc", longest_packed=11)),
+        ("MON-2", watched(60)),
+        ("MON-2", watched(58, source="farms")),
+        ("MON-7", proof("no")),
+        ("MON-7", proof("no", "unknown", cap_kw=1)),
+        ("MON-7", proof()),
+        ("TAR-1", at_farm("NewRoundInputs", 20, priced_by=["repeating", "other_tariffs"])),
+        ("TAR-1", status(99, price=0.4, planned=[7, 8], cheap=[7])),
+        ("TAR-2", status(99, price=0.09, planned=[7, 8], cheap=[7, 8])),
+        ("TAR-4", watched(58, alarms=[])),
+        ("REP-7", call(20, "lowmere replica", code=2, crashed=False, bad_key="wrokers", error="it is bad")),
+        ("RND-13", {"kind": "explained", "t": 40, "first": 1, "last": 1}),
+        ("SIG-6", why("why of a branch", spare_when_charging_kw=-1)),
+        ("SIG-7", at_farm("devices", 20, state=Devices(sun_kw=40, solar_fallback_kw=40))),
+        ("SEC-3", {"kind": "flooded", "t": 20, "is_intact": False}),
         ("OPS-1 USR-1 USR-2 P6", call(20, "caps south", shows=UNCAPPED)),
         ("OPS-1 OPS-5", call(20, "status", shows={"orders": {}} | UNCAPPED)),
         ("OPS-3", call(5, "caps south", shows=CAPPED)),
@@ -148,6 +211,34 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
 )
 def test_a_wrong_answer_breaks_its_promises(promises, event):
     assert set(promises.split()) <= broken(event)
+
+
+@pytest.mark.parametrize(
+    ("promise", "cause", "sound", "wrong"),
+    [
+        ("ENR-5", fault("loosened"), status(250, import_kw=110, backup_kwh=60), {"import_kw": 130}),
+        ("ENR-5", fault("loosened"), status(250, import_kw=110, backup_kwh=60), {"backup_kwh": 30}),
+        ("FRM-4", fault("silent"), status(250, troubles={"meter": ""}), {"setpoint_kw": 1}),
+        ("FRM-4", fault("silent"), status(250, troubles={"meter": ""}), {"troubles": {}}),
+        ("MON-5", fault("away"), call(250, "feeder", silent=["f"]), {"silent": []}),
+        ("SIG-8", fault("lying"), signal(250, fence=2), {"releases_awards": False}),
+        (
+            "RND-13",
+            {"kind": "explained", "t": 40, "first": 1, "last": 1},
+            why(),
+            {"spare_when_charging_kw": -1},
+        ),
+        (
+            "SIG-6",
+            at_farm("MaskTotal", 21, round=1, attempt=1),
+            at_farm("Unmask", 20, round=1, attempt=1, farms=16, fewest=8),
+            {"fewest": 7},
+        ),
+    ],
+)
+def test_one_wrong_field_breaks_a_promise_that_held(promise, cause, sound, wrong):
+    settled = {"kind": "settle", "t": 101, "code": 0, "replicas": 3}
+    assert promise in broken(settled, cause, sound | wrong) - broken(settled, cause, sound)
 
 
 def test_an_update_on_another_base_does_not_explain_a_rounds_count():

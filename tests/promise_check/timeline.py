@@ -7,7 +7,8 @@ A fault has some of these traits:
     disk         it came back old or empty           field    it struck farms, meters or load, and no replica
     membership   the list of replicas changed        blind    the feeder's draw could not be measured
 
-A fault of one process has that process's role as its trait.
+A fault of one process has that process's role as its trait. A farm may be `away`, have a `loosened` listing,
+or be `deaf`, `silent` or `lying`.
 """
 
 import bisect
@@ -84,6 +85,14 @@ class Timeline(Record):
 
     def throughout(self, trait: str, start: float, end: float) -> list[Event]:
         return [each for each in self.faults if trait in each.traits and each.start < start and end < each.t]
+
+    def statuses_under(self, trait: str, for_s: float) -> Iterator[Event]:
+        """Those of farms that had had such a fault for this long."""
+        for status in self["status"]:
+            if any(
+                status.farm in each.nodes for each in self.throughout(trait, status.start - for_s, status.t)
+            ):
+                yield status
 
     def is_majority_well(self, start: float, end: float) -> bool:
         """Whether all this time at most a minority had a fault, and none began or ended."""

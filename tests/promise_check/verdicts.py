@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from tests.promise_check import health_rules, loop_rules, round_rules  # noqa: F401 (They list their rules.)
+from tests.promise_check import health_rules, loop_rules, round_rules, tariff_rules  # noqa: F401
 from tests.promise_check.timeline import RULES, Cases, Timeline, grouped
 
 PROMISES = Path(__file__).parents[2] / "docs/promises.md"
