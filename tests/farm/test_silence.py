@@ -28,3 +28,14 @@ def test_a_slow_answer_lengthens_the_wait_for_the_next_but_not_on_another_connec
     assert limits.waits_s(1.0, is_owed_a_message=True) == (9.0, 4.0)
     limits.connected(2.0)
     assert limits.waits_s(2.0, is_owed_a_message=True) == (1.0, 2.0)
+
+
+@pytest.mark.parametrize(("asked_s", "silence_s"), [(0, 1.2), (6, 6.0), (10**6, 10.0)])
+def test_a_crowded_relay_can_space_out_a_waiting_farms_pings_by_up_to_a_tick(asked_s, silence_s):
+    limits = SilenceLimits(5.0)
+    limits.pinged(100.0)
+    limits.heard(100.0, is_pong=True)
+    limits.asked_rest_s = asked_s
+    assert limits.waits_s(100.0, True) == pytest.approx((silence_s, 2.0))
+    limits.connected(101.0)
+    assert limits.waits_s(101.0, True) == (1.0, 2.0)

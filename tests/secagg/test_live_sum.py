@@ -113,6 +113,27 @@ def test_a_late_farm_is_carried_then_absent_then_dropped_and_counts_again_at_onc
     assert_exact(feeder)
 
 
+def test_a_silent_farm_holds_a_tick_up_briefly_and_one_on_a_slow_line_is_carried_only_once():
+    feeder = Feeder(100, repeats=False)
+    feeder.run(2.5)
+    (farm := not_a_keeper(feeder)).is_silent = True
+    reading = feeder.run(1)[0]
+    assert feeder.read_s[-1] - reading.taken_s < 0.4
+    feeder.connect(farm)
+    feeder.delay_s = lambda sender, reply: 0.6 * (sender is farm)
+    assert [each.age[farm.place] for each in feeder.run(4)] == [2, 0, 0, 0]
+
+
+def test_two_keepers_that_are_a_tick_late_among_other_late_farms_cost_no_deal():
+    feeder = Feeder(24)
+    feeder.run(2.5)
+    first, seats = feeder.owner.tick + 1, feeder.owner.epochs[0].seats
+    others = [farm for farm in feeder.farms if farm.site_id not in seats]
+    late = {first: others[:2], first + 1: feeder.keepers()[0][:2]}
+    feeder.delay_s = lambda farm, reply: 12.0 * (type(reply) is Report and farm in late.get(reply.tick, ()))
+    assert (len(feeder.run(6)), feeder.owner.deals) == (5, 1)
+
+
 def test_a_farm_with_no_sound_reading_is_absent_and_holds_no_tick_up():
     feeder = Feeder()
     feeder.next_kw = lambda: np.array([np.nan] + [30.0] * 11)

@@ -208,6 +208,8 @@ class Session:
                     reply = self._handler.hear(message)  # A new farm gets its prices before it can take part.
             is_tick = isinstance(message, messages.Signal | Poll)
             self._limits.heard(_now_s(), is_tick=is_tick, is_pong=isinstance(message, messages.Pong))
+            if isinstance(message, messages.Pong) and not message.fence:
+                self._limits.asked_rest_s = message.rest_s
             if reply:
                 await connection.send(reply)
 

@@ -29,6 +29,9 @@ class SilenceLimits:
     def __init__(self, patience_s: float) -> None:
         self.patience_s = patience_s
         self.heard_s = 0.0
+        self.asked_rest_s = (
+            0  # by a crowded relay, between pings. A tick that is overdue does not wait for it.
+        )
         self._signalled_s = self._owed_s = -math.inf  # when a tick last came, and a message was last due
         self._pings = 0  # since anything but their answers came
         self._pinged_s, self._is_answered, self._trip_s = -math.inf, True, 0.0  # of the last ping
@@ -40,7 +43,7 @@ class SilenceLimits:
 
     def connected(self, now_s: float) -> None:
         """Note a new connection."""
-        self._is_answered, self._trip_s = True, 0.0
+        self._is_answered, self._trip_s, self.asked_rest_s = True, 0.0, 0
         self.heard(now_s)
 
     def pinged(self, now_s: float) -> None:
@@ -69,7 +72,8 @@ class SilenceLimits:
         late_s, is_ticking = max(LATE_S, LATE * self.patience_s), now_s < self._signalled_s + LIFE_S
         silence_s = PERIOD_S + late_s if is_ticking else IDLE_PING_S
         if is_owed_a_message:
-            silence_s = min(silence_s, self.patience_s, late_s * PING_BACKOFF**self._pings)
+            asked_s = self._pinged_s + min(self.asked_rest_s, PERIOD_S) - self.heard_s
+            silence_s = min(silence_s, max(min(self.patience_s, late_s * PING_BACKOFF**self._pings), asked_s))
             self._owed_s = now_s
         elif now_s > self._owed_s + self.patience_s:  # The line has carried all that was due.
             self._stretch = 1.0

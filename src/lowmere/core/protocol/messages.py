@@ -99,11 +99,12 @@ class Ping(Message, frozen=True):
 
 
 class Pong(Message, frozen=True):
-    """The answer to a ping. A relay's is empty. A farm dates live signals by the owner's: see signal.py."""
+    """The answer to a ping. A farm dates live signals by the owner's: see signal.py."""
 
     echo_s: float | None = None  # the ping's `uptime_s`
     fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
     uptime_s: float = 0.0  # the owner's
+    rest_s: Number = 0  # A relay's has only this: the time that it asks each farm to leave between pings.
 
 
 class Rejected(Message, frozen=True):

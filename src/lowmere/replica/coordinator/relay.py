@@ -44,7 +44,8 @@ log = logging.getLogger(__name__)
 
 HELLO_S = 10.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
-_OWNER_CHANGED, _TRY_ANOTHER, _PONG = frame(OwnerChanged()), frame(TryAnother()), frame(Pong())
+PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
+_OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
 
 
 @dataclass(eq=False)
@@ -104,6 +105,7 @@ class Relay:
         self._workers: dict[tuple[str, int], _Worker] = {}  # by replica and index
         self._lost: dict[tuple[str, int], WorkerId] = {}
         self._feeders: dict[str, _Feeder] = {}
+        self._pong = frame(Pong())
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
         self._kept.on_change.add(self._take_list)
@@ -132,6 +134,8 @@ class Relay:
         while True:
             await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
             self._kept.refresh()
+            farms = sum(len(feeder.farms) for feeder in self._feeders.values())
+            self._pong = frame(Pong(rest_s=farms // PINGS_PER_S))
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
             for feeder in self._feeders.values():
                 feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
@@ -214,7 +218,7 @@ class Relay:
         message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
         if isinstance(message, Ping) and message.uptime_s is None:
-            farm.socket.write(_PONG)
+            farm.socket.write(self._pong)
             if message.wall_s is None:
                 return
         if farm.sums and isinstance(message, Held):

@@ -37,6 +37,10 @@ from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Sum
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has answered.
+# Once only this part is missing, it waits so long, unless one of them needed longer in the last tick.
+LAST_FEW, BRIEF_S = 0.02, 0.1
+# While this part of the farms, and two at least, report a whole tick late, a silent keeper gets a tick more.
+MANY_LATE = 0.01
 EARLY_S = 0.25  # by which a promised report may beat our own timer
 GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
 # For this long after a failure, farms that come back together get an early tick. It costs as much as any
@@ -72,6 +76,12 @@ class OwnerLiveSum:
         self._present: dict[str, Seat] = {}
         self._heard: dict[str, int] = {}  # the tick in which each of those last connected or reported
         self._awaited: set[str] = set()  # in this tick
+        self._brief_until_s = math.inf  # the end of the wait for the last few
+        # The farms whose reports came after that, but in time: in this tick, and in the last.
+        self._slow: set[str] = set()
+        self._were_slow: set[str] = set()
+        self._late: set[str] = set()  # Their reports for an earlier tick came in this one.
+        self._patient_until_tick = -1
         self._promised: set[str] = set()  # They reported in time, and will send the next report unasked.
         self._named: tuple[int, ...] = ()  # the epochs in the last poll; none if every farm must get the next
         # The last keepers to be unreliable. If all were remembered, farms that force deals could go through
@@ -216,10 +226,17 @@ class OwnerLiveSum:
         self._heard[site_id] = max(self._heard[site_id], report.tick)
         for epoch in self.epochs:
             epoch.add_report(site_id, report)
-        if report.tick == self.tick:
-            if report.repeats and now_s <= self._polled_s + REPORT_WAIT_S:
+        if report.tick < self.tick:
+            self._late.add(site_id)
+            if len(self._late) >= max(MANY_LATE * len(self._present), 2):
+                self._patient_until_tick = self.tick + 1
+            return
+        if now_s <= self._polled_s + REPORT_WAIT_S:
+            if report.repeats:
                 self._promised.add(site_id)
-            self._stop_awaiting(now_s, site_id)
+            if now_s > self._brief_until_s:
+                self._slow.add(site_id)
+        self._stop_awaiting(now_s, site_id)
 
     def _take_answer(self, now_s: float, sender: str, answer: TickAnswer | TickSum) -> SumReading | None:
         is_in_time = self.epochs and now_s < self._polled_s + TICK_S
@@ -285,6 +302,8 @@ class OwnerLiveSum:
         for epoch in self.epochs:
             epoch.end_tick(self.tick)
         self._polled_s, self._close_due_s, self._awaited = now_s, now_s + REPORT_WAIT_S, set(self._present)
+        self._brief_until_s, self._were_slow, self._slow = math.inf, self._slow, set()
+        self._late.clear()
         self._send([site_id for site_id in self._present if site_id not in promised], Poll(self.tick, named))
 
     def _count_ticks(self, now_s: float) -> None:
@@ -294,8 +313,14 @@ class OwnerLiveSum:
 
     def _stop_awaiting(self, now_s: float, site_id: str) -> None:
         self._awaited.discard(site_id)
-        if not self._awaited and self._close_due_s < math.inf:
+        if self._close_due_s == math.inf:
+            return
+        if not self._awaited:
             self._close(now_s)
+        elif len(self._awaited) <= LAST_FEW * len(self._present):
+            self._brief_until_s = min(self._brief_until_s, now_s + BRIEF_S)
+            if self._awaited.isdisjoint(self._were_slow):
+                self._close_due_s = min(self._close_due_s, self._brief_until_s)
 
     def _close(self, now_s: float) -> None:
         """Ask the keepers of only one epoch to total the tick. With too few reports, wait for more."""
@@ -410,8 +435,8 @@ class OwnerLiveSum:
 
     def _is_there(self, seat: Seat) -> bool:
         """Whether a keeper is answering polls, and has not restarted."""
-        site_id = seat.card.site_id
-        return self._present.get(site_id) == seat and self._heard[site_id] >= self.tick - 1
+        site_id, ticks = seat.card.site_id, 2 if self.tick <= self._patient_until_tick else 1
+        return self._present.get(site_id) == seat and self._heard[site_id] >= self.tick - ticks
 
     def _send(self, site_ids: list[str], message: LiveToFarm) -> None:
         self._outbox.append((site_ids, message))
