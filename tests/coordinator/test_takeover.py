@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.coordinator.fence_reader import FenceReader
 from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
 from lowmere.replica.coordinator.link_messages import Lost
 from lowmere.replica.coordinator.placement import WorkerId
@@ -120,6 +122,24 @@ async def test_a_rebooted_farm_is_welcomed_only_once_the_owner_has_seen_that_it_
     assert not farm.heard
     await scene.beats(1, OWNER, THIRD)
     assert farm.heard == [OwnerChanged()] if is_replaced else isinstance(farm.heard[0], Welcome)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_a_rebooted_farm_that_a_check_awaits_needs_a_read_of_the_fence_and_no_heartbeat(
+    scene, monkeypatch, is_replaced
+):
+    assert await scene.beats(DEAD_AFTER_BEATS, THIRD) == "a"
+    await (owner := scene.worker.owners()[0]).loaded.wait()
+    await scene.beats(2, OWNER, THIRD)
+    check = SimpleNamespace(closed=False, missing={ROSTER.sites[0].site_id})
+    monkeypatch.setattr(type(owner.machine), "session", check)
+    monkeypatch.setattr("lowmere.replica.coordinator.fence_reader.GATHER_S", 0)
+    scene.worker._fences = FenceReader(scene)  # with no read under way
+    if is_replaced:
+        scene.put(OWNER_KEY, encode(THIRD))
+    farm = await scene.arrive(rebooted=True)
+    await settle()
+    assert any(isinstance(each, Welcome) for each in farm.heard) != is_replaced
 
 
 async def test_farms_do_not_wait_for_ever_for_a_feeder_that_does_not_load(scene, monkeypatch):

@@ -19,7 +19,7 @@ class FenceReader:
 
     async def confirm(self, feeder_id: str, fence: int, wait_s: float) -> None:
         """Returns if this was the fence at some moment during the call. One try; it may be Fenced."""
-        self._waits_s[feeder_id] = wait_s
+        self._waits_s[feeder_id] = max(wait_s, self._waits_s.get(feeder_id, 0.0))
         if not self._next:
             self._next = asyncio.create_task(self._read())
             self._next.add_done_callback(lambda read: read.cancelled() or read.exception())  # All may leave.

@@ -52,6 +52,7 @@ from lowmere.runtime.clock import Clock
 from lowmere.store.catalogue import Bootstrap, exchange_replica_list, found
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.feeder_log import Fenced
 from lowmere.store.recovery_marker import mark_recovery
 
 log = logging.getLogger(__name__)
@@ -325,7 +326,8 @@ class Worker:
             return bool(owner and owner.machine and owner is self._owner_of(session.feeder_id))
 
         # A rebooted farm can't tell an old version from the newest, so first prove that we still own.
-        while hello.rebooted and self._view_turn <= turn and is_ours() and not session.has_ended:
+        needs_beat = hello.rebooted and not (owner and await self._confirm_for_check(owner, session.site_id))
+        while needs_beat and self._view_turn <= turn and is_ours() and not session.has_ended:
             await self._news.wait()
         if not owner or not is_ours():
             return False
@@ -340,6 +342,15 @@ class Worker:
             session.admit()
             session.listen(owner)
         return is_welcome
+
+    async def _confirm_for_check(self, owner: Owner, site_id: str) -> bool:
+        """Whether a read shows that we still own. One is made only if a check is waiting for this farm."""
+        check = owner.machine.session if owner.machine else None
+        if check and not check.closed and site_id in check.missing:
+            with contextlib.suppress(Fenced, StoreUnavailable):
+                await self._fences.confirm(owner.feeder_id, owner.fence, self._timings.beat_s)
+                return True
+        return False
 
 
 def _now_s() -> float:
