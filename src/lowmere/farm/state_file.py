@@ -96,10 +96,13 @@ class StateFile:
 
     def _newest(self) -> _Slot | None:
         try:
-            contents = self._path.read_bytes()
+            file = os.open(self._path, os.O_RDONLY)
         except FileNotFoundError:
             return None
-        return max(filter(None, (_slot(contents, offset) for offset in _SMALL + _LARGE)), default=None)
+        try:
+            return _newest_whole_slot(file)
+        finally:
+            os.close(file)
 
 
 def offset_after(newest: _Slot | None, size_bytes: int = 0) -> int:
@@ -113,11 +116,16 @@ def _slot_bytes(number: int, data: bytes) -> bytes:
     return hashlib.sha256(body).digest() + body
 
 
-def _slot(contents: bytes, offset: int) -> _Slot | None:
-    start = offset + _CHECKSUM_BYTES
-    if len(contents) < start + _HEADER.size:
-        return None
-    number, length = _HEADER.unpack_from(contents, start)
-    body = contents[start : start + _HEADER.size + length]
-    is_whole = hashlib.sha256(body).digest() == contents[offset:start]
-    return _Slot(number, offset, body[_HEADER.size :]) if is_whole else None
+def _newest_whole_slot(file: int) -> _Slot | None:
+    """It reads every header, and then slots from the highest number down until a checksum is right."""
+    found = []
+    for offset in _SMALL + _LARGE:
+        if len(header := os.pread(file, _HEADER.size, offset + _CHECKSUM_BYTES)) < _HEADER.size:
+            break
+        number, length = _HEADER.unpack(header)
+        found.append((number, offset, min(length, LARGE_SLOT_BYTES)))
+    for number, offset, length in sorted(found, reverse=True):
+        slot = os.pread(file, _CHECKSUM_BYTES + _HEADER.size + length, offset)
+        if slot == _slot_bytes(number, data := slot[_CHECKSUM_BYTES + _HEADER.size :]):
+            return _Slot(number, offset, data)
+    return None

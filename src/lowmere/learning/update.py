@@ -41,6 +41,6 @@ def flaw(update: LocalUpdate) -> str | None:
     scores = update.reward, update.violation, update.reward_change, update.violation_change
     if not all(map(math.isfinite, scores)):
         return "the reward and the violation must be finite"
-    if not np.isfinite([*np.frombuffer(update.step + update.peaks, dtype="<f4"), update.highest_kw]).all():
+    if not math.isfinite(sum(np.frombuffer(update.step + update.peaks, "<f4").tolist(), update.highest_kw)):
         return "the step and the peaks must be finite"
     return None

@@ -1,5 +1,6 @@
 """The public figures of farms and feeders: batteries, connections, shares and caps."""
 
+from functools import cached_property
 from typing import Annotated, ClassVar, Literal
 
 import msgspec
@@ -115,7 +116,7 @@ class Branch(msgspec.Struct, frozen=True):
     meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
 
 
-class Feeder(msgspec.Struct, frozen=True, cache_hash=True):
+class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
 
     FORMAT: ClassVar[int] = 2
@@ -174,7 +175,7 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True):
         """How many totals its secure sums have: one for the sites on no branch, and one for each branch."""
         return 1 + len(self.branches)
 
-    @property
+    @cached_property
     def sections(self) -> tuple[int, ...]:
         """By installed site, the number of the total that it is in."""
         numbers = {branch.branch_id: number for number, branch in enumerate(self.branches, 1)}
@@ -201,7 +202,7 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True):
         firm_kw = ASSUMED_FIRM_CAP * self.cap_kw if self.firm_cap_kw is None else self.firm_cap_kw
         return min(firm_kw, self.cap_kw)
 
-    @property
+    @cached_property
     def installed_sites(self) -> tuple[Site, ...]:
         """The sites that have a controller, and so take part in rounds."""
         return tuple(site for site in self.sites if site.installed)

@@ -44,16 +44,24 @@ def extend(table, points):  # type: ignore[no-untyped-def]
     """
     known, columns = table.shape
     differences, values = table.copy().ravel(), np.empty((points, columns), np.uint32)
-    for order in range(1, known):
-        for index in range(known * columns - 1, order * columns - 1, -1):
-            differences[index] = _reduced(differences[index] + np.uint32(P) - differences[index - columns])
     spare = differences.copy()
+    for first in range(columns, known * columns, columns):
+        _subtract_last(differences[first - columns :], differences[first:], spare[first:])
     for point in range(points):
         for column in range(columns):
             values[point, column] = differences[column]
         _add_next(differences, differences[columns:], spare)
         differences, spare = spare, differences
     return values
+
+
+@numba.njit(cache=True)
+def _subtract_last(lower, higher, spare):  # type: ignore[no-untyped-def]
+    """Takes `lower` from `higher`, which overlaps it. Going through `spare` lets both loops be vectorised."""
+    for index in range(len(higher)):
+        spare[index] = _reduced(higher[index] + np.uint32(P) - lower[index])
+    for index in range(len(higher)):
+        higher[index] = spare[index]
 
 
 @numba.njit(cache=True)

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]  # raw
 
 
-class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
+class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
     """A farm's card: its public mask key, signed for its name and feeder."""
 
     site_id: str

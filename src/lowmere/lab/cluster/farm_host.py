@@ -35,6 +35,8 @@ log = logging.getLogger(__name__)
 
 NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
 LOOK_S = 0.02
+# A full collection stops all of a host's farms for as long as all their own would take together.
+COLLECTOR_THRESHOLDS = 20_000, 10, 10
 LONGEST_SEARCH_S = 30  # for which time runs at the real speed while a farm looks for its owner
 
 
@@ -138,7 +140,10 @@ async def host(address: str, index: int) -> None:
     runner = await control.Channel.connect(address)
     runner.send(control.HostHello(index))
     if isinstance(assign := await runner.receive(), control.Assign):
-        await FarmHost(index, assign, runner).run()
+        farms = FarmHost(index, assign, runner)
+        gc.freeze()
+        gc.set_threshold(*COLLECTOR_THRESHOLDS)
+        await farms.run()
 
 
 def _rehearse() -> None:
