@@ -11,7 +11,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | With no meters, farms add up their own draws under proved one-time pads | [the live sum](the-live-sum.md) |
 | A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](a-small-check.md), [the guard](the-guard.md), [one farm's word](one-farms-word.md), [a weeks fallback](a-weeks-fallback.md) |
 | Each farm has its own tariff, and a co-op can try it on its own files | [tariffs](tariffs.md), [their changed tests](replaced-tests-tariffs.md), [the trial](trial-on-meter-files.md) |
-| A price shares out scarce power | [bids](bids.md), [unused awards](awards-that-go-unused.md), [passing them on, which was taken out](passing-awards-on.md), [fairness](a-fair-share-of-the-room.md) |
+| A price shares out scarce power | [bids](bids.md), [unused awards](awards-that-go-unused.md), [light and heavy days](light-and-heavy-days.md), [passing them on, which was taken out](passing-awards-on.md), [fairness](a-fair-share-of-the-room.md) |
 | A round is a fenced log in etcd: store first, then speak | [round log](round-log.md), [failover](failover.md), [ownership and connections](ownership-and-connections.md) |
 | Relays hold farms' connections and add up their shares | [relays that add](relays-that-add.md), [100,000 farms](a-hundred-thousand-farms-live.md), [reconnection storms](reconnection-storms.md), [fewer wake-ups](fewer-wake-ups.md), [memory](a-relays-memory.md), [the tests that changed](replaced-tests-relays.md) |
 | A replica votes only on a disk that is known to be current | [start gate](start-gate.md), [resuming on a proved disk](resuming-on-a-proved-disk.md), [damaged disks](damaged-disks.md), [an outside copy](an-outside-copy.md) |

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, slots_from, unpack
+from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import NO_SALE, STEPS, Bids, bounded_bids, ceilings
 from lowmere.core.limits.envelope import is_left_out
@@ -16,7 +17,7 @@ from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.messages import Open
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
-from tests.limits.coop import CHEAP_FIRST, Coop
+from tests.limits.coop import CAP_KW, CHEAP_FIRST, FEEDER, Coop, steady_kw
 from tests.secagg.cheating_replicas import CheatingReplicas
 
 
@@ -155,6 +156,28 @@ def test_a_rise_in_a_farms_load_comes_partly_off_its_award_and_its_surplus_is_it
     bids = Bids(0, pack(np.full((STEPS, BID_SPAN), 5.0)), pack(np.full(BID_SPAN, 40.0)), battery_kw=50.0)
     awards_kw = [bids.award_kw(4.5, 0, load_kw) for load_kw in (60, 44, 40, 32, 0, -30, -80)]
     assert awards_kw == pytest.approx([0, 2, 5, 11, 20, 30, 50])
+
+
+def after_hours_of(rise_kw, metered=True):
+    """Farms whose load has been this far above the last week's 50 kW for five hours."""
+    demand_kw = steady_kw(50.0)
+    demand_kw[:, WEEK:] += rise_kw
+    return Coop(replace(FEEDER, metered=metered), demand_kw).run(hours=6, noise_kw=60.0)
+
+
+@pytest.mark.parametrize(("rise_kw", "draw"), [(-10, 1.0), (0, 1.0), (10, 1.1)])
+def test_with_two_meters_awards_fill_a_light_day_and_leave_a_heavy_one_to_the_live_loop(rise_kw, draw):
+    coop = after_hours_of(rise_kw)
+    assert coop.awarded_draw_kw() == pytest.approx(draw * CAP_KW, rel=0.005)
+    weeks_kw = [farm.history.week_before(coop.now).demand_kw[:, 0] for farm in coop.farms]
+    step = unpack(coop.limit.cleared)[0]
+    draws_kw = [kw + coop.bids[row].award_kw(step, coop.now, kw) for (row, _), kw in np.ndenumerate(weeks_kw)]
+    assert 0.999 * CAP_KW < sum(draws_kw) / 7 <= CAP_KW
+
+
+@pytest.mark.parametrize(("rise_kw", "metered"), [(1, True), (-1, True), (10, False), (-10, False)])
+def test_awards_follow_load_as_usual_with_no_meter_or_if_noise_could_explain_the_day(rise_kw, metered):
+    assert {bids.absorbs for bids in after_hours_of(rise_kw, metered).bids.values()} == {0.75}
 
 
 def test_a_farm_makes_one_set_of_bids_in_a_round_through_retries_and_reboots():

@@ -4,7 +4,7 @@ A bid is the kW that a farm would buy in an interval at one step of a ladder of 
 its planner asks for, each is cut to a ceiling that falls as the price rises, which bounds overbidding:
 
     bid(step)  <= min(battery kW, CEILINGS[step] * headroom * claim)
-    room(step)  = min(battery kW, max(surplus, clip(bid + ABSORBS * (usual - load), 0, REACH * bid)))
+    room(step)  = min(battery kW, max(surplus, clip(bid + absorbs * (usual - load), 0, REACH * bid)))
 
 `headroom` is the last outcome's room for each kWh of battery, and `usual` is the farm's mean load at that
 time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie between two,
@@ -31,7 +31,8 @@ LIFTS = np.linspace(0, 1, STEPS).clip(max=0.5)
 # a farm gains by overbidding: see journal/a-fair-share-of-the-room.md.
 CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8
 YIELDS = 0.09  # of its day's saving: the most that a farm gives up in an hour, by bidding under a ceiling
-ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award
+ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award, on an ordinary day
+UNUSUAL = 0.02  # of the cap, beyond noise: by how much demand differs on a day that is plainly light or heavy
 REACH = 4.0  # times its bid: the most that a fall in its load can raise the award to
 PRICE_GAIN = 0.3  # the weight of the newest day in an hour's usual price
 
@@ -44,11 +45,12 @@ class Bids(Struct, frozen=True):
     usual_kw: bytes  # by interval: its mean load over the week
     battery_kw: float
     planned_kw: bytes = b""  # by slot: the charging that it plans for the coming day
+    absorbs: float = ABSORBS
 
     def rooms_kw(self, load_kw: Floats) -> Floats:
         """Step x day x interval: the most that the battery may charge on days with this load."""
         bid_kw, rise_kw = unpack(self.kw).reshape(STEPS, 1, BID_SPAN), load_kw - unpack(self.usual_kw)
-        room_kw = np.minimum(np.maximum(bid_kw - ABSORBS * rise_kw, 0), REACH * bid_kw)
+        room_kw = np.minimum(np.maximum(bid_kw - self.absorbs * rise_kw, 0), REACH * bid_kw)
         rooms_kw: Floats = np.minimum(np.maximum(room_kw, -load_kw), self.battery_kw)
         return rooms_kw
 
@@ -56,6 +58,16 @@ class Bids(Struct, frozen=True):
         """The most that the battery may charge in one of its intervals, if the farm's load is this."""
         rooms_kw = self.rooms_kw(np.full((1, BID_SPAN), load_kw))[:, 0, interval - self.first]
         return float(np.interp(cleared_step, np.arange(STEPS + 1), np.append(rooms_kw, 0.0)))
+
+
+def absorbs_for(excess_kw: float, cap_kw: float, noise_kw: float) -> float:
+    """The part of a change in a farm's load that moves its award, while demand is so far above the usual.
+
+    On a light day it is 1, so a farm keeps the draw that was checked. On a heavy one it is 0, so it keeps the
+    charging that was checked, and the live loop takes off only what doesn't fit. Either fits the week's mean.
+    """
+    sure_kw = np.sign(excess_kw) * max(abs(excess_kw) - noise_kw, 0.0)
+    return float(np.interp(sure_kw / max(cap_kw, 1.0), (-UNUSUAL, 0.0, UNUSUAL), (1.0, ABSORBS, 0.0)))
 
 
 def ceilings(headroom: Floats) -> Floats:

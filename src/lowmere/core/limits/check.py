@@ -23,7 +23,7 @@ from lowmere.core.grid.site import DAY, MAX_AMOUNT, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
-from lowmere.core.limits.bids import NO_SALE, at_step, with_price
+from lowmere.core.limits.bids import NO_SALE, absorbs_for, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
 from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tags
 from lowmere.core.limits.export import (
@@ -140,6 +140,9 @@ def check_round(
         limit = replace(
             limit, left_out=site_tags(compress(farms.site_ids, ~inside & (farms.battery_kwh > 0)))
         )
+        if feeder.has_two_meters:  # Otherwise the live loop's reserves bind before the awards do.
+            excess_kw = parts[0].summed.latest_excess_kw(outlook.now)
+            limit = replace(limit, absorbs=absorbs_for(excess_kw, feeder.cap_kw, noise_kw))
         if feeder.export_cap_kw is not None:
             limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
     over_kw = {

@@ -22,7 +22,7 @@ from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
-from lowmere.core.limits.bids import NO_SALE, Bids
+from lowmere.core.limits.bids import ABSORBS, NO_SALE, Bids
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBACK_LIFE
 
 # On measured homes in a real cold spell, batteries that are never full passed a firm cap in 4 intervals at
@@ -62,6 +62,7 @@ class SafetyLimits(CapLimits, frozen=True):
     export_room: bytes = b""  # how many times its usual export a farm can expect to give; only for plans
     branch_export_shares: tuple[tuple[str, float], ...] = ()  # in place of `export_share`, by branch
     lower_export_shares: tuple[tuple[float, bytes], ...] = ()  # each with the `site_tags` of its farms
+    absorbs: float = ABSORBS  # for the next round's `Bids`
 
     def closed(self) -> "SafetyLimits":
         """These limits with no charging. Any required discharge still holds."""

@@ -45,6 +45,11 @@ class Summed(NamedTuple):
         worst_kw: Floats = self.days_kw.max(0)[near // BLOCK].max(1)
         return worst_kw
 
+    def latest_excess_kw(self, now: int) -> float:
+        """By how much demand in the last two whole blocks before interval `now` was above the week's mean."""
+        by_day_kw = self.days_kw[:, now % DAY // BLOCK - np.array([1, 2])].mean(1)
+        return float(by_day_kw[-1] - by_day_kw.mean())
+
 
 def farms_values(
     site: Site,

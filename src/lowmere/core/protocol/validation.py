@@ -88,6 +88,7 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
         _require_between("limit.lower_export_shares", share, 0, 1)
     if limit.export_room:
         _require_row("limit.export_room", limit.export_room, 0, AMPLE)
+    _require_between("limit.absorbs", limit.absorbs, 0, 1)
     _require_between("len(limit.branches)", len(limit.branches), 0, MAX_BRANCHES)
     for each in limit, *(own for _, own in limit.branches):
         _require_within_round("limit.issued", each.issued, outcome.round, timetable)

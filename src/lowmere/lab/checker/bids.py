@@ -31,9 +31,11 @@ def at_step(rows: Floats, step: Floats) -> Floats:
 class BidBounds:
     """Upper bounds on one farm's bids in a round, in kW, as price x interval. They start at the ceilings."""
 
-    def __init__(self, battery: Battery, meter: SiteTraces, now: int, headroom: Floats) -> None:
-        """`headroom` is by slot, from the outcome that the farm held when it bid."""
-        self._now, self._battery_kw = now, battery.kw
+    def __init__(
+        self, battery: Battery, meter: SiteTraces, now: int, headroom: Floats, absorbs: float
+    ) -> None:
+        """`headroom`, by slot, and `absorbs` are from the outcome that the farm held when it bid."""
+        self._now, self._battery_kw, self._absorbs = now, battery.kw, absorbs
         self._days_kw = meter.loads_kw(now)[:, :BID_SPAN]
         self._usual_kw, self._hiding_kw = self._days_kw.mean(0), meter.hiding_kw(now)[:BID_SPAN]
         rates = np.outer(CEILINGS, headroom[slots_of_bids(now)]).clip(0, OPEN)
@@ -57,6 +59,6 @@ class BidBounds:
         return at_step(np.vstack([self._rooms_kw(self.most_kw, load_kw), np.zeros(BID_SPAN)]), step)
 
     def _rooms_kw(self, bids_kw: Floats, load_kw: Floats | float) -> Floats:
-        bought_kw = np.minimum(bids_kw - ABSORBS * (load_kw - self._usual_kw), REACH * bids_kw)
+        bought_kw = np.minimum(bids_kw - self._absorbs * (load_kw - self._usual_kw), REACH * bids_kw)
         rooms_kw: Floats = np.maximum(bought_kw, -load_kw).clip(0, self._battery_kw)
         return rooms_kw

@@ -29,7 +29,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.secagg.live.values import Quantity
-from lowmere.lab.checker.bids import BidBounds
+from lowmere.lab.checker.bids import ABSORBS, BidBounds
 from lowmere.lab.checker.dispatch import DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
 from lowmere.lab.checker.invariants import CheckReport, Invariant
@@ -87,6 +87,7 @@ class FarmHistory:
         self._drew: set[int] = set()  # rounds
         self._bids: dict[int, BidBounds] = {}  # by round; a farm's disk keeps its bids across a boot
         self._headrooms: dict[int, Floats] = {}  # by round: the highest under which it may have bid
+        self._absorbs: dict[int, list[float]] = {}  # by round: of the outcomes that it held at each check
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
@@ -270,6 +271,7 @@ class FarmHistory:
                 if held := self._dispatches.outcome:
                     before = self._headrooms.get(got.round, np.zeros(DAY))
                     self._headrooms[got.round] = np.maximum(before, unpack(held.limit.headroom))
+                    self._absorbs.setdefault(got.round, []).append(held.limit.absorbs)
                 self._bids.setdefault(got.round, self._ceilings_of(got))
             case Query() | Unmask():
                 self._keeper.heard(got)
@@ -339,14 +341,17 @@ class FarmHistory:
         for interval in range(self._interval, self._data.start_of(draw.round)):
             self._meter.discard(interval)  # It was not stepped through these, so it has no reading of them.
         self._meter.absences = disk.absences if disk else ()
-        bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
+        bids = self._ceilings_of(check, disk.absorbs if disk else None)
+        evidence = self._data.evidence[self._feeder_id].get(draw.round)
         self._shares.judge(check, draw, self._meter, bids)
         if evidence and evidence.attempts == draw.attempt:
             self._bids[draw.round] = bids
 
-    def _ceilings_of(self, check: Check) -> BidBounds:
+    def _ceilings_of(self, check: Check, saved_absorbs: float | None = None) -> BidBounds:
+        possible = [*self._absorbs.get(check.round, ()), ABSORBS]  # After a boot, it bids with no limits.
+        absorbs = next((each for each in possible if each == saved_absorbs), possible[0])
         headroom = self._headrooms.get(check.round, np.zeros(DAY))
-        return BidBounds(self._site.battery, self._meter, self._data.start_of(check.round), headroom)
+        return BidBounds(self._site.battery, self._meter, self._data.start_of(check.round), headroom, absorbs)
 
     def _account_for_absences(self) -> None:
         for round, evidence in self._data.evidence[self._feeder_id].items():

@@ -64,6 +64,7 @@ class OnDisk(Struct, frozen=True, array_like=True):
     keeper_answer: tuple[int, int, bytes]
     check_answer: tuple[int, int, bytes] = (0, 0, b"")
     absences: tuple[tuple[float, float], ...] = ()
+    absorbs: float | None = None  # of the bids in that answer
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
@@ -321,7 +322,8 @@ class HistoryRecorder:
         saved = self._disk.load()
         outcome = self._history.name(saved.outcome) if saved.outcome else None
         now = saved.outlook.now if saved.outlook else None
-        return OnDisk(outcome, now, saved.keeper_answer, saved.check_answer, saved.absences)
+        absorbs = bids.absorbs if (bids := saved.bids.get(saved.check_answer[0])) else None
+        return OnDisk(outcome, now, saved.keeper_answer, saved.check_answer, saved.absences, absorbs)
 
     def _stamp(self) -> tuple[str, float]:
         return self._site_id, time.time()

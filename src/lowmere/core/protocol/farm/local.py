@@ -199,6 +199,8 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
             wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
         )
     bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
+    if active.limit:
+        bids = replace(bids, absorbs=active.limit.absorbs)
     return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
 
 
