@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
 from lowmere.core.grid.site import DAY
-from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.farm.app import FarmApp
+from lowmere.farm.compiling import fill_cache
 from lowmere.farm.config import driver_of, read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.lab.cluster.local import cluster_folders
@@ -40,7 +40,7 @@ from tests.deployment.coop import store_of
 
 HISTORY_DAYS = 14
 WRITE_S = 0.05  # for each farm's folder, which names the epoch
-START_S = 60  # for the first start to compile, and everyone to connect
+START_S = 60  # for everyone to connect
 IDLE_S = 12  # a whole number of samples
 CROWD_PROCESSES = 8
 
@@ -188,7 +188,7 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
 
 async def main(given: argparse.Namespace) -> None:
     raise_open_file_limit()
-    warm_up()  # Fills the cache for all but the farm that is given an empty one.
+    fill_cache()  # as at install. The farm that is given an empty cache copies from this one.
     async with contextlib.AsyncExitStack() as stack:
         await measure(Path(stack.enter_context(tempfile.TemporaryDirectory())), stack, given)
 

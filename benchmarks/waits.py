@@ -56,7 +56,8 @@ class Coop:
         try:
             yield process
         finally:
-            process.terminate()
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.terminate()
             process.wait()
 
 
@@ -128,23 +129,40 @@ def farm(coop: Coop) -> None:
     Path("meter.csv").write_text("time,demand_kw,solar_kw\n2025-01-01T00:00Z,20,0\n2025-01-01T00:15Z,19,0\n")
     with Path("farm/farm.toml").open("a") as config:
         config.write('[driver]\nkind = "trace"\npath = "../meter.csv"\n')
+    with coop.running("farm", "compile", NUMBA_CACHE_DIR="unused") as compiler:  # An older release has none.
+        peaks = [(0, 0)]
+
+        def has_compiled() -> bool:
+            peaks.extend(weigh(compiler))
+            return compiler.poll() is not None
+
+        timed("compiling, at install", lambda: wait_for(has_compiled) or True)
+        print_size("at most", *max(peaks))
+    coop.run("farm", "compile")
     for start in "first start", "second start":
         with coop.running("farm", "run", "farm/farm.toml", NUMBA_CACHE_DIR="cache") as process:
             sizes = []
 
             def is_connected(process: psutil.Popen = process, sizes: list = sizes) -> bool:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    used = [each.memory_info() for each in (process, *process.children())]
-                    sizes.append((sum(m.rss for m in used), sum(m.rss - m.shared for m in used)))
+                sizes.extend(weigh(process))
                 return any(each.status == "ESTABLISHED" for each in process.net_connections("tcp"))
 
             timed(f"{start}, until connected", lambda: wait_for(is_connected) or True)
             time.sleep(35)  # through a round
             is_connected()
-            for when, (resident, private) in ("at most", max(sizes)), ("running", sizes[-1]):
-                print(
-                    f"  {when}: {resident / 1e6:.0f} MB resident, of which {private / 1e6:.0f} are not files"
-                )
+            print_size("at most", *max(sizes))
+            print_size("running", *sizes[-1])
+
+
+def weigh(process: psutil.Popen) -> Iterator[tuple[int, int]]:
+    """The resident and the private bytes of it and its children; nothing if one has just ended."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        used = [each.memory_info() for each in (process, *process.children())]
+        yield sum(m.rss for m in used), sum(m.rss - m.shared for m in used)
+
+
+def print_size(when: str, resident: int, private: int) -> None:
+    print(f"  {when}: {resident / 1e6:.0f} MB resident, of which {private / 1e6:.0f} are not files")
 
 
 def main() -> None:

@@ -53,6 +53,10 @@
         bin/pip install --quiet --no-cache-dir {{ ('./' ~ (wheel | basename) ~ '[' ~ extras ~ ']') | quote }} {{ packages | map('quote') | join(' ') }}
       args: {chdir: "{{ release }}"}
 
+    - name: Compile its code while the old release still runs
+      shell: "umask 022; {{ (release ~ '/bin/lowmere') | quote }} farm compile"
+      failed_when: false  # Its first start then compiles.
+
     # The deployment guide's install is a folder. It becomes a release, and its programs still run through the link.
     - name: Remember the last healthy release
       shell: |

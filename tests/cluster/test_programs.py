@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -17,6 +18,7 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.farm.state_file import StateFile
 from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import Coop, eventually, running_coop
+from tests.deployment.guide import ROOT
 
 pytestmark = pytest.mark.cluster
 
@@ -48,9 +50,10 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
 
 
 def test_a_farms_first_start_compiles_in_a_process_of_its_own(tmp_path):
+    shutil.copytree(ROOT / "src/lowmere", tmp_path / "lowmere", ignore=shutil.ignore_patterns("__pycache__"))
     done = subprocess.run(
         [sys.executable, "-m", "lowmere.farm", tmp_path / "missing.toml"],
-        env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")},
+        env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache"), "PYTHONPATH": str(tmp_path)},
         capture_output=True,
         text=True,
     )

@@ -1,17 +1,20 @@
 """The farm's program, with a cache of compiled code that is damaged or can't grow."""
 
 import os
+import shutil
 import subprocess
 import sys
 
 import pytest
 
+from tests.deployment.guide import ROOT
+
 # The real program, but for the size of what it compiles and runs.
 STAND_INS = {
-    "tiny.py": "import numba\n@numba.njit(cache=True)\ndef double(number): return 2 * number\n",
+    "lowmere/tiny.py": "import numba\n@numba.njit(cache=True)\ndef double(number): return 2 * number\n",
     "sitecustomize.py": """
 import sys, types
-from tiny import double
+from lowmere.tiny import double
 
 class FarmApp:
     def __init__(self, *_): pass
@@ -29,11 +32,13 @@ for name, contents in {
 """,
 }
 FULL = "ulimit -f 0;"  # No file can grow, as on a full disk.
+INSTALL = 'env -u NUMBA_CACHE_DIR "$0" -Bc "from lowmere.cli.main import main; main()" farm compile >&2 &&'
 CRASHES = b"cos\n_exit\n(I70\ntR."  # a pickle that ends the process, as damaged machine code can
 
 
 @pytest.fixture
 def start(tmp_path):
+    shutil.copytree(ROOT / "src/lowmere", tmp_path / "lowmere", ignore=shutil.ignore_patterns("__pycache__"))
     for name, text in STAND_INS.items():
         (tmp_path / name).write_text(text)
     environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
@@ -60,6 +65,20 @@ def test_a_damaged_cache_is_mended(start, tmp_path, files, contents):
 def test_a_second_start_runs_no_warm_up(start, tmp_path):
     assert [start(), start()] == ["42 loaded"] * 2
     assert (tmp_path / "warm-ups").read_text() == "2\n"
+
+
+def test_a_first_start_takes_the_code_that_was_compiled_at_install(start, tmp_path):
+    assert start(INSTALL) == "42 loaded"
+    assert (tmp_path / "warm-ups").read_text() == "2\n"
+
+
+@pytest.mark.slow
+def test_damaged_code_in_the_install_is_compiled_again(start, tmp_path):
+    start(INSTALL)
+    shutil.rmtree(tmp_path / "cache")
+    [path] = (tmp_path / "lowmere").rglob("*.nbc")
+    path.write_bytes(CRASHES)
+    assert start() == "42 loaded"
 
 
 def test_it_runs_with_a_cold_cache_on_a_full_disk(start):

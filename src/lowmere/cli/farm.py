@@ -69,6 +69,19 @@ def run(config: FarmToml) -> None:
     os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
 
 
+@farm.command("compile")
+def compile_code() -> None:
+    """Compile the controller's code now, so that no start waits. Run it as whoever installed Lowmere."""
+    from lowmere.compile_cache import cache_folder
+    from lowmere.farm.compiling import compile_into
+
+    if not (folder := cache_folder()):
+        raise UserError("there is no folder to keep the code in; run this as whoever installed Lowmere")
+    if not compile_into(folder):
+        raise UserError(f"{folder}: the code could not be compiled and saved there")
+    typer.echo(f"The controller's code is compiled, in {folder}.")
+
+
 @farm.command()
 def check(
     config: FarmToml,

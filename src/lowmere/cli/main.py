@@ -1,6 +1,7 @@
 """The `lowmere` program. Commands import what they need when they run, so that a farm loads little."""
 
 import atexit
+import copy
 import gc
 import json
 import os
@@ -103,13 +104,29 @@ def main() -> None:
         sys.exit(error.exit_code)
 
 
+def _only(names: list[str]) -> typer.Typer:
+    """The program with just the named command, if it has one. Typer would build them all first."""
+    chosen = copy.copy(app)
+    chosen.registered_commands = [
+        each
+        for each in app.registered_commands
+        if each.callback and each.callback.__name__.replace("_", "-") in names
+    ]
+    chosen.registered_groups = [
+        each
+        for each in app.registered_groups
+        if each.typer_instance and each.typer_instance.info.name in names
+    ]
+    return chosen if chosen.registered_commands or chosen.registered_groups else app
+
+
 def _run() -> None:
     try:
         "".join(sys.argv[1:]).encode()
     except UnicodeEncodeError:
         raise UserError("an argument is not UTF-8 text") from None
     try:
-        app()
+        _only(sys.argv[1:2])()
     except ModuleNotFoundError as error:
         if extra := EXTRAS.get(error.name or ""):
             raise UserError(f"this command needs more installed: pip install 'lowmere[{extra}]'") from None

@@ -1,6 +1,5 @@
 """The time of day on the feeder. A simulation replaces it; waits and deadlines always use real seconds."""
 
-import asyncio
 import time
 from typing import Protocol
 
@@ -42,5 +41,7 @@ class WallClock:
 
     async def sleep_until(self, unix_s: float) -> None:
         """Returns once the machine's clock shows `unix_s`, even if it is set meanwhile."""
+        import asyncio  # only here, since the operator's commands need nothing else of it
+
         while (left_s := unix_s - self.now_s()) > 0:
             await asyncio.sleep(min(left_s, 10))  # In steps, so that a clock that is set right is noticed.
