@@ -30,7 +30,9 @@ async def held(scene, monkeypatch):
     def beside_the_others(feeders, held):
         return excuse_those_without_farms([*feeders, *scene.others], held)
 
-    monkeypatch.setattr("lowmere.replica.monitoring.monitor.excuse_those_without_farms", beside_the_others)
+    monkeypatch.setattr(
+        "lowmere.replica.monitoring.feeder_reader.excuse_those_without_farms", beside_the_others
+    )
     monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0.001)
     scene.tasks[-1].cancel()
     scene.clock.set(QUICK.start_of(10))

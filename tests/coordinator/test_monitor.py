@@ -148,7 +148,7 @@ async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
 async def test_a_feeder_whose_owner_decides_nothing_is_not_running(scene, monkeypatch):
     assert (await scene.monitor.health()).running
     later = SimpleNamespace(time=lambda: time.time() + 2 * QUICK.round_s + 200, monotonic=time.monotonic)
-    monkeypatch.setattr("lowmere.replica.monitoring.monitor.time", later)
+    monkeypatch.setattr("lowmere.replica.monitoring.last_decisions.time", later)
     health = await scene.monitor.health()
     assert not health.running and "rounds are not being decided" in health.problems[0]
 
@@ -166,7 +166,7 @@ async def test_a_round_whose_signatures_were_lost_is_not_called_unsigned(scene, 
     async def given_up(*arguments):
         return (await read_head(*arguments))._replace(is_signed=False, is_given_up=True)
 
-    monkeypatch.setattr("lowmere.replica.monitoring.monitor.read_head", given_up)
+    monkeypatch.setattr("lowmere.replica.monitoring.last_decisions.read_head", given_up)
     scene.store.put(layout.FeederKeys(ROSTER.feeder_id).unsigned(1), mark)
     (line,) = [each for each in _feeder_lines(await scene.feeder(), False) if "round 1 was" in each]
     assert words in line

@@ -1,0 +1,198 @@
+"""Each feeder's health, from the records of its owner and the operator's orders."""
+
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
+from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.settings import Settings, cap_in_force_kw
+from lowmere.replica.coordinator.clock_guard import would_skip_rounds
+from lowmere.replica.coordinator.heartbeat import FailureDetector
+from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.coordinator.status_records.counts import ReportCounts
+from lowmere.replica.coordinator.status_records.farm_reports import read_reports
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
+from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
+from lowmere.replica.monitoring.diagnosis import (
+    clock_problem,
+    excuse_those_without_farms,
+    is_other_software,
+)
+from lowmere.replica.monitoring.draw_records import interval_means, live_draw
+from lowmere.replica.monitoring.each_feeder import by_feeder, for_each
+from lowmere.replica.monitoring.health import (
+    FeederDetail,
+    FeederHealth,
+    OrdersInForce,
+    ReplicaHealth,
+)
+from lowmere.replica.monitoring.last_decisions import LastDecisions, decision_age_s
+from lowmere.replica.monitoring.listings import Listings
+from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, under, value_of
+from lowmere.store.feeder_log import Tip
+from lowmere.store.recovery_marker import RecoveryMarker
+
+MOST_ROUNDS_BEHIND = 2  # that a progress record may be, and still be taken for one about to be replaced
+
+
+class FeederReader:
+    """Reads the feeders' health, and keeps what their details need."""
+
+    def __init__(
+        self, cluster_key: bytes, listings: Listings, detector: FailureDetector, clock: Clock
+    ) -> None:
+        self._listings, self._detector, self._clock = listings, detector, clock
+        self._decisions = LastDecisions(cluster_key)
+        self._draws: dict[str, DrawRecord] = {}
+        self._acks_known_s: dict[str, float] = {}
+
+    async def read(
+        self,
+        client: Client,
+        settings: Settings,
+        sizes: dict[str, int],
+        live: frozenset[WorkerId],
+        replicas: Sequence[ReplicaHealth],
+        gap: RecoveryMarker,
+        patient_until_s: float,
+    ) -> tuple[FeederHealth, ...]:
+        """Every feeder's health. The listings and the detector must have been brought up to date."""
+        prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
+        items = await client.read(*map(under, (*prefixes, layout.LIVE)))
+        owners, tips = by_feeder(items[0], WorkerId), by_feeder(items[1], Tip)
+        orders, progresses = by_feeder(items[2], Overrides), by_feeder(items[3], FeederProgress)
+        report_counts, self._draws = by_feeder(items[4], ReportCounts), by_feeder(items[5], DrawRecord)
+        fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
+        timings, feeders, now_s = settings.timings, [], self._clock.now_s()
+        longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
+        resigned, held = self._detector.resigned(), set()
+        decisions = await for_each(
+            sizes,
+            lambda each: self._decisions.read(
+                client, each, tips.get(each, Tip()).decided_round, patient_until_s
+            ),
+        )
+        for feeder_id, sites in sorted(sizes.items()):
+            _, nominal_kw, uninstalled, metered, unseen, caps = self._listings.by_feeder[feeder_id]
+            farms = sites - uninstalled
+            worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
+            decision = decisions[feeder_id]
+            last = replace(decision.last, age_s=decision_age_s(decision, now_s)) if decision else None
+            version = decision.version if decision else 0
+            progress = progresses.get(
+                feeder_id, FeederProgress(None, 0, 0, {last.round if last else 0: farms})
+            )
+            known_s = self._acks_known_s[feeder_id] = _acks_known_s(settings, now_s, progress, tip)
+            acks = progress.acknowledged
+            fallen = [count for round, count in acks.items() if _means_fallback(settings, known_s, round)]
+            reports = report_counts.get(feeder_id, ReportCounts())
+            others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
+            problem = clock_problem(settings, now_s, tip.round, version, gap, progress)
+            is_behind = would_skip_rounds(max(tip.round, gap.first_round - 1), settings, now_s)
+            if is_behind and progress.is_held_with_too_few_farms:
+                held.add(feeder_id)
+            cap_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
+            checked_kw = decision.checked_caps_kw[interval % DAY] if decision else 0.0
+            feeders.append(
+                FeederHealth(
+                    feeder_id=feeder_id,
+                    farms=farms,
+                    owner=worker.name if worker and worker in live else None,
+                    version=version,
+                    refusals=decision.refusals if decision else 0,
+                    overdue=last is not None and not -MAX_SKEW_S < last.age_s <= longest_s,
+                    late=progress.late,
+                    silent=progress.silent,
+                    in_fallback=sum(fallen),
+                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip.decided_round),
+                    last=last,
+                    progress=progress.round,
+                    reports=reports,
+                    other_software=sum(others),
+                    clock_problem=problem,
+                    cap_kw=cap_kw,
+                    nominal_cap_kw=nominal_kw,
+                    awaits_farms=not version and not (last and last.checked),
+                    uninstalled=uninstalled,
+                    never_heard=progress.acknowledged.get(0, 0),
+                    given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
+                    metered=metered,
+                    is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
+                    unseen=unseen,
+                )
+            )
+        # Last, since reading evidence takes time, in which these records grow old.
+        live_owners = {each: (worker, fences[each]) for each, worker in owners.items() if worker in live}
+        feeders = [self._with_live(each, live_owners.get(each.feeder_id)) for each in feeders]
+        return excuse_those_without_farms(feeders, held)
+
+    async def detail(
+        self, client: Client, feeder: FeederHealth, replicas: Sequence[ReplicaHealth]
+    ) -> FeederDetail:
+        """The farms behind the counts of a feeder that `read` gave, and its recent mean draws."""
+        keys = layout.FeederKeys(feeder.feeder_id)
+        (stored,), records = await client.read(Get(layout.SETTINGS), Get(keys.roll))
+        settings = decode(stored.value, Settings)
+        missing = value_of(records, MissingFarms, MissingFarms(feeder.last.round if feeder.last else 0))
+        acknowledged = missing.behind
+        known_s = max(self._acks_known_s[feeder.feeder_id], settings.start_of(missing.round))
+        known_s = min(known_s, self._clock.now_s())  # The second record was read later, and may be newer.
+        if _means_fallback(settings, known_s, missing.round):
+            (rosters,) = await client.read(Get(keys.roster))
+            sites = [site for each in rosters for site in decode(each.value, Feeder).installed_sites]
+            acknowledged = {site.site_id: missing.round for site in sites}
+        fallen = sorted(
+            each for each, round in acknowledged.items() if _means_fallback(settings, known_s, round)
+        )
+        feeder = replace(feeder, late=len(missing.late), silent=len(missing.silent), in_fallback=len(fallen))
+        reports = sorted((await read_reports(client, feeder.feeder_id)).items())
+        faults = {each: report.faults for each, report in reports if report.faults}
+        software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
+        record = self._draws.get(feeder.feeder_id) if feeder.live else None
+        measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
+        rounds = (missing.behind.get(site_id, missing.round) for site_id in missing.silent)
+        since_s = tuple(settings.start_of(round) if round else None for round in rounds)
+        return FeederDetail(
+            feeder, missing.late, missing.silent, tuple(fallen), faults, software, tuple(measured), since_s
+        )
+
+    def _with_live(self, feeder: FeederHealth, owner: tuple[WorkerId, int] | None) -> FeederHealth:
+        """The feeder with its measured draw, if any has been recorded. `owner` has a live one's fence."""
+        if not (record := self._draws.get(feeder.feeder_id)):
+            return feeder
+        age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
+        fence, orders = owner[1] if owner else None, feeder.orders
+        live = live_draw(record, fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
+        if live.now and (feeder.is_cap_unchecked or orders.to_share or orders.shares_until_round):
+            live = replace(live, now=replace(live.now, firm_room_kw=None, bold_room_kw=None))
+        return replace(feeder, live=live)
+
+
+def _acks_known_s(settings: Settings, now_s: float, progress: FeederProgress, tip: Tip) -> float:
+    """The time at which to judge the farms' acknowledgements in a progress record.
+
+    An owner writes one each second, so with short rounds it may have run another since. What farms have
+    acknowledged meanwhile is not known yet, and must not pass for silence.
+    """
+    if progress.round and 0 < tip.round - progress.round.round <= MOST_ROUNDS_BEHIND:
+        return min(now_s, settings.start_of(progress.round.round + 1) - 1)
+    return now_s
+
+
+def _means_fallback(settings: Settings, now_s: float, acknowledged_round: int) -> bool:
+    silent_s = now_s - settings.start_of(acknowledged_round)
+    return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
+
+
+def _in_force(orders: Overrides, version: int, decided_round: int) -> OrdersInForce:
+    back = orders.going_back(version)
+    until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
+    is_held = back is not None and not orders.due_back(version)
+    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round, is_held)

@@ -1,0 +1,87 @@
+"""How each feeder's last round ended. Its evidence is large, so a signed round's is read only once."""
+
+import math
+import time
+from typing import NamedTuple
+
+from lowmere.alarms import only_alarms, only_notices
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.breakdown import checked_caps_kw
+from lowmere.replica.monitoring.health import (
+    LastRound,
+)
+from lowmere.store import layout
+from lowmere.store.client import Client, Get
+from lowmere.store.feeder_log import count_evidence, read_evidence
+from lowmere.store.votes import read_head
+
+MOST_NAMED = 20
+
+
+class LastDecision(NamedTuple):
+    """What is kept of a feeder's last evidence."""
+
+    last: LastRound
+    decided_s: float
+    version: int
+    refusals: int
+    checked_caps_kw: Floats  # by slot
+
+
+class LastDecisions:
+    """Reads and keeps each feeder's last decision."""
+
+    def __init__(self, cluster_key: bytes) -> None:
+        self._cluster_key = cluster_key
+        self._decisions: dict[str, LastDecision] = {}
+
+    async def read(
+        self, client: Client, feeder_id: str, round: int, patient_until_s: float
+    ) -> LastDecision | None:
+        """The decision of `round` or a later one. Signatures are awaited until that monotonic time."""
+        known = self._decisions.get(feeder_id)
+        if known and known.last.round == round and known.last.is_signed:
+            return known
+        until_s = patient_until_s if not known or known.last.is_signed else -math.inf
+        keys = layout.FeederKeys(feeder_id)
+        if not (stored := await read_head(client, keys, self._cluster_key, until_s)):
+            return None
+        outcome, is_signed = stored.outcome, stored.is_signed
+        found = await read_evidence(client, feeder_id, outcome.round, limit=1)
+        # That round may have been withdrawn.
+        if not (found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)):
+            return None
+        evidence, verdict = found[0], found[0].verdict
+        marks = (await client.read(Get(keys.unsigned(evidence.round))))[0] if stored.is_given_up else ()
+        last = LastRound(
+            round=evidence.round,
+            start_s=evidence.start_s,
+            age_s=0.0,
+            published=evidence.version is not None and is_signed,
+            reason=verdict.reason,
+            counted=len(evidence.counted),
+            checked=len(evidence.checked),
+            checked_peak_kw=verdict.checked_peak_kw,
+            cap_kw=verdict.cap_kw,
+            alarms=only_alarms(verdict.alarms),
+            notices=only_notices(verdict.alarms),
+            named=dict(list(evidence.named.items())[:MOST_NAMED]),
+            named_farms=len(evidence.named),
+            attempts=evidence.attempts,
+            turnaround_s=evidence.decided_s - evidence.uploads_due_s,
+            is_signed=is_signed,
+            is_unknown=any(each.value == layout.SIGNATURES_LOST for each in marks),
+        )
+        version = (evidence.version or outcome.version) if is_signed else evidence.base_version
+        refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
+        self._decisions[feeder_id] = LastDecision(
+            last, evidence.decided_s, version, refusals, checked_caps_kw(evidence)
+        )
+        return self._decisions[feeder_id]
+
+
+def decision_age_s(decision: LastDecision, now_s: float) -> float:
+    """Since it was decided. A round in the future goes by its start, whichever clock dated its end."""
+    since_start_s = now_s - decision.last.start_s
+    return since_start_s if since_start_s <= -MAX_SKEW_S else time.time() - decision.decided_s
