@@ -13,6 +13,7 @@ from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable,
 from lowmere.store.etcd.protobuf import encode
 from lowmere.store.etcd.reconfigure import against_adding
 from lowmere.store.witness import CopiesDiffer
+from tests.open_bugs import still_open
 from tests.store.cluster import PATIENCE_S, SUPERVISE, Cluster, answered, started_cluster
 from tests.store.test_member_list import attempt, waiting_newcomer
 
@@ -237,7 +238,7 @@ async def diverge_during_a_rejoin(cluster: Cluster) -> None:
     await cluster.until(lambda status: status.checked_revision, 1, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells which of two copies is right")
+@still_open("nothing tells which of two copies is right")
 async def test_a_replica_rejoins_two_that_hold_other_writes_and_pass_their_checks(tmp_path: Path) -> None:
     async with started_cluster(tmp_path, 3) as cluster:
         await diverge_during_a_rejoin(cluster)

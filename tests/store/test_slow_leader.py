@@ -8,7 +8,7 @@ import pytest
 
 from lowmere.store.etcd.membership import Syncs
 from lowmere.store.etcd.slow_leader import LOOKS, SyncComparison
-from tests.store.cluster import PATIENCE_S, SUPERVISE, started_cluster
+from tests.store.cluster import PATIENCE_S, SUPERVISE, answered, started_cluster
 
 QUICK, SLOW = 0.002, 0.4
 
@@ -57,6 +57,26 @@ def test_a_voter_that_syncs_nothing_is_not_taken_for_quick():
     assert not any(comparison.successor({1: Syncs(n, n * SLOW), 2: Syncs(7, 0.01)}) for n in range(100))
 
 
+@pytest.mark.parametrize(
+    ("links", "successor"),
+    [
+        ({1: {2, 3}, 2: {1, 3}, 3: {1, 2}}, 2),
+        ({1: {2, 3}, 2: {1}, 3: {1}}, None),
+        ({1: {2, 3}, 2: {1, 3}, 3: {1}}, None),
+        ({1: {2}, 2: {1}}, 2),
+        ({1: {2, 3, 4}, 2: {1, 3}, 3: {1, 2, 4}, 4: {1, 3}}, 3),
+    ],
+    ids=["all linked", "followers cut apart", "one way", "the third is down", "the quickest lacks a link"],
+)
+def test_the_lead_goes_only_to_a_voter_that_has_all_the_leaders_links(links, successor):
+    comparison = SyncComparison(1, 0.1)
+    for n in range(LOOKS + 1):
+        found = comparison.successor(
+            {i: Syncs(n, n * (SLOW if i == 1 else i * QUICK), frozenset(each)) for i, each in links.items()}
+        )
+    assert found == successor
+
+
 # Each sync that etcd counts seems a minute longer, on the member whose id is in a file.
 SEEM_SLOW = """
 import pathlib, sys
@@ -65,7 +85,7 @@ measured, slow = Admin.syncs, pathlib.Path(sys.argv[1]).with_name("slow")
 async def syncs(self, deadline_s):
     found, member = await measured(self, deadline_s), (await self.progress(deadline_s)).header.member_id
     is_slow = slow.exists() and slow.read_text() == str(member)
-    return Syncs(found.count, found.total_s + 60 * found.count * is_slow)
+    return Syncs(found.count, found.total_s + 60 * found.count * is_slow, found.linked)
 Admin.syncs = syncs
 """
 
@@ -79,6 +99,11 @@ async def test_a_real_leader_whose_syncs_seem_slow_passes_the_lead_on(tmp_path, 
             return any("Passing the lead" in (tmp_path / f"r{i}.log").read_text() for i in cluster.all)
 
         async with asyncio.timeout(3 * PATIENCE_S):
+            voters, own = await answered(cluster.admins[0].voters), (await cluster.progress(0)).header
+            while (await answered(lambda: cluster.admins[0].syncs(5))).linked != set(voters) - {
+                own.member_id
+            }:
+                await asyncio.sleep(0.1)
             slow = 0
             while (leader := (await cluster.progress(0)).leader) in (0, slow) or not was_passed_on():
                 if leader not in (0, slow):  # On a busy machine there are other elections.

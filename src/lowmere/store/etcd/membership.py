@@ -111,10 +111,11 @@ NOT_REACHED = CopyHash(-1)  # The member has caught up, yet counts fewer revisio
 
 
 class Syncs(Struct, frozen=True):
-    """How often a member has synced its log since it started, and how long that took in all."""
+    """How often a member has synced its log since it started, how long that took, and its live links."""
 
     count: float
     total_s: float
+    linked: frozenset[int] = frozenset()  # the members with which Raft has a working connection
 
 
 class _Chunk(Struct):
@@ -152,11 +153,14 @@ class Admin:
         return await self.client.call("maintenance/status", {}, RaftProgress, deadline_s)
 
     async def syncs(self, deadline_s: float) -> Syncs:
-        """This member's own count of its syncs."""
+        """This member's own count of its syncs, and its links."""
         metrics = await self.client.metrics(deadline_s)
         found = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) (\S+)", metrics))
+        linked = re.findall(rb'\netcd_network_active_peers\{[^}]*Remote="([0-9a-f]+)"\} [1-9]', metrics)
         try:
-            return Syncs(float(found[b"count"]), float(found[b"sum"]))
+            return Syncs(
+                float(found[b"count"]), float(found[b"sum"]), frozenset(int(id, 16) for id in linked)
+            )
         except (KeyError, ValueError):
             raise StoreUnavailable("etcd's metrics lack its syncs") from None
 

@@ -2,6 +2,7 @@
 
 Raft replaces a leader only if it falls silent. All disks may be slow together, and then nothing is gained, so
 the lead goes only to a voter whose syncs were much quicker, over the same seconds, many times in a row.
+That voter must also have all the leader's links, or the move would cut a member off.
 """
 
 import asyncio
@@ -43,10 +44,16 @@ class SyncComparison:
         self._quicker_looks = {
             member: self._quicker_looks.get(member, 0) + 1
             for member, mean_s in means_s.items()
-            if self.is_slow and QUICKER * mean_s < own_s
+            if self.is_slow and QUICKER * mean_s < own_s and self._keeps_every_link(member, syncs)
         }
         proven = [member for member, looks in self._quicker_looks.items() if looks >= LOOKS]
         return min(proven, key=means_s.__getitem__, default=None)
+
+    def _keeps_every_link(self, member: int, syncs: Mapping[int, Syncs]) -> bool:
+        return all(
+            other in syncs[member].linked and (other not in syncs or member in syncs[other].linked)
+            for other in syncs[self._leader].linked - {member}
+        )
 
 
 async def pass_on_a_slow_lead(config: MemberConfig, admin: Callable[[str], Admin]) -> NoReturn:
