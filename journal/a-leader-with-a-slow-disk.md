@@ -23,3 +23,9 @@ The same check, once each, counting 45 s from 15 s after the disk turned slow:
 If a majority of the disks are slow, every write is slow whoever leads. No format changed.
 
 An independent check found no flapping. The lead stays if the disk is slow only in spells, or the others are not four times quicker. With every disk at 0.3 s a sync, rounds of 6 s stop, as they did before.
+
+## Later: the successor must have all the leader's links
+
+With the two followers cut apart, the lead went to one of them, and the other then had no leader and answered 503. The same metrics list each member's working Raft connections, so the rule costs no request.
+A successor must now be linked, both ways and in all four looks, to every member that the leader is. Among three, the move would not have made writes quick either, since the new leader's only quorum included the slow disk.
+If no voter qualifies, the lead stays and the store stays slow. The rule is tested by itself, and the reading of links on real members. No test cuts a real link.

@@ -15,3 +15,7 @@ The likeliest test is `test_a_replica_that_lost_writes_catches_up_before_it_vote
 
 **What it may have been.** Two bugs of that time could keep such a test waiting, and are fixed: [a wait for a reused process id](a-reused-process-id.md)
 after each kill, and [handshakes that never finished](handshakes-that-never-finished.md). Nothing shows that it was either, so it stays in the known issues.
+
+## Later: taken off the list of open bugs
+
+It has no log, no reproduction in 249 tries, and no effect that a user could see or avoid. Nothing can be written as a failing test. The test itself runs in CI under a deadline, so a second hang would fail there and leave its logs.
