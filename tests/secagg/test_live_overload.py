@@ -100,3 +100,16 @@ def test_a_farm_hands_in_no_stock_for_an_epoch_that_has_failed():
     feeder.reboot(other, 0.0)
     assert feeder.run(1)[-1].age[other.place] == 0
     assert feeder.messages[other.site_id, "Stock"] == 2
+
+
+def test_farms_that_have_fallen_silent_do_not_fill_the_window_and_are_dealt_to_when_they_report():
+    feeder = Feeder(100)
+    feeder.run(2.8)
+    seats = feeder.owner.epochs[0].seats
+    silent = [farm for farm in feeder.farms[:40] if farm.site_id not in seats] + feeder.keepers()[0][:2]
+    for farm in silent:
+        farm.is_silent = True
+    assert feeder.run(1.5)[-1].absent.sum() == len(silent)
+    for farm in silent:
+        farm.is_silent = False
+    assert not feeder.run(2)[-1].absent.any()

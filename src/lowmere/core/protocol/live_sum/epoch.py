@@ -96,6 +96,9 @@ class Epoch:
         self._places = {site_id: place for place, site_id in enumerate(plan.site_ids)}
         self.undealt: dict[str, None] = {}  # farms that are yet to be asked for a stock, in order
         self.dealt_tick = terms.first_tick  # the last that began with any of those
+        self.put_off: set[str] = (
+            set()
+        )  # Silent farms would block the queue, so they join it when they report.
         self._dealt: set[str] = set()  # farms whose stocks are awaited
         self._progress_s = -math.inf  # when one of those was last asked for, or came
         self._names: dict[str, dict[int, str]] = {}  # each farm's stocks, and the relay that holds each
@@ -125,6 +128,7 @@ class Epoch:
 
     def greet(self, site_id: str, ready: Ready) -> None:
         """Queue a farm for a deal if it has no stock, and send a keeper all that it lacks."""
+        self.put_off.discard(site_id)
         names = self._names.get(site_id, {})
         if site_id in self._places and len(names) < STOCKS_PER_FARM and not set(names) & set(ready.stocks):
             self.undealt[site_id] = None
@@ -227,6 +231,10 @@ class Epoch:
 
     def add_report(self, site_id: str, report: Report) -> None:
         """Keep a farm's report as its last, if it is newer and uses a stock that has passed."""
+        if site_id in self.put_off:
+            self.put_off.remove(site_id)
+            if site_id in self._places:
+                self.undealt[site_id] = None
         for name, cipher in report.ciphers.items():
             if (number := self._passed.get((site_id, name))) is not None and self.terms.covers(report.tick):
                 place = self._places[site_id]

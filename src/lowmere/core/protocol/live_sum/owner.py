@@ -226,6 +226,8 @@ class OwnerLiveSum:
         self._heard[site_id] = max(self._heard[site_id], report.tick)
         for epoch in self.epochs:
             epoch.add_report(site_id, report)
+            if site_id in epoch.undealt and self._window_due_s == math.inf:
+                self._ask_for_room(now_s)
         if report.tick < self.tick:
             self._late.add(site_id)
             if len(self._late) >= max(MANY_LATE * len(self._present), 2):
@@ -401,8 +403,12 @@ class OwnerLiveSum:
         terms = Terms(self._fence, name, self.tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
         self.epochs[1:] = [epoch := Epoch(terms, plan, self._send, self._relays)]
         self._tell_relays()
+        answering = self._answering()
         for site_id, seat in self._present.items():
-            epoch.greet(site_id, Ready(seat.nonce, ()))
+            if site_id in answering:
+                epoch.greet(site_id, Ready(seat.nonce, ()))
+            else:
+                epoch.put_off.add(site_id)
 
     def _to_pass_over(self) -> deque[str]:
         unreliable = [
