@@ -15,7 +15,7 @@ No later figure replaces it, so it doesn't matter what a dead gauge shows. Both 
 The lease stays, for a first figure that is dead already. It now grows only by twice the fall to a new low, or twice a rise that charging explains.
 
 A count drifts, so the gauge has two small powers. It may lower the count by a tenth of the discharge and 1% an hour. And once it has followed a net discharge of four
-gauge errors (26 kWh), it may raise the count by a tenth of the discharge since it last disagreed. So the one sequence that still gains is a figure that follows the energy to within a tenth,
+gauge errors (26 kWh), it may raise the count by a tenth of the discharge since it last disagreed. So while the controller runs, the one sequence that still gains is a figure that follows the energy to within a tenth,
 and that is just what a more efficient battery shows.
 
 ## Results
@@ -50,6 +50,17 @@ inside the margin, where no discharge is wanted, and that has since been stopped
 | Set the count to any lower figure at once | Not built. One false zero would lock a full battery for good |
 | Win back a tenth of the long stretch only | 4 of 5 runs at an efficiency of 0.98 raised an alarm, since short cycles drift too. Now 1 of 5 |
 | Save no more lease than a trial, and forget recent charging in a crash | 9 of 12 runs with a late gauge raised a false alarm |
+
+## An independent check
+
+| finding | outcome |
+|---|---|
+| The inverter filled the battery during an outage, and the gauge's first figure afterwards was an old one. The battery stayed full for good | Fixed: the outage is settled only at the gauge's next report |
+| A power figure with an offset of -0.3 kW emptied the count in three idle weeks | Fixed: under 0.5 kW of discharge that was not commanded is not counted |
+| A dead figure that swung upwards during outages of ten minutes was believed, and the charge fell to 39 kWh | A stated limit, with a test that is expected to fail. An inverter that charged by itself gives the same first figure, and doubting it is the first row's bug |
+
+A count that is far too low under a full battery can't recover by itself: there is an alarm, and the manual says how to start it again. Believing a figure that stays
+at 100% would end that, but a gauge that dies at 100% would then spend the backup.
 
 ## What is left
 

@@ -10,6 +10,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.gauge import margin_kwh
 from tests.farm import rig
+from tests.open_bugs import still_open
 
 SITE = replace(rig.SITE, backup_kwh=40.0)
 FLOOR_KWH = SITE.backup_kwh + margin_kwh(SITE)
@@ -23,7 +24,7 @@ class Farm:
         self.folder, self.stored_kwh, self.efficiency = folder, stored_kwh, efficiency
         self.time_s, self.battery_kw, self.least_kwh = 1e9, 0.0, stored_kwh
         self.given_kwh, self.withheld_kwh, self.troubles = 0.0, 0.0, set()
-        self.gauge = lambda: self.stored_kwh
+        self.gauge, self.offset_kw = lambda: self.stored_kwh, 0.0
         self.crash()
 
     def crash(self):
@@ -32,7 +33,7 @@ class Farm:
     async def run(self, wanted_kw, seconds):
         for _ in range(int(seconds / TURN_S)):
             figure_kwh = min(max(self.gauge(), 0.0), 200.0)
-            sample = DeviceSample(60 + self.battery_kw, 0.0, self.battery_kw, figure_kwh)
+            sample = DeviceSample(60 + self.battery_kw, 0.0, self.battery_kw + self.offset_kw, figure_kwh)
             is_empty = self.guard.cautious(self.time_s, self.time_s, sample, SITE).stored_kwh <= 40
             is_stopped = is_empty if wanted_kw < 0 else figure_kwh >= 200
             told_kw = self.guard.allowed_kw(self.time_s, 0.0 if is_stopped else wanted_kw)
@@ -143,6 +144,41 @@ async def test_a_charge_taken_while_the_controller_was_off_is_used(tmp_path, sta
     farm.gauge = lambda: farm.stored_kwh * (farm.time_s >= ready_s)
     await farm.run(-50, 4 * 3600)
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
+
+
+@pytest.mark.parametrize("crashes_again", [False, True])
+async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(tmp_path, crashes_again):
+    farm = Farm(tmp_path, 60.0)
+    await farm.run(-50, 3600)
+    old_kwh, farm.time_s, farm.stored_kwh = farm.stored_kwh, farm.time_s + 4 * 3600, 200.0
+    farm.crash()
+    farm.gauge = lambda: old_kwh
+    await farm.run(-50, 290)
+    if crashes_again:
+        farm.crash()
+    farm.gauge = lambda: farm.stored_kwh
+    await farm.run(-50, 4 * 3600)
+    assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
+
+
+async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted(tmp_path):
+    farm = Farm(tmp_path, 60.0)
+    farm.offset_kw = -0.3
+    await farm.run(0, 86400)
+    await farm.run(-50, 3600)
+    assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
+
+
+@still_open("it looks like an inverter that charged by itself: see docs/limits.md")
+async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(tmp_path):
+    farm = Farm(tmp_path, 60.0)
+    await farm.run(-50, 60)
+    farm.time_s += 3600
+    farm.crash()
+    figures = iter([100.0, 90.0] * 180)
+    farm.gauge = lambda: next(figures)
+    await farm.run(-50, 3600)
+    assert farm.least_kwh >= SITE.backup_kwh
 
 
 async def test_a_lease_that_was_saved_with_no_count_still_holds(tmp_path):

@@ -94,7 +94,9 @@ class BackupGuard:
             left_kwh = _round_down(lease.left_kwh, step_kwh / 5 if is_short else step_kwh)
             counted_kwh = _round_down(lease.count.kwh, step_kwh)
             clock_s = _round_down(lease.clock_s, GAUGE_REPORT_S)
-            wanted = gauge.SavedLease(lease.low_kwh, left_kwh, counted_kwh, clock_s)
+            wanted = gauge.SavedLease(
+                lease.low_kwh, left_kwh, counted_kwh, clock_s, lease.may_rise, lease.missed_kwh
+            )
             # The figure, or a long lease, is not worth a write by itself.
             if saved and wanted[2:] == saved[2:] and (left_kwh == saved.left_kwh or not is_short):
                 return

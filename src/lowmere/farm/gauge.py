@@ -46,6 +46,7 @@ class SavedLease(NamedTuple):
     counted_kwh: float | None = None
     clock_s: float = 0.0
     may_rise: bool = False
+    missed_kwh: float = 0.0
 
 
 @dataclass
@@ -71,14 +72,15 @@ class GaugeLease:
     """Holds the gauge's figures against the energy that was counted, and says when discharge must stop."""
 
     def __init__(self, saved: SavedLease | None = None) -> None:
-        low_kwh, left_kwh, counted_kwh, clock_s, may_rise = saved or SavedLease(math.nan, 0.0)
+        low_kwh, left_kwh, counted_kwh, clock_s, may_rise, missed_kwh = saved or SavedLease(math.nan, 0.0)
         self.low_kwh = low_kwh  # the lowest figure since the battery last charged
         self.left_kwh = left_kwh
         self.count = ChargeCount(low_kwh if counted_kwh is None else counted_kwh)
         self.clock_s = clock_s  # the time of day of the last sample. All other times are uptimes.
         self.may_rise = may_rise  # whether the gauge may have yet to show some charging
         self._sampled_s, self._charged_s, self._power_moved_s = math.inf, -math.inf, -math.inf
-        self._battery_kw = math.nan
+        self.missed_kwh = missed_kwh  # the most that moved while we were off, until the gauge next reports
+        self._battery_kw = self._figure_kwh = math.nan  # of the last sample
         self._unseen_kwh = 0.0  # used only by commands, since the power figure last changed
         self._spent_s: float | None = None  # when it ran out, until it is renewed or paid back
         self._is_overstated = False  # whether it is the gauge's fault if it has run out
@@ -110,6 +112,10 @@ class GaugeLease:
             if figure_kwh <= 0:  # as some inverters show while they start
                 return
             self._start(figure_kwh, away_s, site)
+        elif self.missed_kwh and figure_kwh != self._figure_kwh:  # The first figure may have been an old one.
+            self._catch_up(figure_kwh, site)
+            self.missed_kwh *= math.isnan(self._figure_kwh)  # and so may this, if we have restarted again
+        self._figure_kwh = figure_kwh
         is_first, for_s = now_s < self._sampled_s, min(max(now_s - self._sampled_s, 0.0), LONGEST_GAP_S)
         self._sampled_s, self.clock_s = now_s, clock_s
         if is_first and self.may_rise:
@@ -151,11 +157,18 @@ class GaugeLease:
         if math.isnan(self.low_kwh):
             self.low_kwh = self.count.kwh = figure_kwh
             self.left_kwh = self.trial_kwh(site)
-        elif self.low_kwh - self.count.kwh <= gauge_error_kwh(site) and self.left_kwh > 0:  # It was sound.
-            most_kwh = drained_kwh(site, site.battery.kw, away_s)
-            self.count.raise_towards(figure_kwh, min(figure_kwh - self.low_kwh, most_kwh))
-            self.count.lower_towards(figure_kwh, most_kwh)
+        else:
+            self.missed_kwh += drained_kwh(site, site.battery.kw, away_s)
+            self._catch_up(figure_kwh, site)
+
+    def _catch_up(self, figure_kwh: float, site: Site) -> None:
+        """Believe what a gauge that has been sound says of the time when we were off."""
+        if self.low_kwh - self.count.kwh <= gauge_error_kwh(site) and self.left_kwh > 0:
+            before_kwh = self.count.kwh
+            self.count.raise_towards(figure_kwh, min(figure_kwh - self.low_kwh, self.missed_kwh))
+            self.count.lower_towards(figure_kwh, self.missed_kwh)
             self.low_kwh = figure_kwh
+            self.missed_kwh = max(self.missed_kwh - abs(self.count.kwh - before_kwh), 0.0)
 
     def _follow(self, figure_kwh: float, site: Site) -> None:
         """Renew the lease for a new low, or for a rise that charging explains."""
@@ -168,6 +181,8 @@ class GaugeLease:
     def _count(self, now_s: float, for_s: float, sample: DeviceSample, told_kw: float, site: Site) -> None:
         figure_kwh, most_kw = sample.stored_kwh, site.battery.kw
         shown_kw = min(max(-sample.battery_kw, 0.0), most_kw)
+        if told_kw >= 0 and shown_kw < LEAST_KW:  # a sensor's offset, which would add up over idle weeks
+            shown_kw = 0.0
         unseen_kw = max(-told_kw - shown_kw, 0.0)
         if not abs(sample.battery_kw - self._battery_kw) < LEAST_KW:  # A figure that moves is not frozen.
             self._power_moved_s = -math.inf if math.isnan(self._battery_kw) else now_s
