@@ -59,8 +59,10 @@ Larger groups would raise it, but would make an accomplice in every group likeli
 | before | 16.6 | 25.2 |
 | the first four changes | 20.6 | 28.3 |
 | all, while tests starved the farms' cores; six of eight rounds were refused | 58 | never, for 44% |
+| 2,400 farms: before | 12.3 | 15.5 |
+| 2,400 farms: all | 12.0 | 16.7 |
 
-The new code was the slower, though the two runs' feeders had different owners. With 1,300 farms on a relay and no limit on the network, this is not the overload that the changes are for.
+At 4,000 the new code was the slower, though the two runs' feeders had different owners. At 2,400 the median from a tick to its signal fell from 0.50 to 0.23 s. With 1,300 farms on a relay and no limit on the network, this is not the overload that the changes are for.
 **So the targets of 15 and 30 s are not shown to be met here, and 250,000 farms were not run again.**
 
 ## Not built
