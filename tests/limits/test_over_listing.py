@@ -35,7 +35,14 @@ def test_the_allowance_and_the_awards_fit_beside_the_excess(run):
 
 
 @RUNS
-def test_an_excess_over_the_cap_refuses_the_round_unless_its_farm_is_absent_and_asks_for_no_discharge(run):
+def test_an_excess_over_the_cap_that_was_declared_in_a_sum_refuses_rounds_and_asks_for_no_discharge(run):
+    coop = declaring(10 * CAP_KW).run(hours=2, **run)
+    assert not coop.published and (coop.allowance == CLOSED).all() and coop.charging_kw(1) == (0, 0)
+    assert not unpack(coop.limit.required_discharge).any()
+
+
+@RUNS
+def test_a_new_excess_over_the_cap_refuses_the_round_unless_its_farm_is_absent_and_closes_every_slot(run):
     coop = declaring(10 * CAP_KW, **run)
     assert bool(coop.published) == ("left_out" in run)
     assert (coop.allowance == CLOSED).all() and coop.charging_kw(1) == (0, 0)

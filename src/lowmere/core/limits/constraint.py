@@ -146,7 +146,7 @@ class ConstraintCheck:
         if not farms.site_ids:
             return terms
         rise_kw = self._absent[:, None] * farms.unsummed_rise_kw
-        beyond_kw = self._absent[:, None] * farms.usual_beyond_kw
+        beyond_kw = self._absent[:, None] * farms.unsummed_beyond_kw
         most = (rise_kw + beyond_kw).argmax(0), parts
         return terms._replace(
             absent_load_kw=terms.absent_load_kw - rise_kw[most].repeat(DAY // DAY_PARTS),

@@ -45,6 +45,7 @@ class FarmBounds(NamedTuple):
     beyond_kw: Floats  # how far its declared peak is beyond its connection
     usual_beyond_kw: Floats  # farm x part of the day: how far its usual peaks are
     unsummed_rise_kw: Floats  # the same: how far `usual_kw` has risen since the farm was last in a sum
+    unsummed_beyond_kw: Floats  # and how far `usual_beyond_kw` has
     guard_kw: float
     losses: float
     uninstalled_kw: float
@@ -76,6 +77,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     is_beyond = (highest_kw > CONNECTION_SLACK * import_kw) & ~np.isin(ids, feeder.overruled)
     beyond_kw = is_beyond * (highest_kw - import_kw).clip(0)
     usual_beyond_kw = is_beyond[:, None] * (usual_kw - import_kw[:, None]).clip(0)
+    unsummed_beyond_kw = np.minimum(usual_beyond_kw, _rise_since(state.peaks_when_summed, ids, usual_kw))
     usual_kw = np.minimum(usual_kw, import_kw[:, None])
     unsummed_rise_kw = _rise_since(state.peaks_when_summed, ids, usual_kw)
     usual_kw = usual_kw.repeat(DAY // DAY_PARTS, 1)
@@ -101,6 +103,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         beyond_kw,
         usual_beyond_kw,
         unsummed_rise_kw,
+        unsummed_beyond_kw,
         float(bound_kw[~is_unheard].max(initial=0))
         if is_declared
         else float((import_kw - floor_kw).max(initial=0)),
