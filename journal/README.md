@@ -72,6 +72,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Tests that became scenarios of the whole loop](replaced-tests-scenarios.md)
 - [Tests replaced when the live sum came](replaced-tests-secure-sums.md)
 - [Tests of `tests/cluster` that the closed loop changed](replaced-tests-simulation.md)
+- [Cluster tests that moved to the simulator, and tests made strict again](replaced-tests-simulator.md)
 - [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
 - [From 900 farms to 100,000](scale.md)
 - [On separate machines](separate-machines.md)

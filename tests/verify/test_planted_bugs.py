@@ -86,6 +86,8 @@ class Bug(NamedTuple):
 
 ADDING_SHARES = "total: Integers = noise +"
 CONSTRAINT = "core/limits/constraint.py"
+# Signers repeat the check's last inequality, so a bug in that reaches farms only if this guard is gone too.
+SIGNERS_TRUST_THE_OWNER = Bug("", "core/protocol/signer.py", "return why_it_fails(", "return ''", set())
 BUGS = {
     "no fence": Bug(
         "paused owner",
@@ -158,7 +160,7 @@ BUGS = {
         "terms = self._charging(cut_off",
         "allowance = allowance + 0.01",
         {Invariant.UNDER_CAP},
-        stalls=True,
+        also=SIGNERS_TRUST_THE_OWNER,
     ),
     "the allowance is raised, but not its terms": Bug(
         "none",
@@ -166,7 +168,7 @@ BUGS = {
         "allowances = [own for",
         "fallbacks[0] = (allowance := allowance + 0.2, *fallbacks[0][1:])",
         {Invariant.EACH_DAY, Invariant.SUM},
-        stalls=True,
+        also=SIGNERS_TRUST_THE_OWNER,
     ),
     "a version's allowance is not cut to the check's": Bug(
         "none",
@@ -188,7 +190,7 @@ BUGS = {
         "if given_step is None:",
         "totals_kw = 0.75 * totals_kw",
         {Invariant.AWARD_UNDER_CAP, Invariant.AWARDS_FIT},
-        stalls=True,
+        also=SIGNERS_TRUST_THE_OWNER,
     ),
     "the price is below what was checked": Bug(
         "none", CONSTRAINT, "return step, sold", "step = 0.98 * step", {Invariant.AWARD_SUM}

@@ -9,9 +9,10 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol import messages
-from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickEntry
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.records import Decided, Evidence, Opened
+from lowmere.core.secagg.live.shares import Entry
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.live_reports import EpochObservations
 from lowmere.lab.checker.rules import is_cut_off
@@ -47,7 +48,8 @@ class WholeChecker(LiveChecker):
         self._released_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # each farm's award
         self._caps: list[tuple[float, float]] = []  # when each was confirmed, and its kW
         self._heard_cap_kw: dict[str, float] = {}  # by farm
-        self._listed: dict[int, Feeder] = {}  # the last roster with each number of sections
+        self._listed: list[tuple[float, Feeder]] = []  # each roster, and when it was stored
+        self._asked_s: dict[Entry, float] = {}  # when keepers were asked for each live sum
         self._may_be_held = any(each.kind in ("wrong_clock", "revoke", "cap") for each in scenario.faults)
         self._commissioning: set[str] = set()
         self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
@@ -64,6 +66,8 @@ class WholeChecker(LiveChecker):
             case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
                 self._heard_cap_kw[site_id] = unpack(message.outlook.cap_kw)[:2].min()
             case history.FarmHeard(site_id, message):
+                if isinstance(message, TickEntry):
+                    self._asked_s.setdefault(message.entry, self.now_s)
                 if isinstance(message, messages.Signal) and message.releases_awards:
                     self._released_s[site_id] = max(self._released_s[site_id], self._issued_s(message))
                 if (
@@ -82,7 +86,7 @@ class WholeChecker(LiveChecker):
     def _see_operator(self, event: object) -> None:
         match event:
             case events.Listed(feeder):
-                self._listed[feeder.section_count] = feeder
+                self._listed.append((self.now_s, feeder))
             case events.Commissioning(site_id):
                 self._commissioning.add(site_id)
             case history.Booted(site_id):
@@ -181,8 +185,11 @@ class WholeChecker(LiveChecker):
         self._expect(Invariant.EACH_DAY, not (is_over & (allowance > 0)).any(), "over the cap")
 
     def _feeder_in(self, epoch: EpochObservations) -> Feeder:
+        """The last roster with the epoch's sections that was stored before its last sum."""
+        last_s = max((self._asked_s[entry] for entry in epoch.answers), default=0.0)
+        rosters = {feeder.section_count: feeder for at_s, feeder in self._listed if at_s <= last_s}
         counts = (len(totals) for answers in epoch.answers.values() for totals in answers.values())
-        return self._listed.get(next(counts, 0), self._feeder)
+        return rosters.get(next(counts, 0), self._feeder)
 
     def _ended(self, versions: dict[int, str]) -> None:
         self._rules.versions_listed(versions)

@@ -7,10 +7,13 @@ import ssl
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
 import aiohttp
 import msgspec
+from typer.testing import CliRunner, Result
 
+from lowmere.cli.main import app
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from lowmere.provision.folders import Server
@@ -24,6 +27,10 @@ FEEDER = f"{API}/feeders/{workload.FEEDER_ID}"
 PATIENCE_S = 15.0
 LOOK_S = 20.0
 VIEWS = f"{API}/status", FEEDER, "/metrics", f"{FEEDER}/rounds", "/", f"{API}/farms", "/readyz"
+
+
+class _Unanswered(Exception):
+    """A command has asked for a path that has yet to be read."""
 
 
 class Operator:
@@ -67,6 +74,32 @@ class Operator:
         """Post as a control system does, to one replica. Returns the status."""
         path, login = f"{FEEDER}/meters/{meter_id}/readings", {"Authorization": f"Bearer {token}"}
         return (await self._ask(next(self._servers), "POST", path, {"kw": kw, "time": time}, login))[0]
+
+    async def command(self, *words: object) -> Result:
+        """Run a real command that only reads. It would block, so it starts again after each answer."""
+        answers: dict[str, Any] = {}
+
+        def ask(config: object, method: str, path: str, body: object, *, into: type, **_: object) -> Any:
+            assert method == "GET"
+            if path not in answers:
+                raise _Unanswered(path)
+            return msgspec.convert(answers[path], into, str_keys=True)
+
+        while True:
+            try:
+                with patch("lowmere.cli.remote.ask", ask):
+                    return CliRunner().invoke(app, list(map(str, words)), catch_exceptions=False)
+            except _Unanswered as asked:
+                answers[str(asked)] = await self.call("GET", str(asked))
+
+    async def read_at(self, server: Server, path: str, token: str = "") -> str:
+        """One replica's answer as text, perhaps under another login. It is empty unless it was a success."""
+        status, answer = await self._ask(
+            server, "GET", path, None, {"Authorization": f"Bearer {token or self._token}"}
+        )
+        return (answer if isinstance(answer, bytes) else msgspec.json.encode(answer)).decode() * (
+            status == 200
+        )
 
     async def read_audit_log(self) -> None:
         self._record(AuditListed(len(await self.call("GET", f"{API}/changes?limit=1000"))))

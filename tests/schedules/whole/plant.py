@@ -11,14 +11,14 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.core.grid.site import DAY, Branch, Feeder, Site, stored_after
+from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site, stored_after
 from lowmere.core.grid.time import INTERVAL_S
 from tests.schedules import workload
 
 FIRST = workload.FIRST + DAY // 2  # the first whole interval of a run, at noon
 LEAD_S = 120  # from the start of a run until that interval
 START_S = FIRST * INTERVAL_S - LEAD_S
-SUN_KW = 70.0  # at each farm under an export cap
+SUN_KW, SUNNY_EXPORT_KW = 70.0, 80.0  # Farms with this connection have that sun every day.
 KINDS = "no meter", "two meters", "one meter", "branches", "export cap"
 
 
@@ -36,8 +36,16 @@ def feeder_of(kind: str) -> Feeder:
             return replace(feeder, sites=tuple(sites), branches=(Branch("spur", 450.0, 400.0),))
         case "export cap":
             return replace(
-                feeder, sites=tuple(replace(s, export_kw=80.0) for s in sites), export_cap_kw=300.0
+                feeder, sites=tuple(replace(s, export_kw=SUNNY_EXPORT_KW) for s in sites), export_cap_kw=300.0
             )
+        case "branch and export cap":  # No seed draws it. Its last week had no sun.
+            large = Battery(400, 40, 0.95, 0.01)
+            sites = [
+                Site(f"farm-{n:02}", 40, large, 80, 120 * (n >= 10), branch_id="mill" * (n < 10))
+                for n in range(20)
+            ]
+            caps = {"branches": (Branch("mill", 450.0),), "export_cap_kw": 600.0}
+            return Feeder(workload.FEEDER_ID, 1600.0, tuple(sites), losses=0.0, **caps)
     return feeder
 
 
@@ -49,7 +57,7 @@ def usual_kw(site: Site, interval: int) -> tuple[float, float]:
     """A farm's demand and solar in any interval, unless its load has risen."""
     number, is_day = int(site.site_id[-2:]), abs(interval % DAY - DAY // 2) < 16
     ripple = 1 + 0.02 * math.sin(interval + number)
-    return (16 + number % 10) * ripple, SUN_KW * ripple * (is_day and site.export_kw > SUN_KW)
+    return (16 + number % 10) * ripple, SUN_KW * ripple * (is_day and site.export_kw == SUNNY_EXPORT_KW)
 
 
 @cache
@@ -67,6 +75,8 @@ class Yard:
     def __init__(self, site: Site, rng: random.Random, now_s: Callable[[], float], late_s: float) -> None:
         self.site, self._rng, self._now_s, self._late_s = site, rng, now_s, late_s
         self.rise, self.is_stalled = 1.0, False
+        self.fixed_kw: tuple[float, float] | None = None  # demand and sun, in place of the usual
+        self.is_meter_silent = False
         is_sunny = usual_kw(site, FIRST)[1] > 0  # Then it is nearly full, so only curtailing keeps the cap.
         self.stored_kwh = rng.uniform(97, 100) if is_sunny else rng.uniform(site.backup_kwh, 30)
         self.on_command: Callable[[float], None] = lambda kw: None
@@ -96,17 +106,22 @@ class Yard:
     def load_kw(self) -> float:
         return self._demand_kw - self.solar_kw
 
+    @property
+    def draw_kw(self) -> float:
+        return self.load_kw + self.battery_kw
+
     def step(self) -> None:
         """Move on to the present."""
         now_s = self._now_s()
         mean_kw = self.battery_kw * (now_s - self._stepped_s) / INTERVAL_S
         self.stored_kwh, self._stepped_s = stored_after(self.site.battery, self.stored_kwh, mean_kw), now_s
-        demand_kw, self._sun_kw = usual_kw(self.site, int((START_S + now_s) // INTERVAL_S))
+        demand_kw, self._sun_kw = self.fixed_kw or usual_kw(self.site, int((START_S + now_s) // INTERVAL_S))
         self._demand_kw = self.rise * demand_kw + self._rng.uniform(-0.1, 0.1)
 
     async def read(self) -> DeviceSample:
         battery_kw = self.battery_kw
-        return DeviceSample(self.load_kw + battery_kw, self.solar_kw, battery_kw, self.stored_kwh)
+        grid_kw = math.nan if self.is_meter_silent else self.load_kw + battery_kw
+        return DeviceSample(grid_kw, self.solar_kw, battery_kw, self.stored_kwh)
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         self._commands.append((self._now_s() + self._late_s, battery_kw))

@@ -4,7 +4,6 @@ import asyncio
 import csv
 import shutil
 import ssl
-from datetime import UTC, datetime
 
 import aiohttp
 import msgspec
@@ -30,24 +29,12 @@ from tests.schedules import workload
 from tests.schedules.whole import plant
 from tests.schedules.whole.events import Commissioning
 from tests.schedules.whole.operating import API, FEEDER
-from tests.schedules.whole.scenario import Fault, Scenario
+from tests.schedules.whole.scenario import Fault
+from tests.schedules.whole.visits import now, run, status_of
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
 FARM = "farm-04"
-
-
-def run(errand, *faults: Fault, **scenario: object) -> None:
-    if breach := World(Scenario(faults, beat_s=2, **scenario)).run(errand).breach:
-        pytest.fail(breach)
-
-
-def now(world: World) -> datetime:
-    return datetime.fromtimestamp(plant.START_S + world.loop.time(), UTC)
-
-
-async def status_of(world: World, site_id: str):
-    return await world.at_farm(site_id, world.farms[site_id].describe())
 
 
 def test_a_farm_joins_again_and_rotates_its_keys_while_its_owner_dies():

@@ -64,6 +64,7 @@ class World:
         self.store = Store(self.loop, self._committed)
         self.faults = Faults(self)
         self.owner = REPLICAS[0]  # the replica that last took the feeder
+        self.other_load_kw = 0.0  # that is no member's, so only the feeder's meters see it
         self.farms: dict[str, FarmApp] = {}  # each one's latest program
         self.is_emptied: defaultdict[str, bool] = defaultdict(bool)  # by machine: its disk, readings and all
         self.yards = {
@@ -84,7 +85,7 @@ class World:
     @property
     def draw_kw(self) -> float:
         """What truly flows at the feeder's head."""
-        return (1 + self.feeder.losses) * sum(yard.load_kw + yard.battery_kw for yard in self.yards.values())
+        return self.other_load_kw + (1 + self.feeder.losses) * sum(y.draw_kw for y in self.yards.values())
 
     def run(self, visit: Callable[["World"], Coroutine] | None = None) -> "World":
         """Run to the end, or to the first `breach`. A test's `visit` is made once all is well again."""
@@ -157,7 +158,8 @@ class World:
 
     def _found(self) -> None:
         scenario, (login, token) = self.scenario, new_operator("engineer", "operator")
-        timings = Timings(scenario.round_s / 4, scenario.round_s / 2, beat_s=scenario.beat_s)
+        grace_s = min(Timings().grace_s, scenario.round_s / 2)
+        timings = Timings(scenario.round_s / 4, scenario.round_s / 2, grace_s, beat_s=scenario.beat_s)
         settings = Settings(plant.START_S + 5, scenario.round_s, timings=timings)
         meters = {self.feeder.feeder_id: plant.meters_of(scenario.kind)}
         write_folders(self.folder, Bootstrap(settings, (self.feeder,), (login,), meters=meters))
