@@ -155,6 +155,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A `resume` that had timed out undid a later `to-share`](a-late-request-undoes-nothing.md)
 - [Nobody reserved for a late routine during an upgrade](a-late-routine-in-an-upgrade.md)
 - [A late routine lowered the mean that it was reserved by](a-late-routine-lowers-its-own-mean.md)
+- [What an idle hour costs, and what meeting its target would take](an-idle-hour.md)
 - [One slow disk, at etcd's leader, stopped all versions](a-leader-with-a-slow-disk.md)
 - [A level just under 1 was shown as 1.00](a-level-shown-as-1.md)
 - [A signal that lapsed at level 1 released a firm allowance that had no room](a-level-that-rests-at-1.md)

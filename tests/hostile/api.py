@@ -38,6 +38,8 @@ class Member(Etcd):
     async def call(self, *_):
         raise StoreUnavailable("the model has only transactions")
 
+    watch = call
+
 
 class Scene:
     """The API of replica a. `own` is its store member, and `others` stands for b's and c's."""

@@ -6,6 +6,7 @@ Logins are always read through a quorum. Any copy of them could lack a removal, 
 import asyncio
 import contextlib
 import hmac
+import itertools
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 
 COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
 REFRESH_S = 1.0
+UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
 NOT_OURS = "this token is bound to another replica's keys; `lowmere tokens` prints one for each"
@@ -57,7 +59,7 @@ class Logins:
 
     def __init__(self, own: Client, monitor: Monitor, copy: Path) -> None:
         self._own, self._monitor, self._copy = own, monitor, copy
-        self._last = b""
+        self._last, self._is_due = b"", asyncio.Event()
         with contextlib.suppress(OSError):
             self._last = copy.read_bytes()
 
@@ -82,10 +84,26 @@ class Logins:
 
     async def keep_copy(self) -> None:
         """Keep the file up to date, until cancelled."""
-        saved = self._last
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch())
+            await self._copy_changes()
+
+    async def _watch(self) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailable, HalfRestored):
-                await self._read(self._own)
+            with contextlib.suppress(StoreUnavailable):
+                await self._own.watch(Get(layout.OPERATORS), self._is_due.set)
+            self._is_due.set()
+            await asyncio.sleep(REFRESH_S)
+
+    async def _copy_changes(self) -> None:
+        saved = self._last
+        for turn in itertools.count():
+            if self._is_due.is_set() or turn % UNPROMPTED_TURNS == 0:
+                self._is_due.clear()
+                try:
+                    await self._read(self._own)
+                except (StoreUnavailable, HalfRestored):
+                    self._is_due.set()
             if saved != (last := self._last):
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(write_atomically, self._copy, last, 0o600)

@@ -59,7 +59,7 @@ async def compare(admins: Mapping[str, Admin]) -> Comparison:
     """Hashes the copies of those members that answer. Raises StoreUnavailable if none does."""
     revisions = await _answers({name: admin.revision() for name, admin in admins.items()})
     revision = max(revisions.values())
-    hashes = await _answers({name: admins[name].copy_hash(revision) for name in revisions})
+    hashes = await _answers({name: admins[name].copy_hash(revision, own) for name, own in revisions.items()})
     _require_comparable(*hashes.values())
     return Comparison(revision, hashes)
 

@@ -173,9 +173,9 @@ class Admin:
         """The store's revision on this member, once it has caught up. It needs a quorum."""
         return (await self.client.txn((), ())).revision
 
-    async def copy_hash(self, revision: int) -> CopyHash:
-        """The hash of this member's copy of the store, at a revision that some member has reached."""
-        if await self.revision() < revision:
+    async def copy_hash(self, revision: int, known_revision: int = 0) -> CopyHash:
+        """This copy's hash at a revision that some member has reached. It has `known_revision` itself."""
+        if known_revision < revision and await self.revision() < revision:
             return NOT_REACHED
         deadline_s = (await self.progress()).whole_store_s
         return await self.client.call("maintenance/hashkv", {"revision": revision}, CopyHash, deadline_s)
