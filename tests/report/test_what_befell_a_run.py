@@ -18,7 +18,7 @@ from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.report.page import answers, page
-from lowmere.lab.report.run import read_run
+from lowmere.lab.report.run import read_measured, read_run, totals
 from lowmere.lab.report.score import examine
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.folder import EVIDENCE, MANIFEST, OPERATIONS, SIGNAL
@@ -146,6 +146,19 @@ def test_an_older_run_opens_and_what_cannot_be_judged_is_called_that(run, manife
     verified = CliRunner().invoke(app, ["verify", str(run)])
     assert verified.exit_code == 5 and "BROKEN" not in verified.output
     assert all(each in verified.output for each in ("P3  unjudged", "Cap kept", "an earlier release"))
+
+
+def test_an_older_runs_signal_levels_still_tell_when_charging_was_held_back(tmp_path):
+    columns = {
+        "feeder_id": [FEEDER.feeder_id] * 3,
+        "time": pa.array(900 * (first_interval_of(FLEET, 1) + np.arange(3)), pa.timestamp("s", "UTC")),
+        "measured_kw": [60.0, 90.0, 70.0],
+        "signalled": [0.0, 1.0, 1.0],
+        "level": [0.0, 0.5, 1.0],
+    }
+    pq.write_table(pa.table(columns), tmp_path / "signal.parquet")
+    found = totals(read_measured(tmp_path, FLEET, 3), 0, np.full(3, 100.0))
+    assert (found.held_back_hours, found.held_back_unused) == (0.25, 0.1)
 
 
 def test_an_older_runs_breach_is_still_found(run):

@@ -23,6 +23,7 @@ from lowmere.lab.run.store_records import OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
 
 THROUGHOUT = 0.75  # of an interval
+FORMAT_1_HOLDS_BACK = 0.99  # A run of 0.4.1 stored a mean level, and under this it withheld charging.
 _RESERVE_COLUMN = re.compile(r"reserve_(\w+_kw)")
 
 
@@ -66,6 +67,8 @@ def read_measured(path: Path, fleet: Fleet, intervals: int) -> Measured:
             raise UserError(f"{path / SIGNAL} is not of this run: the feeders or the dates differ")
         for name in set(table.column_names) - {"feeder_id", "time"}:
             grids[name][rows, columns] = table[name].cast(pa.float64()).to_numpy()
+    if "level" in grids and "held_back" not in grids:
+        grids["held_back"] = ((grids["signalled"] > 0) & (grids["level"] < FORMAT_1_HOLDS_BACK)).astype(float)
     reserves_kw = {
         found[1]: grids[name] for name in sorted(grids) if (found := _RESERVE_COLUMN.fullmatch(name))
     }
