@@ -18,7 +18,7 @@ from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, StoreUnavailable, value_of
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, value_of
 from lowmere.store.credentials import Operator, Role, login_digest
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 
@@ -91,7 +91,7 @@ class Logins:
     async def _watch(self) -> None:
         while True:
             with contextlib.suppress(StoreUnavailable):
-                await self._own.watch(Get(layout.OPERATORS), self._is_due.set)
+                await self._own.watch(under(layout.OPERATORS), self._is_due.set)
             self._is_due.set()
             await asyncio.sleep(REFRESH_S)
 
