@@ -8,14 +8,14 @@ from functools import partial
 from typing import TypeVar, cast
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened
+from lowmere.core.protocol.records import Decided, Entry, Evidence, FixedLadderEvidence, Head, Opened
 from lowmere.core.protocol.replica_list import Credentials, highest_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -226,7 +226,11 @@ async def read_evidence(
 
 def evidence_in(value: bytes) -> Evidence:
     """A round's evidence, from its stored value."""
-    return decode(zlib.decompress(value), Evidence)
+    evidence = decode(data := zlib.decompress(value), Evidence)
+    # Formats 2 and 3 have the same first byte here. Only the limits of format 3 have this field.
+    if type(evidence) is Evidence and b"learned_price" not in data:
+        return FixedLadderEvidence(*astuple(evidence))
+    return evidence
 
 
 async def count_evidence(client: Client, feeder_id: str, first_round: int, last_round: int) -> int:

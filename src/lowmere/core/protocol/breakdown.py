@@ -14,7 +14,7 @@ from lowmere.core.limits.check import CapResult, CheckResult
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits, expected_price
 from lowmere.core.limits.inequality import TERM_WORDS, Part, Terms, TermWords
 from lowmere.core.limits.scales import CLOSED
-from lowmere.core.protocol.records import Evidence
+from lowmere.core.protocol.records import Evidence, FixedLadderEvidence
 
 _FALLBACK = (
     "The fallback allowance is what a farm may charge with no grant. Where it is 0, the guard and an "
@@ -88,7 +88,8 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     fallback = StoredCheck("fallback", note, verdict.allowance, verdict.terms, verdict.reserve_kw)
     even_award = ALL_CLOSED if limit.cleared else limit.headroom  # It is given only where nothing was sold.
     steps = unpack(limit.cleared)
-    prices = price_at(steps, expected_price(limit, limit.issued)[: len(steps)]).tolist()
+    expected = expected_price(limit, limit.issued)[: len(steps)]
+    prices = price_at(steps, 0.0 if isinstance(evidence, FixedLadderEvidence) else expected).tolist()
     awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
     found = broken_down(fallback, evidence, wording)
     return found and _explained(found, evidence), broken_down(awards, evidence, wording)

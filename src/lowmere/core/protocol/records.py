@@ -103,6 +103,10 @@ class Evidence(Struct, frozen=True):
     saving: DaysSaving | None = None  # yesterday's, if there was a usable sum
 
 
+class FixedLadderEvidence(Evidence, frozen=True):
+    """A round stored in format 2, whose bids were at fixed prices, with no expected price added."""
+
+
 class Head(Struct, frozen=True):
     """A feeder's latest outcome and merge state: all that the next round needs of the earlier ones."""
 
