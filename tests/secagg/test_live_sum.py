@@ -124,6 +124,16 @@ def test_a_silent_farm_holds_a_tick_up_briefly_and_one_on_a_slow_line_is_carried
     assert [each.age[farm.place] for each in feeder.run(4)] == [2, 0, 0, 0]
 
 
+def test_a_tick_does_not_close_early_without_the_last_farm_of_a_small_branch():
+    feeder, rng = Feeder(100), np.random.default_rng(0)
+    sections = (np.arange(100) < MIN_SUM).astype(np.int64)
+    feeder.follow(feeder.plan._replace(ranges=feeder.plan.ranges._replace(sections=sections)))
+    feeder.run(3.5)
+    feeder.delay_s = lambda farm, reply: rng.uniform(0, 0.4) * (farm.place == 0 and type(reply) is Report)
+    readings = feeder.run(60)
+    assert len(readings) == 60 and not any(reading.absent.any() for reading in readings)
+
+
 def test_two_keepers_that_are_a_tick_late_among_other_late_farms_cost_no_deal():
     feeder = Feeder(24)
     feeder.run(2.5)

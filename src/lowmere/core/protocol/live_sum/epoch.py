@@ -247,6 +247,11 @@ class Epoch:
         ages: NDArray[np.uint8] = ages_at(tick, self._reported)
         return ages
 
+    def can_sum_every_section(self, tick: int) -> bool:
+        """Whether no section would be left out for too few fresh reports."""
+        ages = self.ages(tick)
+        return np.array_equal(summable_ages(ages, self.plan.ranges.sections), ages)
+
     def ask(self, tick: int, taken_s: float) -> bool:
         """Ask the keepers to total the farms' last reports. False if too few are fresh."""
         ages = self.ages(tick)

@@ -321,7 +321,7 @@ class OwnerLiveSum:
             self._close(now_s)
         elif len(self._awaited) <= LAST_FEW * len(self._present):
             self._brief_until_s = min(self._brief_until_s, now_s + BRIEF_S)
-            if self._awaited.isdisjoint(self._were_slow):
+            if self._awaited.isdisjoint(self._were_slow) and self.epochs[0].can_sum_every_section(self.tick):
                 self._close_due_s = min(self._close_due_s, self._brief_until_s)
 
     def _close(self, now_s: float) -> None:
