@@ -18,7 +18,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | A farm obeys only what a majority signed | [majority signatures](majority-signatures.md), [signers repeat the inequality](signers-repeat-the-inequality.md), [what a cheat keeps](what-a-cheating-replica-keeps.md), [revoking replicas](revoking-replicas.md), [a token for each replica](a-token-for-each-replica.md) |
 | A version bears the number of its hour | [wrong clocks](wrong-clocks.md), [restore](restore.md) |
 | Farms hold the masks, and every value is proved in range | [private sum](private-sum.md), [range proofs](range-proofs.md), [privacy attacks](privacy-attacks.md), [cheating replicas](cheating-replicas.md) |
-| Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [after the deadline](after-the-deadline.md), [the round's rooflines](the-rounds-rooflines.md), [pacing the deals](pacing-the-deals.md), [100,000 farms again](a-hundred-thousand-farms-again.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
+| Relays add up their farms' shares, and a check does not wait for the last | [partial sums](partial-sums.md), [the last farm](the-last-farm.md), [after the deadline](after-the-deadline.md), [the round's rooflines](the-rounds-rooflines.md), [pacing the deals](pacing-the-deals.md), [100,000 farms again](a-hundred-thousand-farms-again.md), [compiling at install](compiling-at-install.md), [their changed tests](replaced-tests-rounds-and-sums.md) |
 | A farm hides just the time that the live sum lacked it | [three subtractions](three-subtractions.md) |
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
 | Plans carry leftover value, the price is learned, and a step weighs what it gains | [a better planner](a-better-planner.md), [learning the price](learning-the-price.md), [what it lacked](what-the-price-lacked.md), [the tests that this changed](replaced-tests-the-price.md), [its changed tests](replaced-tests-weights.md) |

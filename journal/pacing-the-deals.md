@@ -72,3 +72,10 @@ At 4,000 the new code was the slower, though the two runs' feeders had different
 | A new owner carries on with the old pads | The 99th percentile is a farm whose relay died, with its share. And losing two replicas of five takes two keepers of some group on most feeders |
 | Resuming TLS sessions | At most the handshakes' 18%, and replicas would have to share a ticket key, which a stolen one would keep |
 | A standby connection, over which a farm hears that its relay is lost | The only design that could meet 5 s for a paused replica. It doubles the relays' connections, and its keep-alive costs about 11 MB a month. With two replicas off, a tenth of farms lose both |
+
+## Found afterwards
+
+An independent check gave one farm in a branch of eight, among 100, up to 0.4 s of jitter. Closing early then left the branch out of 12 sums in 60. A tick now closes early only if every section can be summed, and it is left out of none.
+
+When a third of 24 farms were killed and started again after 120 s, the batteries then used 65% and 70% of the room, against 78 to 83% in three runs of earlier commits. There was no breach.
+The likely cause is that no deal followed the kill, so those farms were carried and reserved for at once, and the regulator paid that back over the quarter-hour. That is not confirmed.

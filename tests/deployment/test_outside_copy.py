@@ -29,7 +29,12 @@ def caps_kw(coop: Coop) -> list[float]:
 
 def test_a_confirmed_change_survives_the_loss_of_every_disk(tmp_path):
     with coop_with_copies(tmp_path, 3) as coop:
-        eventually(lambda: coop.request("GET", "/readyz")[0] == 200)
+
+        def is_ready():  # The other two can be a quorum before this one listens.
+            with contextlib.suppress(OSError):
+                return coop.request("GET", "/readyz")[0] == 200
+
+        eventually(is_ready)
         body = b'{"cap_kw": 500}'
         eventually(lambda: coop.request("POST", "/api/v1/feeders/feeder/caps", coop.token, body)[0] == 200)
         for replica in coop.replicas:
