@@ -29,3 +29,5 @@ A batch that had yet to be written is the likely cause, but that was not confirm
 | `limits/test_over_listing.py` | A farm whose excess had rounds refused got the next one published by missing the sum. **That was the product's fault, and is fixed**: only the part of an excess that is new since its farm was last in a sum is left out. The old assertion is back for that farm. For one that was never in a sum it can't be, as P7 forbids that refusal |
 | `verify/test_planted_bugs.py`, three runs | They must exit with 0 again. They had stalled because signers rightly refused to sign, so that guard is now planted out with them. Waiting out the stalls took over 170 s |
 | `deployment/test_guide.py`, the order of steps | **Not restored.** [A late battery](a-battery-that-starts-late.md) needs more than the test's two minutes to catch up |
+
+An independent check found that the sudden load had lost Modbus and MQTT, and that no test of branches and export was left on the real programs. Both originals are back.

@@ -1,9 +1,18 @@
 """Branches and an export cap on a real replica and the wall clock, as an operator sets them."""
 
+import asyncio
+import random
+import time
+
 import pytest
 
-from lowmere.core.grid.site import Battery, Branch, Feeder, Site
-from tests.deployment.coop import running_coop
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.round_client import RoundClient
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from tests.deployment.coop import in_background, running_coop, until
+from tests.deployment.farms import connected, with_flat_history
 
 pytestmark = pytest.mark.cluster
 BRANCH_KW, EXPORT_KW = 450.0, 600.0
@@ -14,6 +23,78 @@ SITES = tuple(
 FEEDER = Feeder(
     "feeder", 1600, SITES, losses=0.0, branches=(Branch("mill", BRANCH_KW),), export_cap_kw=EXPORT_KW
 )
+
+
+class Yard:
+    """A real controller's meter, battery and solar inverter, which obey by the next sample."""
+
+    def __init__(self, config):
+        self.farm = with_flat_history(RoundClient(read_farm_config(config), WallClock()))
+        self.is_full = False
+        self.demand_kw, self.sun_kw, self.battery_kw, self.limit_kw = 20.0, 0.0, 0.0, 0.0
+
+    @property
+    def draw_kw(self):
+        return self.demand_kw - min(self.sun_kw, self.limit_kw) + self.battery_kw
+
+    async def run(self):
+        while True:
+            grid_kw = self.draw_kw + random.gauss(0, 0.05)
+            command = self.farm.turn(
+                DeviceSample(grid_kw, min(self.sun_kw, self.limit_kw), self.battery_kw, 50.0)
+            )
+            self.battery_kw, self.limit_kw = (
+                command.setpoint_kw * (not self.is_full),
+                command.solar_limit_kw or 0.0,
+            )
+            await asyncio.sleep(1)
+
+
+async def through_a_step_and_sudden_sun(yards):
+    def branch_kw():
+        return sum(yard.draw_kw for yard in yards[:10])
+
+    def export_kw():
+        return -sum(yard.draw_kw for yard in yards)
+
+    async def highest(figure, seconds):
+        return max([await asyncio.sleep(1, figure()) for _ in range(seconds)])
+
+    async with connected(*(yard.farm for yard in yards)), in_background(*(yard.run() for yard in yards)):
+        await until(lambda: branch_kw() > 0.7 * BRANCH_KW)
+        for yard in yards[:10]:
+            yard.demand_kw = 38.0
+        assert branch_kw() > BRANCH_KW
+        await until(lambda: branch_kw() < 390)
+        assert await highest(branch_kw, 20) < BRANCH_KW and yards[-1].battery_kw > 20
+
+        for yard in yards[:13]:
+            yard.demand_kw, yard.is_full = 10.0, True
+        for yard in yards[13:]:
+            yard.sun_kw = 200.0
+        await until(lambda: export_kw() > 0)
+        await until(lambda: 0.55 < export_kw() / EXPORT_KW < 0.75)  # The shares alone allow under half.
+        assert await highest(export_kw, 30) < EXPORT_KW
+        assert all(yard.battery_kw > 35 and yard.limit_kw < yard.sun_kw for yard in yards[13:])
+
+
+def test_a_branch_is_held_through_a_step_in_load_and_an_export_cap_through_sudden_sun(tmp_path):
+    with running_coop(tmp_path, feeders=(FEEDER,), round_s=20) as coop:
+        now = int(time.time() // INTERVAL_S)
+        coop.load_tariff(
+            {each: 0.05 if each < now + 3 else 0.4 for each in range(now - DAY, now + DAY)}, 0.03
+        )
+        asyncio.run(through_a_step_and_sudden_sun([Yard(coop.write_farm(site)) for site in SITES]))
+        status = coop.run("status").stdout
+        assert "branch mill: " in status and "export: " in status
+        # The farms have left, so the latest round may have none.
+        last = max(
+            each["round"] for each in coop.ask("rounds", "feeder") if each["sites_checked"] == len(SITES)
+        )
+        assert "  mill, which BINDS: " in coop.run("why", "feeder", last).stdout
+        why = " ".join(coop.run("why", "feeder", last, "--branch=mill").stdout.split())
+        assert "On branch mill: " in why and "Cap 450.0 450.0" in why
+        assert "checked no branch yard" in coop.run("why", "feeder", last, "--branch=yard").stderr
 
 
 def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refused(tmp_path):
