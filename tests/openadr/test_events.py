@@ -1,5 +1,6 @@
 """Events, written as XML by OpenLEADR and read back, become the right caps and are stored once."""
 
+import random
 import re
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
@@ -7,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
-from openleadr.messaging import create_message, parse_message, validate_xml_schema
+from openleadr.messaging import create_message
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.settings import Settings, TemporaryCap
@@ -17,14 +18,15 @@ from lowmere.replica.api.routes import Transaction
 from lowmere.replica.coordinator.config import OpenAdrConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link, openadr_alarms
 from lowmere.replica.openadr.events import ServerFailure, caps_of
+from lowmere.replica.openadr.events2 import read_list
 from lowmere.replica.openadr.follower import _Follower, _Overtaken, first_lowered, store_event_caps
-from lowmere.replica.openadr.ven2 import _answer, _listed
+from lowmere.replica.openadr.ven2 import Ven2, read_answer
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
 from tests.coordinator.test_monitor import Store
-from tests.openadr.vtn import event
+from tests.openadr.vtn import event, running_vtn
 
 START = datetime(2040, 1, 1, tzinfo=UTC)
 FIRST = int(START.timestamp() // INTERVAL_S)
@@ -38,9 +40,9 @@ def read(values, feeders=ONE, config=CONFIG, start=START, edit=len, **how):
     edit(sent := asdict(event("e", values, start=start, **how)))
     xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
     own_target = r"<ei:eiTarget><ei:resourceID>\2</ei:resourceID></ei:eiTarget>\1"  # OpenLEADR writes none.
-    validate_xml_schema(xml := re.sub(r"(<ei:signalName>\w+)@(\w+)", own_target, xml))
+    xml = re.sub(r"(<ei:signalName>\w+)@(\w+)", own_target, xml)
     xml = xml.replace(">P7D<", ">P1W<")  # as other servers write it
-    (listed,) = _listed(parse_message(xml)[1]).events
+    (listed,) = read_list(read_answer(xml.encode())).events
     found = caps_of(listed, feeders, config, START.timestamp())
     caps = [(f, c.start - FIRST, c.end - FIRST, c.cap_kw) for f, caps in found.caps.items() for c in caps]
     return caps, found.problem
@@ -114,12 +116,60 @@ async def test_a_cap_whose_server_has_no_list_any_more_is_a_problem():
     assert "storm" in problem
 
 
-async def test_an_error_with_no_events_is_not_taken_for_an_empty_list():
-    async def refused():
-        return "oadrDistributeEvent", {"response": {"response_code": 463, "response_description": "who?"}}
-
+def test_an_error_with_no_events_is_not_taken_for_an_empty_list():
+    refusal = {"response_code": 463, "response_description": "who?", "request_id": "r"}
+    xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[], response=refusal)
     with pytest.raises(ServerFailure, match="463 who"):
-        await _answer(refused())
+        read_answer(xml.encode())
+
+
+@pytest.mark.parametrize("ids", [("4.1", "4.10"), ("417", "0417"), ("1.2", "1.2.3"), ("True", "true")])
+def test_resource_ids_that_look_like_numbers_stay_apart(ids):
+    config = replace(CONFIG, resources=dict(zip(ids, TWO, strict=True)))
+    for resource, feeder_id in config.resources.items():
+        assert read([300], TWO, config, resources=[resource]) == ([(feeder_id, 0, 4, 300)], "")
+
+
+@pytest.mark.slow
+async def test_events_are_listed_under_their_ids_as_written(tmp_path):
+    with running_vtn(tmp_path) as vtn:
+        for name in "007", "7", "4.10":
+            vtn.send(event(name, [300]))
+        files = (str(tmp_path / name) for name in ("ven.crt", "ven.key", "vtn-authority.crt"))
+        ven = Ven2(OpenAdrConfig(vtn.url, "lowmere", None, *files, xml_signatures=True))
+        listed = await ven.events([])
+        await ven.close()
+    assert sorted(each.event_id for each in listed.events) == ["007", "4.10", "7"]
+
+
+def test_a_power_keeps_its_unit_after_a_signal_that_has_none():
+    def edit(sent):
+        sent["event_signals"][:0] = asdict(event("e", [1], start=START, **LEVEL))["event_signals"]
+
+    assert read([0.3], scale="M", edit=edit) == ([("north", 0, 4, 300)], "")
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_interval_is_capped_from_its_own_start_or_else_from_the_end_of_the_last(seed):
+    rng, expected, end, quarter = random.Random(seed), [], 0, timedelta(minutes=15)
+    for _ in range(rng.randrange(2, 6)):
+        start = end + (end and rng.choice([0, rng.randrange(1, 50)]))
+        expected.append(("north", start, end := start + rng.randrange(1, 9), rng.randrange(100, 900)))
+
+    def edit(sent):
+        sent["active_period"]["duration"], last = end * quarter, 0
+        for interval, (_, first, until, _) in zip(
+            sent["event_signals"][0]["intervals"], expected, strict=True
+        ):
+            interval["dtstart"] = None if first == last and rng.random() < 0.5 else START + first * quarter
+            interval["duration"], last = (until - first) * quarter, until
+
+    assert read([kw for *_, kw in expected], edit=edit) == (expected, "")
+
+
+def test_an_active_period_that_differs_from_the_intervals_is_named():
+    caps, problem = read([300], edit=lambda sent: sent["active_period"].update(dtstart=START.replace(hour=5)))
+    assert caps == [("north", 0, 4, 300)] and "`eiActivePeriod`: found 2040-01-01 05:00:00 to" in problem
 
 
 def test_farms_go_to_their_shares_only_from_when_the_cap_is_really_lower():

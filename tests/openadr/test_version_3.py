@@ -2,16 +2,25 @@
 
 import random
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
+from msgspec.structs import replace
 
-from lowmere.replica.api.caps import NO_END
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.settings import Settings
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.coordinator.config import OpenAdrConfig
-from lowmere.replica.openadr.events import Event, ServerFailure, caps_of
+from lowmere.replica.openadr.events import Event, EventList, ServerFailure, caps_of
 from lowmere.replica.openadr.events3 import read_event
+from lowmere.replica.openadr.follower import _Follower
 from lowmere.replica.openadr.ven3 import Ven3
+from lowmere.store import layout
+from lowmere.store.client import Get, Put
+from tests.coordinator.test_monitor import Store
 from tests.openadr.test_events import CONFIG, FIRST, START, TWO
 
 LIMIT = "IMPORT_CAPACITY_LIMIT"
@@ -124,15 +133,15 @@ async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure
             )
         )
         for _ in range(2):
-            assert len({each.event_id for each in (await ven.events()).events}) == 120
+            assert len({each.event_id for each in (await ven.events([])).events}) == 120
             tokens.clear()
         on_page.append(lambda: events.pop(0))
         with pytest.raises(ServerFailure, match="changed while"):
-            await ven.events()
+            await ven.events([])
         tokens.clear()
         secret.write_text("wrong")
         with pytest.raises(ServerFailure, match="its secret with 400"):
-            await ven.events()
+            await ven.events([])
         await ven.close()
 
 
@@ -143,3 +152,66 @@ def test_an_event_that_is_partly_understood_keeps_those_caps_and_names_the_rest(
     body["intervals"][0]["payloads"].append({"type": "SIMPLE", "values": [3]})
     caps, problem = read(body)
     assert caps == [(0, 4, 810), (4, 8, 500)] and "EXPORT_CAPACITY_LIMIT" in problem
+
+
+def test_an_event_that_has_ended_is_not_judged():
+    body = event([300], units="AMPS")
+    assert "AMPS" in read(body)[1] and read(body, days_later=1) == ([], "")
+
+
+async def listed_ids(list_events):
+    async def page(request):
+        return web.json_response(list_events(request.query)[int(request.query["skip"]) :][:50])
+
+    app = web.Application()
+    app.add_routes([web.get("/events", page)])
+    async with Server(app) as server:
+        ven = Ven3(replace(CONFIG, url=str(server.make_url("/")), program_id="7"))
+        try:
+            return sorted(each.event_id for each in (await ven.events(list(TWO))).events)
+        finally:
+            await ven.close()
+
+
+async def test_events_are_found_on_a_server_that_lists_them_only_by_their_targets():
+    events = [event([300], id=name, targets=[name]) for name in ("12", "south", "co-op", "elsewhere")]
+
+    def list_events(query):
+        asked = query.getall("targets", [])
+        return [each for each in events if each["id"] in asked] if asked else [event(id="all", targets=None)]
+
+    assert await listed_ids(list_events) == ["12", "all", "co-op", "south"]
+
+
+async def test_a_years_past_events_hide_no_new_one():
+    new, past = event([300]), [event([300], id=str(hour)) for hour in range(8760)]
+    assert await listed_ids(lambda query: [new] if query.get("active") == "true" else [*past, new]) == ["e"]
+
+
+async def test_a_server_that_refuses_the_parameters_of_3_1_is_asked_without_them():
+    def list_events(query):
+        if {"active", "targets"} & set(query):
+            raise web.HTTPBadRequest
+        return [event([300])]
+
+    assert await listed_ids(list_events) == ["e"]
+
+
+async def test_a_changed_event_keeps_its_old_cap_only_if_its_new_limit_cannot_be_read():
+    client, clock = Store(), SimulatedClock(START.timestamp())
+    turn = await client.txn((), [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))])
+    ven = Ven3(CONFIG)
+    follower = SimpleNamespace(_client=client, _clock=clock, _openadr=CONFIG, _config=None, _ven=ven)
+    for kw, units, expected, words in [
+        (400, "KW", [400], "Keeping only part of"),
+        (800, "KW", [800], "Keeping only part of"),
+        (500, "AMPS", [800], "Not keeping"),
+        (1200, "KW", [], "Keeping only part of"),
+    ]:
+        body = event([kw], units=units)
+        body["intervals"][0]["payloads"].append({"type": "EXPORT_CAPACITY_LIMIT", "values": [50]})
+        listed = EventList("", [Event("e", partial(read_event, body, "co-op"))])
+        (problem,) = await _Follower._apply(follower, listed, TWO, turn.revision)
+        stored = caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
+        assert [cap.cap_kw for cap in stored] == expected and problem.startswith(words)
+    await ven.close()

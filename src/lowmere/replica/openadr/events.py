@@ -70,24 +70,28 @@ class EventCaps(NamedTuple):
 
     caps: dict[str, list[TemporaryCap]]  # by feeder; not yet `announced`
     problem: str = ""
+    is_read: bool = True  # If not, none of its limits is known, so the caps that it had before stay.
 
 
 def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, now_s: float) -> EventCaps:
     """The caps that an event asks for, widened to quarter-hours. `usual_kw` is each feeder's own cap."""
     try:
         request, caps = event.read(now_s), dict[str, list[TemporaryCap]]()
-        problem = request.unread
+        problem, is_placed = request.unread, False
         for limit in _usable(request.limits, config):
             feeders, unknown = _targeted(limit, request, list(usual_kw), config)
-            problem = problem or unknown
+            problem, is_placed = problem or unknown, is_placed or bool(feeders)
             for name in feeders:
                 if (cap_kw := _cap_kw(limit, request.value_field, usual_kw[name], config)) < usual_kw[name]:
                     caps.setdefault(name, []).append(
                         TemporaryCap(*_intervals(limit), cap_kw, 0, event.event_id)
                     )
     except (Unusable, msgspec.ValidationError) as error:
-        return EventCaps({}, str(error).replace("`$.", "`"))
-    return EventCaps(caps, problem)
+        return EventCaps({}, str(error).replace("`$.", "`"), is_read=False)
+    is_lifted = bool(request.limits) and all(
+        each.kind == "level" and not each.value for each in request.limits
+    )
+    return EventCaps(caps, problem, is_read=is_placed or is_lifted or not problem)
 
 
 def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:

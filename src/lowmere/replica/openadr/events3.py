@@ -2,14 +2,13 @@
 
 import math
 from collections.abc import Iterator
-from datetime import UTC, datetime
 from typing import Any
 
 import msgspec
-from isodate import parse_duration
 from msgspec import Struct
 
 from lowmere.replica.openadr.events import MOST_LIMITS, Kind, Limit, Request, Unusable
+from lowmere.replica.openadr.times import end_after, has_ended, parse_time
 
 KINDS: dict[str, Kind] = {"IMPORT_CAPACITY_LIMIT": "power", "SIMPLE": "level"}
 NOT_PLACES = "PROGRAM_NAME", "EVENT_NAME"  # types of target
@@ -52,13 +51,15 @@ def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     body = msgspec.convert(parsed, _Body)
     if not (spans := list(_spans(body))):
         return Request()
+    first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
+    if has_ended(end_s := end_after(first_s, body.duration) if body.duration else last_s, now_s):
+        return Request()
     limits = [limit for span in spans for limit in _limits(body, *span)]
     payloads = (each for _, _, payloads in spans for each in payloads)
     found = ", ".join(sorted({each.type for each in payloads if each.type not in KINDS or not each.values}))
     unread = found and f"`payloads`: found {found}; expected values of {' or '.join(KINDS)}"
     if limits and body.duration:
-        first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
-        limits = _repeated(limits, first_s, last_s - first_s, _end_s(first_s, body.duration), now_s)
+        limits = _repeated(limits, first_s, last_s - first_s, end_s, now_s)
     targets = [_Values("", [each]) if isinstance(each, str) else each for each in body.targets or ()]
     names = [str(name) for each in targets if each.type not in NOT_PLACES for name in each.values]
     return Request([name for name in names if name != ven_name], limits, "targets", "values", unread)
@@ -73,7 +74,7 @@ def _spans(body: _Body) -> Iterator[tuple[float, float, list[_Values]]]:
         start_s, duration = _time_s(own.start) or end_s, own.duration or usual.duration
         if not (start_s and duration):
             raise Unusable("`intervalPeriod`: an interval has no start, or no duration")
-        if (end_s := _end_s(start_s, duration)) > start_s:
+        if (end_s := end_after(start_s, duration)) > start_s:
             yield start_s, end_s, interval.payloads
 
 
@@ -107,20 +108,4 @@ def _repeated(limits: list[Limit], first_s: float, cycle_s: float, end_s: float,
 
 
 def _time_s(text: str | None) -> float | None:
-    if not text or text.startswith(AT_ONCE):
-        return None
-    if not (time := msgspec.convert(text, datetime)).tzinfo:
-        raise Unusable(f"`start`: found {text}; expected a time with its offset")
-    return time.timestamp()
-
-
-def _end_s(start_s: float, duration: str) -> float:
-    try:
-        if start_s == math.inf or getattr(length := parse_duration(duration), "years", 0) >= 1000:
-            return math.inf  # The standard writes it as P9999Y.
-        end_s: float = (datetime.fromtimestamp(start_s, UTC) + length).timestamp()
-    except (ValueError, OverflowError):
-        end_s = -math.inf
-    if end_s < start_s:
-        raise Unusable(f"`duration`: found {duration}; expected a length of time, such as PT15M")
-    return end_s
+    return None if not text or text.startswith(AT_ONCE) else parse_time(text)

@@ -142,12 +142,12 @@ class _Follower:
         client = self._client
         await check_clock(client, len(current_peers(self._config.member)))
         await check_clock_against_rounds(client, self._clock.now_s())
-        listed = await self._ven.events()
+        usual_kw = await self._read_usual_caps()
+        listed = await self._ven.events(list(usual_kw))
         mine = Put(layout.OPENADR_TURN, encode(Turn(self._name, self._ven.poll_s)))
         taken = await client.txn([RevisionIs(layout.OPENADR_TURN, self._seen_revision)], [mine])
         if not taken.succeeded:
             raise _Overtaken
-        usual_kw = await self._read_usual_caps()
         misnamed = tuple(
             f"`openadr.resources.{resource}`: found {feeder_id!r}; expected a feeder's name"
             for resource, feeder_id in self._openadr.resources.items()
@@ -170,7 +170,7 @@ class _Follower:
     async def _apply(self, listed: EventList, usual_kw: dict[str, float], fence: int) -> tuple[str, ...]:
         now_s = self._clock.now_s()
         read = {event.event_id: caps_of(event, usual_kw, self._openadr, now_s) for event in listed.events}
-        doubted = {event_id: each.problem for event_id, each in read.items() if each.problem}
+        unread = {event_id for event_id, each in read.items() if not each.is_read}
         wanted: dict[str, list[TemporaryCap]] = defaultdict(list)
         for each in read.values():
             for feeder_id, caps in each.caps.items():
@@ -178,9 +178,14 @@ class _Follower:
         (items,) = await self._client.read(under(layout.CAPS))
         call = Transaction(WHO, self._client, self._config, self._clock)
         for feeder_id in sorted({*wanted, *(layout.feeder_of(item.key) for item in items)}):
-            await store_event_caps(call, feeder_id, wanted[feeder_id], doubted, fence)
-        await self._ven.answer(listed, {event_id: event_id not in doubted for event_id in read})
-        return tuple(f"Not keeping OpenADR event {each[:64]}: {why[:300]}" for each, why in doubted.items())
+            await store_event_caps(call, feeder_id, wanted[feeder_id], unread, fence)
+        await self._ven.answer(listed, {event_id: not each.problem for event_id, each in read.items()})
+        return tuple(
+            f"{'Keeping only part of' if each.is_read else 'Not keeping'} OpenADR event {event_id[:64]}: "
+            f"{each.problem[:300]}"
+            for event_id, each in read.items()
+            if each.problem
+        )
 
     async def _read_usual_caps(self) -> dict[str, float]:
         """Each feeder's own cap. Rosters are large, so they are read again only after a change."""
@@ -195,18 +200,18 @@ class _Follower:
 
 @update
 async def store_event_caps(
-    call: Transaction, feeder_id: str, wanted: Sequence[TemporaryCap], doubted: Collection[str], fence: int
+    call: Transaction, feeder_id: str, wanted: Sequence[TemporaryCap], unread: Collection[str], fence: int
 ) -> None:
     """Makes `wanted` the feeder's caps from events, unless the turn's revision is no longer `fence`.
 
-    The operator's own caps stay. So do those of the `doubted` events, whose changes could not be read.
+    The operator's own caps stay. So do those of the `unread` events, whose new limits are not known.
     """
     key, now = layout.FeederKeys(feeder_id).caps, int(call.clock.now_s() // INTERVAL_S)
     turns, stored = await call.read(layout.OPENADR_TURN, key)
     if revision_of(turns) != fence:
         raise _Overtaken
     before, asked = caps_in(stored, now), dict.fromkeys(cap for cap in wanted if cap.end > now)
-    kept = [c for c in before if not c.event_id or c.event_id in doubted or replace(c, announced=0) in asked]
+    kept = [c for c in before if not c.event_id or c.event_id in unread or replace(c, announced=0) in asked]
     known = {replace(cap, announced=0) for cap in kept}
     added = [replace(cap, announced=now - 1) for cap in asked if cap not in known]  # A clock may lag.
     if not (ended := [cap for cap in before if cap not in kept]) and not added:

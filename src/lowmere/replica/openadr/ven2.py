@@ -1,47 +1,30 @@
 """The OpenADR 2.0b client (the VEN), which pulls events from the network operator's server (the VTN).
 
-OpenLEADR makes, checks and parses the messages. Its own loop is not used: that keeps events in one process's
-memory, answers before they are stored, and hides failures.
+OpenLEADR writes and signs the messages, and checks answers against the standard's schema. Its own client is
+not used: that answers events before they are stored, hides failures, and reads the ID 4.10 as the number 4.1.
 """
 
-import logging
+import contextlib
 import re
-from collections.abc import Awaitable, Mapping
-from functools import partial
-from typing import Any
+from collections.abc import Mapping
+from http import HTTPStatus
+from pathlib import Path
+from uuid import uuid4
+from xml.etree.ElementTree import Element
+from xml.sax.saxutils import escape
 
 import aiohttp
-from openleadr import OpenADRClient, utils
+from openleadr.messaging import create_message, validate_xml_schema
 
 from lowmere.replica.coordinator.config import OpenAdrConfig
-from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
-from lowmere.replica.openadr.events2 import read_event
+from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, EventList, ServerFailure
+from lowmere.replica.openadr.events2 import elements_at, read_list, tag_of, text_at
+from lowmere.replica.openadr.times import end_after
 
 LEAST_POLL_S = 1.0
-MOST_CHARACTERS = 300  # of the library's reason for a failure
-
-
-class _LastWarning(logging.Handler):
-    """Keeps the library's last warning, which is its only word on why a request failed."""
-
-    text = ""
-
-    def emit(self, record: logging.LogRecord) -> None:
-        self.text = record.getMessage().partition(" with data ")[0][:MOST_CHARACTERS]
-
-
-_warning = _LastWarning(logging.WARNING)
-logging.getLogger("openleadr").addHandler(_warning)
-logging.getLogger("openleadr").propagate = False
-
-
-def _parse_duration(value: Any, parse: Any = utils.parse_duration) -> Any:
-    """OpenLEADR reads a length in weeks as zero, which means no end."""
-    weeks = re.fullmatch(r"\+?P(\d+)W", str(value))
-    return parse(f"P{7 * int(weeks[1])}D" if weeks else value)
-
-
-utils.parse_duration = _parse_duration
+MOST_CHARACTERS = 300  # of the reason for a failure
+# The standard's schema has a bracket out of place, so it refuses P1W and takes 1W.
+_WEEKS = re.compile(rb"(?<=>)\+?P?(\d+)W(?=</(\w+:)?duration>)")
 
 
 class Ven2:
@@ -49,77 +32,104 @@ class Ven2:
 
     def __init__(self, config: OpenAdrConfig) -> None:
         self._config = config
-        signs = {"cert": config.certificate, "key": config.key} if config.xml_signatures else {}
-        self._client = OpenADRClient(config.ven_name, config.url, show_fingerprint=False, **signs)
-        self._client.client_session = aiohttp.ClientSession(
+        paths = {"cert": config.certificate, "key": config.key} if config.xml_signatures else {}
+        self._signing = {name: Path(path).read_bytes() for name, path in paths.items() if path}
+        self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=config.tls(), force_close=True),
             headers={"Content-Type": "application/xml"},
             timeout=aiohttp.ClientTimeout(DEADLINE_S),
         )
+        self._ven_id = ""  # that the server gave at registration, escaped for XML
         self._answered: set[tuple[str, int, bool]] = set()
         self.poll_s = USUAL_POLL_S  # as the server asks
 
     async def close(self) -> None:
         """Close the connection."""
-        await self._client.client_session.close()
+        await self._session.close()
 
     def forget_registration(self) -> None:
         """Register again before the next request, as after a failure or another replica's turn."""
-        self._client.registration_id = None
+        self._ven_id = ""
 
-    async def events(self) -> EventList | None:
+    async def events(self, feeder_ids: list[str]) -> EventList | None:
         """The server's whole list of events. None if it sent no list, which cancels nothing."""
-        client = self._client
-        if not client.registration_id:
+        if not self._ven_id:
             await self._register()
-        kind, polled = await _answer(client.poll())
-        if kind in ("oadrRequestReregistration", "oadrCancelPartyRegistration"):
+        polled = read_answer(await self._post("OadrPoll", "oadrPoll"))
+        if tag_of(polled) in ("oadrRequestReregistration", "oadrCancelPartyRegistration"):
             await self._register()
         # A poll brings each change once, and the replica that got it may have died. So ask for all.
-        answers = await _answer(client.request_event()), (kind, polled)
-        if answers[0][0] not in ("oadrDistributeEvent", "oadrResponse"):
-            raise ServerFailure(f"it answered a request for events with {answers[0][0]}")
-        return next((_listed(body) for kind, body in answers if kind == "oadrDistributeEvent"), None)
+        asked = read_answer(await self._post("EiEvent", "oadrRequestEvent", reply_limit=None))
+        if tag_of(asked) not in ("oadrDistributeEvent", "oadrResponse"):
+            raise ServerFailure(f"it answered a request for events with {tag_of(asked)}")
+        lists = (read_list(each) for each in (asked, polled) if tag_of(each) == "oadrDistributeEvent")
+        return next(lists, None)
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
         """Opt in or out of each event that wants an answer and has not had this one."""
         due = {(e.event_id, e.modification, opts_in[e.event_id]) for e in listed.events if e.wants_answer}
+        fine = {"response_code": 200, "response_description": "OK", "request_id": escape(listed.request_id)}
         for event_id, modification, is_in in due - self._answered:
-            _warning.text, opt = "", "optIn" if is_in else "optOut"
-            await self._client.created_event(listed.request_id, event_id, opt, modification)
-            if _warning.text:
-                raise ServerFailure(f"it did not take the answer to event {event_id}: {_warning.text}")
+            opt = {
+                "event_id": escape(event_id),
+                "modification_number": modification,
+                "opt_type": "optIn" if is_in else "optOut",
+            }
+            if body := await self._post(
+                "EiEvent", "oadrCreatedEvent", response=fine, event_responses=[fine | opt]
+            ):
+                read_answer(body)
         self._answered = due
 
     async def _register(self) -> None:
-        client = self._client
-        client.ven_id, self._answered = self._config.ven_id, set()
-        await _answer(client.create_party_registration(xml_signature=self._config.xml_signatures))
-        if not (client.registration_id and client.ven_id):
-            raise ServerFailure(f"it refused to register `openadr.ven_name` {self._config.ven_name!r}")
-        self.poll_s = max(client.poll_frequency.total_seconds(), LEAST_POLL_S)
-        await client.register_reports([])  # It offers none, but the profile requires it to say so.
-
-
-async def _answer(request: Awaitable[Any]) -> tuple[str, dict[str, Any]]:
-    _warning.text = ""
-    kind, body = await request or (None, None)
-    if kind is None or body is None:
-        raise ServerFailure(_warning.text.removesuffix(":") or "its answer was empty")
-    if (response := body.get("response", {})).get("response_code", 200) != 200:
-        raise ServerFailure(f"it answered {response['response_code']} {response.get('response_description')}")
-    return kind, body
-
-
-def _listed(body: Mapping[str, Any]) -> EventList:
-    events = [
-        Event(
-            str(about["event_id"]),
-            partial(read_event, each),
-            about["modification_number"],
-            each["response_required"] == "always",
+        config, self._ven_id, self._answered = self._config, "", set()
+        body = await self._post(
+            "EiRegisterParty",
+            "oadrCreatePartyRegistration",
+            ven_id=config.ven_id,
+            ven_name=config.ven_name,
+            xml_signature=config.xml_signatures,
+            http_pull_model=True,
+            report_only=False,
+            profile_name="2.0b",
+            transport_name="simpleHttp",
+            transport_address=None,
+            registration_id=None,
         )
-        for each in body.get("events", ())
-        for about in [each["event_descriptor"]]
-    ]
-    return EventList(str(body.get("request_id") or ""), events)
+        answer = read_answer(body)
+        if not (text_at(answer, "registrationID") and text_at(answer, "venID")):
+            raise ServerFailure(f"it refused to register `openadr.ven_name` {config.ven_name!r}")
+        self._ven_id = escape(text_at(answer, "venID"))
+        asked = text_at(answer, "oadrRequestedOadrPollFreq/duration")
+        self.poll_s = max(end_after(0, asked), LEAST_POLL_S) if asked else USUAL_POLL_S
+        # It offers no reports, but the profile requires it to say so. Events don't depend on the answer.
+        with contextlib.suppress(ServerFailure):
+            await self._post("EiReport", "oadrRegisterReport", reports=[], report_request_id=0)
+
+    async def _post(self, service: str, kind: str, **fields: object) -> bytes:
+        usual = {"ven_id": self._ven_id, "request_id": str(uuid4())}
+        message = create_message(kind, **self._signing, **usual | fields)
+        try:
+            async with self._session.post(
+                f"{self._config.url.rstrip('/')}/{service}", data=message
+            ) as response:
+                if response.status != HTTPStatus.OK:
+                    raise ServerFailure(f"it answered {kind} with {response.status} {response.reason}")
+                return await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise ServerFailure(str(error)[:MOST_CHARACTERS] or "it did not answer in time") from None
+
+
+def read_answer(body: bytes) -> Element:
+    """The message in an answer of the server's. Raises ServerFailure if it is invalid or reports an error."""
+    if not body:
+        raise ServerFailure("its answer was empty")
+    body = _WEEKS.sub(lambda weeks: b"P%dD" % (7 * int(weeks[1])), body)
+    try:
+        (message,) = elements_at(validate_xml_schema(body), "oadrSignedObject/*")
+    except (SyntaxError, ValueError) as error:
+        raise ServerFailure(f"its answer is not valid OpenADR 2.0b: {error}"[:MOST_CHARACTERS]) from None
+    if (code := text_at(message, "eiResponse/responseCode")) not in ("", "200"):
+        reason = text_at(message, "eiResponse/responseDescription")[:MOST_CHARACTERS]
+        raise ServerFailure(f"it answered {code} {reason}")
+    return message

@@ -1,5 +1,6 @@
 """The OpenADR 3 client (the VEN): it logs in by OAuth 2, and lists one programme's events."""
 
+import contextlib
 from collections.abc import Mapping
 from functools import partial
 from http import HTTPStatus
@@ -14,6 +15,12 @@ from lowmere.replica.openadr.events3 import read_event
 
 PAGE = 50  # the most events that the standard lets one request ask for
 MOST_EVENTS = 5000
+
+Query = list[tuple[str, str]]
+
+
+class _Refused(ServerFailure):
+    """The server does not take this request, as one of version 3.0 may not take the parameters of 3.1."""
 
 
 class Ven3:
@@ -34,25 +41,42 @@ class Ven3:
         """Log in again before the next request."""
         self._token = ""
 
-    async def events(self) -> EventList:
-        """The programme's whole list of events."""
+    async def events(self, feeder_ids: list[str]) -> EventList:
+        """All the programme's events, but for those that the server knows to have ended.
+
+        A server of version 3.1 may list an event that has targets only if the request names one of them.
+        """
+        config = self._config
+        targets = sorted({config.ven_name, *config.resources, *feeder_ids})
         try:
-            found = await self._all_pages()
-            # One that is deleted between two pages hides another, whose caps would then be cancelled.
-            if len(found) >= PAGE and found != await self._all_pages():
-                raise ServerFailure("its list of events changed while it was read")
+            found = await self._current([])
+            with contextlib.suppress(_Refused):
+                found += await self._current([("targets", each) for each in targets])
         except (aiohttp.ClientError, OSError) as error:
             raise ServerFailure(str(error) or "it did not answer in time") from None
-        name = self._config.ven_name
-        return EventList("", [Event(str(each["id"]), partial(read_event, each, name)) for each in found])
+        by_id = {str(each["id"]): partial(read_event, each, config.ven_name) for each in found}
+        return EventList("", [Event(*each) for each in by_id.items()])
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
         """OpenADR 3 has no answer to an event."""
 
-    async def _all_pages(self) -> list[Any]:
+    async def _current(self, query: Query) -> list[Any]:
+        try:
+            return await self._whole_list([*query, ("active", "true")])
+        except _Refused:
+            return await self._whole_list(query)
+
+    async def _whole_list(self, query: Query) -> list[Any]:
+        found = await self._all_pages(query)
+        # One that is deleted between two pages hides another, whose caps would then be cancelled.
+        if len(found) >= PAGE and found != await self._all_pages(query):
+            raise ServerFailure("its list of events changed while it was read")
+        return found
+
+    async def _all_pages(self, query: Query) -> list[Any]:
         found: list[Any] = []
         while len(found) <= MOST_EVENTS:
-            page = await self._page(len(found))
+            page = await self._page(query, len(found))
             if not isinstance(page, list):
                 raise ServerFailure("it answered a request for events with no list")
             found += page
@@ -60,18 +84,20 @@ class Ven3:
                 return found
         raise ServerFailure(f"it lists more than {MOST_EVENTS} events")
 
-    async def _page(self, skip: int) -> Any:
+    async def _page(self, query: Query, skip: int) -> Any:
         had_token = bool(self._token)
         if self._config.client_secret and not had_token:
             await self._log_in(Path(self._config.client_secret).read_text().strip())
-        query = {"programID": self._config.program_id or "", "skip": str(skip), "limit": str(PAGE)}
+        page = [("programID", self._config.program_id or ""), ("skip", str(skip)), ("limit", str(PAGE))]
         headers = {"Authorization": f"Bearer {self._token}"} if self._token else {}
-        asked = self._session.get(f"{self._url}/events", params=query, headers=headers, allow_redirects=False)
+        asked = self._session.get(
+            f"{self._url}/events", params=page + query, headers=headers, allow_redirects=False
+        )
         async with asked as response:
             if not had_token or response.status not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
                 return await _json(response, "a request for events")
         self.forget_registration()  # Tokens expire.
-        return await self._page(skip)
+        return await self._page(query, skip)
 
     async def _log_in(self, secret: str) -> None:
         url = self._config.token_url or f"{self._url}/auth/token"
@@ -86,5 +112,8 @@ class Ven3:
 
 async def _json(response: aiohttp.ClientResponse, what: str) -> Any:
     if response.status != HTTPStatus.OK:
-        raise ServerFailure(f"it answered {what} with {response.status} {response.reason}")
+        is_refused = response.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNPROCESSABLE_ENTITY)
+        raise (_Refused if is_refused else ServerFailure)(
+            f"it answered {what} with {response.status} {response.reason}"
+        )
     return await response.json()
