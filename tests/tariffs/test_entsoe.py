@@ -1,17 +1,27 @@
 """Prices are read from ENTSO-E's recorded answer, and every failure is one line that has no token in it."""
 
+import random
 import re
 from datetime import timedelta
+from types import SimpleNamespace
 
 import entsoe.entsoe
 import numpy as np
 import pytest
 
+from lowmere.core.grid.plausibility import PriceRow, find_swap
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.errors import UserError
+from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.prices import fetcher
 from lowmere.replica.prices.entsoe import PricedPeriod, day_ahead_prices
-from tests.tariffs.entsoe.server import EUR_PER_MWH, RECORDED, START, TOKEN, replaying
+from lowmere.store import layout
+from lowmere.store.catalogue import read_price_book
+from lowmere.store.client import under
+from tests.coordinator.test_monitor import Store
+from tests.tariffs.entsoe.server import BELGIUM, EUR_PER_MWH, RECORDED, START, TOKEN, moved, replaying
 
 pytestmark = pytest.mark.filterwarnings("ignore::bs4.XMLParsedAsHTMLWarning")  # as the library does itself
 END, HOUR = START + timedelta(days=1), timedelta(hours=1)
@@ -88,3 +98,55 @@ def test_a_failure_says_why_and_never_shows_the_token(server, monkeypatch, troub
 def test_an_impossible_period_is_refused(period):
     with pytest.raises(UserError, match="expected whole quarter-hours"):
         fetcher._by_day([period], DAYS)
+
+
+def test_an_answer_that_is_cut_anywhere_gives_no_prices(server):
+    for end in random.Random(0).sample(range(RECORDED.index("<Point>"), len(RECORDED.strip())), 20):
+        server.document = RECORDED[:end]
+        with pytest.raises(UserError, match="cut short"):
+            by_interval()
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "words"),
+    [
+        (">MWH<", ">KWH<", "`price_Measure_Unit.name`: found KWH"),
+        (BELGIUM, "10YNL----------L", "`in_Domain.mRID`: found 10YNL"),
+        (">53.73<", ">99999<", "99.999 at 2024-10-08 00:00 UTC can't be a price"),
+    ],
+)
+def test_an_answer_for_another_zone_or_in_another_unit_is_refused(server, old, new, words):
+    server.document = RECORDED.replace(old, new)
+    with pytest.raises(UserError, match=words):
+        fetcher._ask_source(DayAhead("entsoe", "BE"), DAYS)
+
+
+async def test_zeros_for_a_day_that_is_not_out_are_left_out_and_corrections_are_fetched(server, monkeypatch):
+    market, client, waited_s = DayAhead("entsoe", "BE"), Store(), [0.0]
+    terms = TariffTerms("UTC", 0.1, 0.05, day_ahead=market)
+    client.put(layout.TARIFF_TERMS + "main", encode(terms))
+    monkeypatch.setattr(fetcher, "time", SimpleNamespace(monotonic=lambda: sum(waited_s)))
+    fetching = fetcher.PriceFetcher(client, SimulatedClock((END - 10 * HOUR).timestamp()), "a")
+    today, _, tomorrow = moved(START, 2).rpartition("<TimeSeries>")
+
+    async def tomorrows_first_price(every_price, after_s):
+        server.document = today + "<TimeSeries>" + re.sub("(?<=<price.amount>)[^<]+", every_price, tomorrow)
+        waited_s.append(after_s)
+        await fetching.look()
+        book, first = await read_price_book(client, DAYS), int(END.timestamp()) // 900
+        return book.prices(market.market, first, 1, known_at=first)[0][0]
+
+    assert np.isnan(await tomorrows_first_price("0", 0))
+    ((error,),) = await client.read(under(layout.FETCH_ERRORS))
+    assert b"0 for 24 hours" in error.value
+    assert await tomorrows_first_price("80", fetcher.RETRY_S) == pytest.approx(0.08)
+    assert await tomorrows_first_price("90", fetcher.RETRY_S) == pytest.approx(0.08)
+    assert await tomorrows_first_price("90", 3600) == pytest.approx(0.09)
+
+
+def test_swapped_columns_are_found_however_many_of_the_markets_prices_are_negative():
+    for negative in range(24):
+        market = [-0.02] * negative + [0.08] * (24 - negative)
+        assert find_swap([PriceRow(n, n, each, each + 0.15) for n, each in enumerate(market)])
+        assert not find_swap([PriceRow(n, n, each + 0.15, each) for n, each in enumerate(market)])
+        assert not find_swap([PriceRow(n, n, each, 0.05) for n, each in enumerate(market)])

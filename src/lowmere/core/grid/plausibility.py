@@ -204,7 +204,8 @@ def find_wrong_unit(rows: Sequence[PriceRow], usual_price: float, way_through: s
 def find_swap(rows: Sequence[PriceRow]) -> TariffProblem | None:
     """The first row where exporting pays more than importing costs, if most rows are like that."""
     # A negative import price is under a fixed export price with no mistake.
-    upside_down = [row for row in rows if row.export_price > row.import_price >= 0]
+    rows = [row for row in rows if not row.import_price < min(row.export_price, 0)]
+    upside_down = [row for row in rows if row.export_price > row.import_price]
     if 2 * len(upside_down) <= len(rows):
         return None
     row = upside_down[0]
@@ -238,17 +239,23 @@ def find_spike(rows: Sequence[PriceRow], usual_price: float) -> TariffProblem | 
     return TariffProblem(row.row, column, sentence)
 
 
+def placeholder_runs(rows: Sequence[PriceRow]) -> Iterator[list[PriceRow]]:
+    """Each long run of free power. Some sources write 0 for prices that are not out yet."""
+    for is_free, group in groupby(rows, lambda row: row.import_price == 0):
+        run = list(group)
+        longest_h = LONGEST_FREE_AT_END_H if run[-1] == rows[-1] else LONGEST_SPIKE_H
+        if is_free and len(run) > longest_h * INTERVALS_PER_HOUR:
+            yield run
+
+
 def find_placeholders(rows: Sequence[PriceRow]) -> TariffProblem | None:
-    """The first row of a long run of free power. Some sources write 0 for prices that are not out yet."""
-    for is_free, run in groupby(rows, lambda row: row.import_price == 0):
-        first, *rest = run
-        hours = (1 + len(rest)) / INTERVALS_PER_HOUR
-        if is_free and hours > (LONGEST_FREE_AT_END_H if rest[-1:] == [rows[-1]] else LONGEST_SPIKE_H):
-            sentence = (
-                f"found 0 for {hours:g} hours from {when(first.interval)}. Is power free then, or are these "
-                "prices not out yet? If they are not, delete their rows."
-            )
-            return TariffProblem(first.row, "import_price", sentence)
+    """The first row of the first of the `placeholder_runs`."""
+    for run in placeholder_runs(rows):
+        sentence = (
+            f"found 0 for {len(run) / INTERVALS_PER_HOUR:g} hours from {when(run[0].interval)}. "
+            "Is power free then, or are these prices not out yet? If they are not, delete their rows."
+        )
+        return TariffProblem(run[0].row, "import_price", sentence)
     return None
 
 

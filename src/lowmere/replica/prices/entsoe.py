@@ -7,6 +7,7 @@ import logging
 import os
 from datetime import datetime, timedelta
 from typing import NamedTuple
+from xml.etree import ElementTree
 
 from lowmere.errors import UserError
 
@@ -21,6 +22,7 @@ class PricedPeriod(NamedTuple):
     start: datetime
     end: datetime
     price: float
+    currency: str = "EUR"
 
 
 def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPeriod]:
@@ -58,11 +60,26 @@ def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPe
             raise UserError(f"ENTSO-E refused the token in ENTSOE_API_KEY (HTTP {status})") from None
         what = f"answered with HTTP {status}" if status else f"can't be reached ({type(error).__name__})"
         raise UserError(f"ENTSO-E {what}") from None
-    if "Publication_MarketDocument" not in document:
-        raise UserError("ENTSO-E's answer is not a document of prices")
-    by_length = parse_prices(document)
+    currency, by_length = _checked_currency(document, zone.code), parse_prices(document)
     return [
-        PricedPeriod(time, time + timedelta(minutes=minutes), price / KWH_PER_MWH)
+        PricedPeriod(time, time + timedelta(minutes=minutes), price / KWH_PER_MWH, currency)
         for minutes in (60, 30, 15)
         for time, price in by_length[f"{minutes}min"].items()
     ]
+
+
+def _checked_currency(document: str, zone_code: str) -> str:
+    """The currency of a whole document of this zone's prices per MWh. entsoe-py checks none of that."""
+    if "Publication_MarketDocument" not in document:
+        raise UserError("ENTSO-E's answer is not a document of prices")
+    try:
+        root = ElementTree.fromstring(document.strip())
+    except ElementTree.ParseError as error:
+        raise UserError(f"ENTSO-E's answer is cut short or damaged ({error})") from None
+    currency = root.findtext(".//{*}currency_Unit.name", "EUR")
+    expected = {"currency_Unit.name": currency, "price_Measure_Unit.name": "MWH", "in_Domain.mRID": zone_code}
+    for name, text in expected.items():
+        for each in root.iterfind(f".//{{*}}{name}"):
+            if each.text != text:
+                raise UserError(f"ENTSO-E's answer, `{name}`: found {each.text}; expected {text}")
+    return currency

@@ -1,7 +1,7 @@
 """Keeping the store's market prices ahead of the clock.
 
 Every replica does it, so one that is dead or cut off from the market delays nothing. All store the same
-figures, and a replica asks only while the store has too few.
+figures. A replica asks often while the store has too few, and otherwise hourly, for corrections.
 """
 
 import asyncio
@@ -9,11 +9,12 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.plausibility import USUAL_PRICE, PriceRow, find_wrong_unit, placeholder_runs, when
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import Malformed, decode, encode
@@ -40,7 +41,8 @@ from lowmere.store.recovery_marker import marker_in
 log = logging.getLogger(__name__)
 
 LOOK_S = 5.0  # between looks at the store
-RETRY_S = 300.0  # between one replica's requests to one market
+RETRY_S = 300.0  # between one replica's requests to a market that lacks prices
+REFRESH_S = 3600.0  # and to one that has them
 PATIENCE_S = 120.0  # for a source's answer
 # Europe's auction publishes at about 13:00, when 11 hours of today's prices are left.
 WANTED = 12 * INTERVALS_PER_HOUR
@@ -64,31 +66,33 @@ class PriceFetcher:
         self._asked_s: dict[str, float] = {}  # by market, on the monotonic clock
 
     async def look(self) -> None:
-        """Fetch each market that lacks a price in the next WANTED intervals, unless it was just asked."""
+        """Fetch each market whose turn has come: sooner if it lacks a price in the next WANTED intervals."""
         (stored,) = await self._client.read(under(layout.TARIFF_TERMS))
         followed = (each.day_ahead for each in terms_in(stored).values())
-        due = {
-            each.market: each
-            for each in followed
-            if each and time.monotonic() >= self._asked_s.get(each.market, -math.inf) + RETRY_S
-        }
+        due = {each.market: each for each in followed if each and self._unasked_s(each.market) >= RETRY_S}
         if not due:
             return
         now = int(self._clock.now_s() // INTERVAL_S)
         days = range(now // DAY - 1, now // DAY + 3)  # Farms train on yesterday's prices.
         book = await read_price_book(self._client, range(now // DAY, now // DAY + 2))
         for market, day_ahead in due.items():
-            if np.isnan(book.prices(market, now, WANTED, known_at=now)).any():
+            is_short = np.isnan(book.prices(market, now, WANTED, known_at=now)).any()
+            if is_short or self._unasked_s(market) >= REFRESH_S:
                 self._asked_s[market] = time.monotonic()
                 await self._fetch(day_ahead, days)
+
+    def _unasked_s(self, market: str) -> float:
+        return time.monotonic() - self._asked_s.get(market, -math.inf)
 
     async def _fetch(self, day_ahead: DayAhead, days: range) -> None:
         market = day_ahead.market
         try:
             async with asyncio.timeout(PATIENCE_S):
-                by_day = await asyncio.to_thread(_ask_source, day_ahead, days)
+                by_day, left_out = await asyncio.to_thread(_ask_source, day_ahead, days)
             if np.isnan(by_day).all():
-                raise UserError(f"{day_ahead.source} has no recent prices for the area {day_ahead.area}")
+                raise UserError(
+                    left_out or f"{day_ahead.source} has no recent prices for the area {day_ahead.area}"
+                )
         except Exception as error:  # The library must not take the API down, nor show the token.
             why = (
                 str(error)
@@ -99,9 +103,9 @@ class PriceFetcher:
             text = f"replica {self._replica} can't fetch them: {why[:300]}"
             await self._client.txn((), [Put(layout.FETCH_ERRORS + market, text.encode())])
             return
-        await self._store(market, days, by_day)
+        await self._store(market, days, by_day, left_out)
 
-    async def _store(self, market: str, days: range, by_day: Floats) -> None:
+    async def _store(self, market: str, days: range, by_day: Floats, left_out: str) -> None:
         """Lay the prices over the stored ones. If another replica has just done so, nothing is stored."""
         keys = [layout.GAP, *(layout.tariff(day, market) for day in days)]
         found = await self._client.read(*map(Get, keys))
@@ -114,21 +118,47 @@ class PriceFetcher:
             if np.isfinite(new).any() and (merged := block.over(*old)) not in old:
                 puts.append(Put(key, encode(merged)))
         notice = [Put(layout.NOTICE, b"")] if puts else []  # at which owners send farms the new prices
-        writes: list[Operation] = [*puts, *notice, Delete(layout.FETCH_ERRORS + market)]
+        errors = layout.FETCH_ERRORS + market
+        writes: list[Operation] = [
+            *puts,
+            *notice,
+            Put(errors, left_out.encode()) if left_out else Delete(errors),
+        ]
         if (await self._client.txn(list(map(unchanged, keys, found)), writes)).succeeded and puts:
             log.info("fetched %d day(s) of prices of %s", len(puts), market)
 
 
-def _ask_source(day_ahead: DayAhead, days: range) -> Floats:
-    return _by_day(
+def _ask_source(day_ahead: DayAhead, days: range) -> tuple[Floats, str]:
+    return _plausible(
         day_ahead_prices(day_ahead.area, time_at(days.start * DAY), time_at(days.stop * DAY)), days
     )
+
+
+def _plausible(periods: Sequence[PricedPeriod], days: range) -> tuple[Floats, str]:
+    """The prices by day that pass the checks of loaded prices, and a sentence on any that were left out.
+
+    A spike passes, since the market states its unit and so it is real.
+    """
+    prices, first, left_out = _by_day(periods, days).ravel(), days.start * DAY, ""
+    rows = [
+        PriceRow(first + at, at, price, price) for at, price in enumerate(prices.tolist()) if price == price
+    ]
+    is_in_euros = all(each.currency == "EUR" for each in periods)
+    if is_in_euros and (problem := find_wrong_unit(rows, USUAL_PRICE, "use `lowmere tariff load`")):
+        raise UserError(problem.sentence)
+    for run in placeholder_runs(rows):
+        prices[[each.row for each in run]] = np.nan
+        hours, start = len(run) / INTERVALS_PER_HOUR, when(run[0].interval)
+        left_out = (
+            f"the market gives 0 for {hours:g} hours from {start}, which is taken for prices not yet out"
+        )
+    return prices.reshape(-1, DAY), left_out
 
 
 def _by_day(periods: Iterable[PricedPeriod], days: range) -> Floats:
     """Day x slot, with NaN where no period has a price. Raises UserError for a period that can't be right."""
     row = np.full(len(days) * DAY, np.nan)
-    for start, end, price in periods:
+    for start, end, price, _ in periods:
         first, last = (each.timestamp() / INTERVAL_S - days.start * DAY for each in (start, end))
         if first % 1 or last % 1 or not (start.tzinfo and end.tzinfo) or abs(price) > HIGHEST_PRICE:
             raise UserError(
