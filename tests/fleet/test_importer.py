@@ -15,7 +15,7 @@ from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
-from lowmere.lab.fleet.folder import read_fleet
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.shares import suggest_shares
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.provision.tariff_file import read_tariff
@@ -243,3 +243,37 @@ def test_a_tariff_is_the_same_however_its_accent_is_encoded(tmp_path):
     rows = "2027-01-13T00:00Z,0.2,0,\u00e9\n2027-01-13T01:00Z,0.3,0,e\u0301\n"
     (path := tmp_path / "t.csv").write_text(f"time,import_price,export_price,tariff_id\n{rows}", "utf-8")
     assert list(read_tariff(path).tariffs) == ["\u00e9"]
+
+
+def test_a_zone_given_for_other_files_does_not_move_one_of_esb_networks(source, original, tmp_path):
+    imported(plain := shutil.copytree(original, tmp_path / "plain/source"))
+    assert "read without --timezone" in imported(source, "--timezone", "Europe/Berlin")
+    found, expected = (read_fleet(each.with_name("fleet")).demand_kw for each in (source, plain))
+    np.testing.assert_array_equal(found, expected)
+
+
+def test_prices_and_caps_with_no_offset_are_in_the_given_zone_and_are_refused_without_one(source):
+    def local(interval):
+        return f"{time_at(MADE.first_interval + interval).astimezone(ZoneInfo('Pacific/Auckland')):%F %R}"
+
+    for path in source.glob("tariff*"):
+        path.unlink()
+    prices = [f"{local(n)};0,{45 if n == 70 else 18};0,05" for n in range(-DAY, 12 * DAY)]
+    (source / "tariff.csv").write_text("\n".join(["Prices", "time;import_price;export_price", *prices]))
+    cap = f"north,{local(800)},{local(812)},{local(700)},400"
+    (source / "caps.csv").write_text(f"feeder_id,start,end,announced,cap_kw\n{cap}")
+    with pytest.raises(UserError, match=r"source/tariff.csv, row 3, column time: .* give --timezone"):
+        imported(source)
+    imported(source, "--timezone", "Pacific/Auckland")
+    fleet = read_fleet(source.with_name("fleet"))
+    assert fleet.import_price.argmax() == 70 and fleet.import_price.max() == pytest.approx(0.45)
+    assert (fleet.caps[0].start, fleet.caps[0].end) == (MADE.first_interval + 800, MADE.first_interval + 812)
+
+
+def test_a_name_that_a_spreadsheet_would_run_is_written_as_text_and_read_back(source):
+    edit(source / "sites.csv", lambda lines: [line.replace(FIRST, "=1+1") for line in lines])
+    (source / f"meters/{FIRST}.csv").rename(source / "meters/=1+1.csv")
+    imported(source)
+    write_fleet(read_fleet(source.with_name("fleet")), source.with_name("again"))
+    for folder in map(source.with_name, ("fleet", "again")):
+        assert "\n'=1+1," in (folder / "sites.csv").read_text() and read_fleet(folder).site_ids[0] == "=1+1"

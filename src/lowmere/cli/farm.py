@@ -263,6 +263,8 @@ def import_history(
         done = database.add_history(past, replace)
     except OSError as error:
         raise UserError(f"{error}; nothing was imported") from None
+    if found.ignored:
+        typer.echo(f"Warning: {csv}: {found.ignored}", err=True)
     first, end = min(past), max(past) + 1
     counts = asdict(done) | {"missing": end - first - len(past), "in_future": len(found.readings) - len(past)}
     mean_kw = sum(demand_kw for demand_kw, _ in past.values()) / len(past)

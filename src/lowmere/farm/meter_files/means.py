@@ -11,14 +11,21 @@ from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.database import ENOUGH_S, Readings
-from lowmere.farm.meter_files.columns import likeness, read_columns
-from lowmere.farm.meter_files.rows import BadMeterFile, ImportOptions, MeterRows, UnfitOption
+from lowmere.farm.meter_files.columns import likeness, listed, read_columns
+from lowmere.farm.meter_files.rows import (
+    HOUR_S,
+    LONGEST_STEP_S,
+    BadMeterFile,
+    ImportOptions,
+    MeterRows,
+    UnfitOption,
+)
 from lowmere.farm.meter_files.suppliers import reader_for
 from lowmere.runtime.tables.table import BadInput, Table, column_key
 from lowmere.runtime.tables.times import by_row_order, steps_s
 
-HOUR_S = LONGEST_STEP_S = 3600
 JITTER_S = 5  # a time this near to a whole minute is meant for it
+END_SLACK_S = 60  # Some meters end a half-hour at 00:29.
 # Real use falls about as often as it rises. A total falls only when it is reset: daily, or every hour.
 RISES_PER_RESET = 4
 LEAST_RISES = 8  # in a total. A morning's real use can rise a few times in a row.
@@ -36,6 +43,7 @@ class MeterFile(NamedTuple):
     has_solar: bool
     stamped_at_end: bool
     unfit: tuple[str, ...] = ()  # the shared options that it was read without, as they are typed
+    ignored: str = ""  # a sentence that names the columns that were not read, if there are any
 
 
 class _Series(NamedTuple):
@@ -57,6 +65,7 @@ def read_meter_file(
         rows, unfit = _read_rows(path, options, are_shared)
         series = _in_order(rows)
         lengths_s = _lengths_s(series, rows.stamped_at_end)
+        _refuse_other_lengths(series.numbers, lengths_s, rows)
         for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
@@ -68,7 +77,9 @@ def read_meter_file(
         raise UserError(f"{path}: {error}; nothing was imported") from None
     except BadInput as error:
         raise UserError(f"{error}; nothing was imported") from None
-    return MeterFile(readings, float(np.nanmedian(lengths_s)), rows.has_solar, rows.stamped_at_end, unfit)
+    ignored = f"these columns were not read: {listed(rows.ignored)}." if rows.ignored else ""
+    step_s = float(np.nanmedian(lengths_s))
+    return MeterFile(readings, step_s, rows.has_solar, rows.stamped_at_end, unfit, ignored)
 
 
 def _read_rows(path: Path, options: ImportOptions, are_shared: bool) -> tuple[MeterRows, tuple[str, ...]]:
@@ -119,6 +130,16 @@ def _lengths_s(series: _Series, stamped_at_end: bool) -> Floats:
     if (longest_s := np.nanmax(lengths_s)) > LONGEST_STEP_S:
         raise BadMeterFile(f"its rows are {longest_s / 60:g} minutes apart, and more than 60 is too coarse")
     return lengths_s
+
+
+def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -> None:
+    stating, stated_s = np.frombuffer(rows.stated_s).reshape(-1, 2).T
+    both, ours, theirs = np.intersect1d(numbers, stating, return_indices=True)
+    for at in np.flatnonzero(np.abs(stated_s[theirs] - lengths_s[ours]) > END_SLACK_S)[:1]:
+        raise BadMeterFile(
+            f"row {both[at]:.0f} ends {stated_s[theirs[at]] / 60:g} minutes after its start, but the rows "
+            f"around it start {lengths_s[ours[at]] / 60:g} apart"
+        )
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:

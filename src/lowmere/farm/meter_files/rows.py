@@ -2,13 +2,14 @@
 
 import math
 from array import array
-from datetime import datetime, tzinfo
+from datetime import datetime, timedelta, tzinfo
 from typing import NamedTuple
 
 from lowmere.runtime.tables.table import TOTALS, Table, column_key, shortened
 from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
 UNITS = ("kw", "kwh", "w", "wh")
+HOUR_S = LONGEST_STEP_S = 3600
 _GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "unavailable")
 
 
@@ -66,6 +67,8 @@ class MeterRows:
         self.units, self.has_solar, self.stamped_at_end, self._zone = units, has_solar, stamped_at_end, zone
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
         self.doubt = ""  # why the file may be misread, unless the user insists
+        self.ignored: list[str] = []  # the names of the columns that were not read
+        self.stated_s = array("d")  # for each row that has a start and an end: its number and its length
 
     def add(self, number: int, time: datetime, demand: float, solar: float = 0.0) -> None:
         """Adds a row. Raises ValueError if its time can't be placed."""
@@ -74,6 +77,18 @@ class MeterRows:
         except SkippedTime:  # Some meters fill that hour with blanks or zeros.
             if demand > 0 or solar > 0:
                 raise
+
+    def state_length(self, number: int, start: datetime, end: datetime) -> None:
+        """Notes how long a row says that it lasts, unless a change of the clocks leaves that open."""
+        if not (start.tzinfo and end.tzinfo):
+            start, end, margin = (
+                start.replace(tzinfo=self._zone),
+                end.replace(tzinfo=self._zone),
+                timedelta(hours=2),
+            )
+            if end - start <= margin and (start - margin).utcoffset() != (end + margin).utcoffset():
+                return
+        self.stated_s.extend((number, (end - start).total_seconds()))
 
 
 def unreadable(where: str, error: ValueError, hint: str = "") -> BadMeterFile:
@@ -109,3 +124,12 @@ def net_of_grid(imported: float, exported: float, solar: float | None) -> tuple[
     if solar is None or math.isnan(solar):
         return imported, exported
     return imported + max(solar - exported, 0.0), max(solar, exported)
+
+
+def one_unit(found: set[str], options: ImportOptions) -> tuple[str, str]:
+    """The units of demand and solar, in a layout whose rows state theirs. Raises BadMeterFile."""
+    if len(found) != 1 or (unit := min(found)) not in UNITS:
+        raise BadMeterFile(f"its rows are in {' and '.join(sorted(found)) or 'no unit'}; expected kW or kWh")
+    if options.unit and options.unit.lower() != unit:
+        raise UnfitOption(f"--unit is {options.unit}, but the rows give another; drop it", "--unit")
+    return unit, unit

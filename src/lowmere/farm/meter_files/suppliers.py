@@ -8,14 +8,15 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime, timedelta, timezone
 
+from lowmere.farm.meter_files.home_assistant import read_home_assistant
 from lowmere.farm.meter_files.rows import (
-    UNITS,
     BadMeterFile,
     ImportOptions,
     MeterRows,
     UnfitOption,
     is_total,
     net_of_grid,
+    one_unit,
     reading,
     unreadable,
 )
@@ -26,7 +27,6 @@ from lowmere.runtime.tables.times import TimeReader, zone_named
 ESB_COLUMNS = ("mprn", "read_value", "read_type", "read_date_and_end_time")
 _ESB_READ_TYPE = re.compile(r"active (import|export) interval \((kwh?)\)")
 NEM_TIME = timezone(timedelta(hours=10))  # The market's, in every state and season.
-HOME_ASSISTANT_TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
 
 Reader = Callable[[Table, ImportOptions], MeterRows]
 
@@ -38,20 +38,17 @@ def reader_for(names: Sequence[str]) -> Reader | None:
         return _read_esb
     if keys[:2] == ["100", "nem12"]:
         return _read_nem12
-    return _read_home_assistant if keys[:3] == ["entity_id", "type", "unit"] else None
-
-
-def _one_unit(found: set[str], options: ImportOptions) -> tuple[str, str]:
-    if len(found) != 1 or (unit := min(found)) not in UNITS:
-        raise BadMeterFile(f"its rows are in {' and '.join(sorted(found)) or 'no unit'}; expected kW or kWh")
-    if options.unit and options.unit.lower() != unit:
-        raise UnfitOption(f"--unit is {options.unit}, but the rows give another; drop it", "--unit")
-    return unit, unit
+    return read_home_assistant if keys[:3] == ["entity_id", "type", "unit"] else None
 
 
 def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
     """Each half-hour has an import row and perhaps an export row, in Irish time."""
     columns = [list(map(column_key, table.header)).index(name) for name in ESB_COLUMNS]
+    zone, given = zone_named("Europe/Dublin"), zone_named(options.timezone)
+    seasons = (datetime(datetime.now().year, month, 1, tzinfo=zone) for month in (1, 7))
+    if given and any(each.utcoffset() != given.utcoffset(each) for each in seasons):
+        problem = f"--timezone is {options.timezone}, but ESB Networks' files are in Irish time; drop it"
+        raise UnfitOption(problem, "--timezone")
     time_of = TimeReader(form=options.time_format, is_day_first=True)
     meters, units = set[str](), set[str]()
     seen = Counter[tuple[str, datetime]]()  # The hour before the clocks go back comes twice.
@@ -73,8 +70,7 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
             values = found.setdefault((time, seen[kind[1], time]), {"row": number})
             values[kind[1]] = reading(table, text, kind[2])
         has_export = any(direction == "export" for direction, _ in seen)
-        zone = zone_named(options.timezone or "Europe/Dublin")
-        rows = MeterRows(_one_unit(units, options), has_export, True, zone)
+        rows = MeterRows(one_unit(units, options), has_export, True, zone)
         for (time, _), values in found.items():
             number = int(values["row"])
             rows.add(
@@ -129,35 +125,8 @@ def _read_nem12(table: Table, options: ImportOptions) -> MeterRows:
     if mixed := [day for day, steps in lengths.items() if len(steps) > 1]:
         raise BadMeterFile(f"its channels have intervals of different lengths on {mixed[0]}")
     has_export = any(channel[0] == "B" for values in found.values() for channel in values)
-    rows = MeterRows(_one_unit(units, options), has_export, False, NEM_TIME)
+    rows = MeterRows(one_unit(units, options), has_export, False, NEM_TIME)
     for number, (time, values) in enumerate(sorted(found.items()), 1):
         imports, exports = ([kwh for name, kwh in values.items() if name[0] == way] for way in "EB")
         rows.add(number, time, *net_of_grid(sum(imports or [math.nan]), sum(exports), None))
-    return rows
-
-
-def _read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
-    """Each sensor has a row, and each hour a column, which messages call a row."""
-    sensors = [cells for _, cells in table.rows() if cells[1] in HOME_ASSISTANT_TYPES]
-    types = {cells[1] for cells in sensors}
-    if "grid_consumption" not in types:
-        raise BadMeterFile("it has no row of the type grid_consumption")
-    units = _one_unit({cells[2].lower() for cells in sensors}, options)
-    rows = MeterRows(
-        units, bool(types & {"grid_return", "solar_production"}), False, zone_named(options.timezone)
-    )
-    time_of = TimeReader(lambda: table.header[3:], options.time_format)
-    for column, stamp in enumerate(table.header[3:], 3):
-        if not stamp and not any(cells[column] for cells in sensors):
-            continue
-        kwh = dict.fromkeys(HOME_ASSISTANT_TYPES, 0.0)
-        try:
-            for cells in sensors:
-                value = reading(table, cells[column], units[0])
-                kwh[cells[1]] += value if value == value or cells[1] == "grid_consumption" else 0.0
-            load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
-            solar = max(kwh["solar_production"], -load)
-            rows.add(column + 1, time_of(stamp), load + solar, solar)
-        except ValueError as error:
-            raise unreadable(f"column {column + 1}", error) from None
     return rows

@@ -1,6 +1,5 @@
 """A fleet folder: feeders, sites, traces, tariff and temporary caps."""
 
-import csv
 import dataclasses
 import hashlib
 import math
@@ -43,6 +42,7 @@ from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.config import read_config, write_config
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, bad_cell, time_of
+from lowmere.runtime.tables.writing import write_csv
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
@@ -276,7 +276,7 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
         for each in fleet.feeders
     )
     columns = FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS + LIVE_SUM_COLUMNS
-    _write_csv(folder / "feeders.csv", (*columns, EXPORT_CAP), feeders)
+    write_csv(folder / "feeders.csv", (*columns, EXPORT_CAP), feeders)
     branches = [
         (branch.branch_id, feeder.feeder_id, branch.cap_kw, branch.firm_cap_kw, branch.meters)
         for feeder in fleet.feeders
@@ -284,8 +284,8 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     ]
     (folder / BRANCHES_FILE).unlink(missing_ok=True)
     if branches:
-        _write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw", "meters"), branches)
-    _write_csv(
+        write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw", "meters"), branches)
+    write_csv(
         folder / "sites.csv",
         (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id"),
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
@@ -295,7 +295,7 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     if fleet.timezone != _timezone(folder, fleet.tariffs):
         write_config(folder / "fleet.toml", FleetSettings(fleet.timezone))
     if fleet.caps:
-        _write_csv(folder / "caps.csv", (*CAP_COLUMNS, "branch_id"), map(_cap_cells, fleet.caps))
+        write_csv(folder / "caps.csv", (*CAP_COLUMNS, "branch_id"), map(_cap_cells, fleet.caps))
     else:
         (folder / "caps.csv").unlink(missing_ok=True)
     write_traces(
@@ -340,7 +340,7 @@ def _write_tariffs(fleet: Fleet, folder: Path) -> None:
             continue
         for interval, prices in enumerate(zip(bought, sold, strict=True), fleet.first_interval):
             rows.append((time_of(interval), *prices, fleet.currency, tariff_id)[: len(columns)])
-    _write_csv(folder / "tariff.csv", columns, rows)
+    write_csv(folder / "tariff.csv", columns, rows)
 
 
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
@@ -369,8 +369,3 @@ def _cap_cells(cap: CapChange) -> tuple[object, ...]:
         time_of(cap.announced),
         cap.branch_id,
     )
-
-
-def _write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    with path.open("w", newline="", encoding="utf-8") as file:
-        csv.writer(file).writerows([columns, *rows])

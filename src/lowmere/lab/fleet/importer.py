@@ -3,7 +3,6 @@
 This is for a trial on one machine. The running system never gathers readings.
 """
 
-import csv
 import re
 import shutil
 import tempfile
@@ -21,6 +20,7 @@ from lowmere.core.grid.time import checked_timezone
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.lab.fleet.folder import HISTORY, FleetSettings, read_fleet, review_fleet
+from lowmere.lab.fleet.local_times import state_offsets
 from lowmere.lab.fleet.meter_traces import (
     MeterTrace,
     gap_notes,
@@ -36,6 +36,8 @@ from lowmere.provision.rosters import LIMIT_COLUMNS, SITE_COLUMNS, read_rosters
 from lowmere.runtime.config import write_config
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.cells import BadInput, Row, bad_cell, interval, read_rows
+from lowmere.runtime.tables.times import zone_named
+from lowmere.runtime.tables.writing import write_csv
 
 NEEDED_COLUMNS = ("site_id", "battery_kwh", "battery_kw")
 FILE_COLUMNS = ("meter_file", "mprn")  # They say which file is a site's, and are not kept in the fleet.
@@ -105,6 +107,7 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFl
     copied = [path for pattern in COPIED for path in source.glob(pattern) if path.is_file()]
     for path in copied:
         shutil.copyfile(path, draft / path.name)
+    state_offsets(draft, zone_named(options.files.timezone))
     if options.files.timezone and not (draft / "fleet.toml").exists():
         write_config(draft / "fleet.toml", FleetSettings(options.files.timezone))
     rows = list(read_rows(source / "sites.csv", NEEDED_COLUMNS))
@@ -186,10 +189,8 @@ def _write_sites(draft: Path, cells: Mapping[int, Mapping[str, str]]) -> None:
     """Writes each site on the row that has its number."""
     if not cells:
         raise bad_cell(draft / "sites.csv", 2, "site_id", "the file lists no site")
-    with (draft / "sites.csv").open("w", newline="", encoding="utf-8") as file:
-        writer = csv.writer(file)
-        writer.writerow(next(iter(cells.values())))
-        writer.writerows(cells.get(number, {}).values() for number in range(2, max(cells) + 1))
+    rows = (cells.get(number, {}).values() for number in range(2, max(cells) + 1))
+    write_csv(draft / "sites.csv", list(next(iter(cells.values()))), rows)
 
 
 def _common_span(traces: Sequence[MeterTrace]) -> range:

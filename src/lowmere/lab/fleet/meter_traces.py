@@ -92,6 +92,7 @@ def read_trace(path: Path, peak_kw: float, options: ImportOptions) -> MeterTrace
         kw += used_kw
         assumptions.append("demand is not known while the farm exports, but its draw is exact.")
     assumptions += [f"read without {option}, which does not fit." for option in found.unfit]
+    assumptions += filter(None, [found.ignored])
     return MeterTrace(path, first, kw, tuple(assumptions), found.unfit)
 
 

@@ -14,6 +14,7 @@ from lowmere.runtime.tables.table import BadInput as BadInput
 from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, shortened
 from lowmere.runtime.tables.table import bad_cell as bad_cell
 from lowmere.runtime.tables.times import TimeReader, unix_times_s
+from lowmere.runtime.tables.writing import from_text_cell
 
 T = TypeVar("T")
 
@@ -54,7 +55,7 @@ def rows_of(table: Table) -> Iterator[Row]:
     keys = list(map(column_key, table.header))
     for index, (number, cells) in enumerate(table.rows()):
         if index or cells[0] or not is_row_of_units(cells):
-            yield Row(table, number, dict(zip(keys, cells, strict=True)))
+            yield Row(table, number, dict(zip(keys, map(from_text_cell, cells), strict=True)))
 
 
 def _without_unit(text: str, column: str) -> str:

@@ -1,0 +1,77 @@
+"""The download of Home Assistant's energy dashboard. Each sensor has a row, and each time a column."""
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Floats
+from lowmere.farm.meter_files.rows import (
+    LONGEST_STEP_S,
+    BadMeterFile,
+    ImportOptions,
+    MeterRows,
+    one_unit,
+    reading,
+    unreadable,
+)
+from lowmere.runtime.tables.table import Table, shortened
+from lowmere.runtime.tables.times import TimeReader, steps_s, zone_named
+
+TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
+LONG_GAP = 2  # empty cells, whose energy a figure beside them may hold
+TIMES_HIGHEST = 2  # Such a figure is doubted if it is this many times the highest of the others.
+
+
+def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
+    """A row for each column of the file. Raises BadMeterFile."""
+    sensors = [cells for _, cells in table.rows() if cells[1] in TYPES]
+    types = {cells[1] for cells in sensors}
+    if "grid_consumption" not in types:
+        raise BadMeterFile("it has no row of the type grid_consumption")
+    units = one_unit({cells[2].lower() for cells in sensors}, options)
+    has_solar = bool(types & {"grid_return", "solar_production"})
+    rows = MeterRows(units, has_solar, False, zone_named(options.timezone))
+    time_of = TimeReader(lambda: table.header[3:], options.time_format)
+    columns = [n for n, stamp in enumerate(table.header[3:], 3) if stamp or any(each[n] for each in sensors)]
+    times, figures = [], np.empty((len(sensors), len(columns)))
+    try:
+        for at, column in enumerate(columns):
+            figures[:, at] = [reading(table, cells[column], units[0]) for cells in sensors]
+            times.append(time_of(table.header[column]))
+        times_s = np.array([time.timestamp() for time in times])
+        kwh = {kind: np.zeros(len(columns)) for kind in TYPES}
+        for cells, values in zip(sensors, figures, strict=True):
+            _spread(values, times_s)
+            kwh[cells[1]] += values if cells[1] == "grid_consumption" else np.nan_to_num(values)
+        load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
+        solar = np.fmax(kwh["solar_production"], -load)
+        for at, column in enumerate(columns):
+            rows.add(column + 1, times[at], load[at] + solar[at], solar[at])
+    except ValueError as error:
+        raise unreadable(f"column {column + 1}", error) from None
+    for sensor, at in _likely_totals(figures)[:1]:
+        rows.doubt = (
+            f"column {columns[at] + 1}: the {figures[sensor, at]:g} of {shortened(sensors[sensor][0])} "
+            "may be the total of the empty cells beside it; download a shorter time, which comes by hours"
+        )
+    return rows
+
+
+def _spread(values: Floats, times_s: Floats) -> None:
+    """Shares out the figures of a sensor that has one only in every few columns, up to an hour apart."""
+    if len(known := np.flatnonzero(~np.isnan(values))) < 3:
+        return
+    for at, count in zip(known, np.nan_to_num(steps_s(known.astype(float))).astype(int), strict=True):
+        covered = values[at : at + count]
+        if count > 1 and np.isnan(covered[1:]).all() and np.ptp(times_s[at : at + count]) < LONGEST_STEP_S:
+            covered[:] = values[at] / count
+
+
+def _likely_totals(figures: Floats) -> list[list[int]]:
+    """The sensor and column of each figure that is beside a long gap, and far above all that are not."""
+    is_beside = np.zeros(figures.shape, bool)
+    for beside, values in zip(is_beside, figures, strict=True):
+        known = np.flatnonzero(~np.isnan(values))
+        is_gap = np.diff(known, prepend=-1, append=len(values)) > LONG_GAP
+        beside[known] = is_gap[:-1] | is_gap[1:]
+    highest = np.fmax.reduce(figures[~is_beside], initial=0.0)
+    found: list[list[int]] = np.argwhere(is_beside & (figures > TIMES_HIGHEST * highest)).tolist()
+    return found

@@ -1,0 +1,61 @@
+"""What the name of a meter file's column says that it holds."""
+
+import re
+
+from lowmere.farm.meter_files.rows import UNITS
+from lowmere.runtime.tables.table import column_key
+
+QUANTITY_WORDS = {
+    "demand": {"demand", "load", "consumption", "usage", "use"},
+    "solar": {"solar", "pv", "generation", "production"},
+    "import": {"import", "imports", "imported"},
+    "export": {"export", "exports", "exported"},
+}
+# A column is guessed only if its name has no other words: `Heat pump load` is not the farm's demand.
+_PLAIN_WORDS = {
+    *UNITS,
+    *("total", "active", "real", "energy", "power", "electricity", "electric", "site", "farm", "home"),
+    *("interval", "average", "avg", "mean", "meter", "metered", "value", "in", "min", "hourly", "half"),
+}
+_GRID_WORDS = {"grid", "from", "to", "the"}
+_MORE_PLAIN_WORDS = {
+    "demand": set[str](),
+    "solar": {"ac", "inverter", "output", *QUANTITY_WORDS["export"]},
+    "import": _GRID_WORDS | QUANTITY_WORDS["demand"],
+    "export": _GRID_WORDS | QUANTITY_WORDS["solar"],
+}
+_SYNONYMS = {
+    "import": "(grid|import|imported)_(consumption|usage|use)|(consumption|usage|use)_from_(the_)?grid",
+    "export": "feed_?in",
+    "end": "ending|end(time|date)",
+    "start": "starting|beginning|start(time|date)",
+}
+OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "self"}
+TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
+# Not the start of `kW h`, `kW-h` or `w/o`.
+_NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
+
+
+def words_of(name: str) -> set[str]:
+    """A name's words, with one word for each set of synonyms."""
+    key = column_key(name)
+    for word, others in _SYNONYMS.items():
+        key = re.sub(f"(?<![^_])({others})(?![^_])", word, key)
+    return set(key.split("_"))
+
+
+def is_plain(name: str, quantity: str) -> bool:
+    """Whether a name says nothing but that the column holds this quantity."""
+    others = words_of(name) - _PLAIN_WORDS - QUANTITY_WORDS[quantity] - _MORE_PLAIN_WORDS[quantity]
+    return all(word.isdigit() for word in others)
+
+
+def names_demand(name: str) -> bool:
+    """Whether a name says that the column holds all that the farm used, and nothing else."""
+    return bool(words_of(name) & QUANTITY_WORDS["demand"]) and is_plain(name, "demand")
+
+
+def named_unit(name: str) -> str | None:
+    """The unit of power or energy in a name, if it has just one."""
+    found = _NAMED_UNIT.findall(name.lower())
+    return found[0] if len(set(found)) == 1 else None

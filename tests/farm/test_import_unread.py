@@ -1,0 +1,129 @@
+"""Every column of a meter's file is read, named as ignored, or refused with its cause."""
+
+import random
+from datetime import UTC, datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+from pytest import approx
+
+from lowmere.errors import UserError
+from lowmere.farm.meter_files.means import read_meter_file
+from lowmere.farm.meter_files.rows import ImportOptions
+
+HOUR = timedelta(hours=1)
+TIMES = [datetime(2024, 10, 25, tzinfo=UTC) + n * HOUR for n in range(96)]  # across a change of the clocks
+USE = [random.Random(n).randrange(40, 90) / 4 for n in range(96)]
+SUN = [max(6.5 - abs(time.hour - 12), 0) for time in TIMES]
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(lines, **options):
+        (path := tmp_path / "meter.csv").write_text("\n".join(",".join(map(str, each)) for each in lines))
+        return read_meter_file(path, ImportOptions(**options), 1000)
+
+    return read
+
+
+def table(names, *columns):
+    return [["Time", *names], *zip(TIMES, *columns, strict=True)]
+
+
+def hourly(found):
+    return [list(each) for each in zip(*list(found.readings.values())[::4], strict=True)]
+
+
+@pytest.mark.parametrize("is_chosen", [False, True])
+@pytest.mark.parametrize("main", ["Demand (kW)", "Consumption (kW)", "Import (kW)"])
+@pytest.mark.parametrize(
+    "other",
+    ["Solar (kW)", "PV", "PV1 (kW)", "Soalr (kW)", "Export (kW)", "Exprot (kW)", "Roof PV (kW)", "Feed-in"],
+)
+def test_a_column_like_solar_or_export_is_read_or_refused(read, main, other, is_chosen):
+    try:
+        found = read(table([main, other], USE, SUN), demand_columns=(main,) * is_chosen)
+    except UserError as error:
+        assert other in str(error) or "import and solar, but no export" in str(error)
+    else:
+        assert hourly(found)[1] == approx(SUN)
+
+
+def test_solar_is_read_beside_a_chosen_column_that_is_named_as_demand(read):
+    lines = table(["Consumption (kWh)", "Consumption heat pump (kWh)", "Solar (kWh)"], USE, [1.5] * 96, SUN)
+    found = read(lines, demand_columns=("Consumption (kWh)",))
+    assert hourly(found) == [approx(USE), approx(SUN)] and "Consumption heat pump (kWh)" in found.ignored
+
+
+def test_numbered_solar_arrays_add_up(read):
+    found = read(table(["Demand (kW)", "Solar 1 (kW)", "Solar 2 (kW)"], USE, SUN, SUN))
+    assert hourly(found)[1] == approx([2 * kw for kw in SUN]) and not found.ignored
+
+
+def test_other_columns_and_empty_ones_are_named_as_ignored(read):
+    found = read(table(["Demand (kW)", "Voltage", "PV"], USE, [230.5] * 96, [0] * 96))
+    assert hourly(found)[0] == approx(USE) and found.ignored.endswith(": Voltage, PV.")
+
+
+def test_a_batterys_flows_are_not_taken_for_demand(read):
+    with pytest.raises(UserError, match=r"`Discharge \(kWh\)` shows"):
+        read(table(["Import (kWh)", "Export (kWh)", "Charge (kWh)", "Discharge (kWh)"], USE, SUN, SUN, SUN))
+
+
+@pytest.mark.parametrize(
+    ("names", "form"),
+    [
+        ("Start,End", "{0:%FT%R%z},{1:%FT%R%z}"),
+        ("Start,End", "{0:%F %R},{1:%F %R}"),
+        ("Date,Start time,End time", "{0:%F},{0:%R},{1:%R}"),
+        ("Date,Start time,End time", "{0:%F},{0:%R},{0:%H}:59"),
+    ],
+)
+def test_a_row_whose_end_is_not_the_next_rows_start_is_refused(read, names, form):
+    def line(start, end, kwh, form=form):
+        return [form.format(*(each.astimezone(ZoneInfo("Europe/Dublin")) for each in (start, end))), kwh]
+
+    lines = [[names, "Usage (kWh)"], *map(line, TIMES, (each + HOUR for each in TIMES), USE)]
+    assert hourly(read(lines, timezone="Europe/Dublin"))[0] == approx(USE)
+    lines[31:34] = [line(TIMES[30], TIMES[33], 50, form.replace("{0:%H}:59", "{1:%R}"))]
+    with pytest.raises(UserError, match="row 32 ends 180 minutes after its start"):
+        read(lines, timezone="Europe/Dublin")
+
+
+def download(times, **sensors):
+    return [
+        ["entity_id", "type", "unit", *times],
+        *(["s", kind, "kWh", *kwh] for kind, kwh in sensors.items()),
+    ]
+
+
+def by_day(kwh, days):
+    return [
+        each if n // 24 not in days else "" if n % 24 else sum(kwh[n : n + 24]) for n, each in enumerate(kwh)
+    ]
+
+
+@pytest.mark.parametrize("days", [range(4), [0], [1, 2], [3]])
+def test_a_days_total_in_home_assistants_download_is_not_taken_for_an_hours(read, days):
+    with pytest.raises(UserError, match="total of the empty cells beside it"):
+        read(download(TIMES, grid_consumption=by_day(USE, days)))
+
+
+def test_a_gap_and_empty_nights_in_home_assistants_download_are_read(read):
+    lines = download(
+        TIMES,
+        grid_consumption=[*USE[:90], "", "", "", *USE[93:]],
+        solar_production=[kwh or "" for kwh in SUN],
+    )
+    assert hourly(read(lines))[1] == approx(SUN[:90] + SUN[93:])
+
+
+def test_an_hourly_sensor_among_five_minute_columns_covers_its_hour(read):
+    times = [time + n * HOUR / 12 for time in TIMES for n in range(12)]
+    grid = [each for kwh in USE for each in [kwh / 12] * 12]
+    found = read(
+        download(
+            times, grid_consumption=grid, solar_production=[each for kwh in SUN for each in [kwh, *[""] * 11]]
+        )
+    )
+    assert hourly(found) == [approx([sum(each) for each in zip(USE, SUN, strict=True)]), approx(SUN)]
