@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
@@ -84,3 +85,59 @@ def test_with_a_sample_that_cannot_be_true_solar_keeps_to_the_share():
     farm.run(20, export_cut=0.0, export_increment=1.0)
     farm.sample(-9000.0)
     assert farm.state["solar_limit_kw"] == SHARE_KW
+
+
+def test_a_signal_that_withholds_shares_cuts_under_the_share_until_it_lapses():
+    farm = SunnyFarm()
+    farm.run(20)
+    assert farm.run(10, export_cut=0.25, withholds_export_shares=True) == (15, 0)
+    assert farm.run(30) == (SHARE_KW, 0)
+
+
+def test_solar_that_an_import_cap_needs_is_exported_only_with_no_lease():
+    farm = SunnyFarm()
+    farm.inputs = farm.inputs._replace(bounds=farm.inputs.bounds._replace(needed_export_kw=60.0))
+    assert farm.run(20, export_cut=1.0) == (SHARE_KW, 0)
+    assert farm.run(30) == (60, 0)
+
+
+def quarter_hour(demand_kw, sun_kw, share_kw, late_s=(0, 0, 0), battery_kw=0.0, limit_kw=math.inf):
+    """By second, the true grid, solar and battery kW. Each figure is so late, and the plan covers the load."""
+    bounds = Bounds(-math.inf, -math.inf, export_share_kw=share_kw, export_kw=200.0)
+    inputs = StepInputs(Targets(keep_kwh=0.0), bounds, BatteryParams(400.0, battery_kw, 1.0, 0.0))
+    state, rows, noise = new_states(1)[0], [], np.random.default_rng(0)
+    state["solar_limit_kw"] = limit_kw
+    for second, (demand, sun, _) in enumerate(np.broadcast(demand_kw, sun_kw, range(900))):
+        solar, battery = min(sun, state["solar_limit_kw"]), state["setpoint_kw"]
+        rows.append((demand - solar + battery, solar, battery))
+        if second % 3 == 0:
+            read = (rows[max(second - late, 0)][n] + noise.normal(0, 0.05) for n, late in enumerate(late_s))
+            clocks = 900.0 + second, 900.0 + second
+            turn(state, clocks, (*read, 400.0), SiteRatings(100.0, 90.0, 200.0), inputs, NO_SIGNAL)
+    return np.array(rows).T
+
+
+LATE_FIGURES = [(0, 0, 0), (0, 5, 0), (0, 29, 0), (5, 0, 0), (10, 0, 0), (0, 0, 10), (4, 17, 8)]
+
+
+@pytest.mark.parametrize("late_s", LATE_FIGURES)
+@pytest.mark.parametrize("demand_kw", [10.0, 60.0])
+@pytest.mark.parametrize("limit_kw", [0.0, math.inf])
+def test_a_late_figure_leaves_export_steady_at_the_share(late_s, demand_kw, limit_kw):
+    grid_kw, _, _ = quarter_hour(demand_kw, 120.0, 29.0, late_s, limit_kw=limit_kw)
+    assert -grid_kw.mean() < 1.015 * 29 and -grid_kw[300:] == pytest.approx(29, abs=1)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_mean_export_keeps_to_the_share_through_clouds_switched_loads_and_late_figures(seed):
+    rng = np.random.default_rng(seed)
+    demand_kw, sun_kw = (rng.uniform(5, kw, 900).repeat(rng.integers(20, 200))[:900] for kw in (60, 200))
+    grid_kw, _, _ = quarter_hour(demand_kw, sun_kw, 29.0, rng.integers(0, [11, 30, 11]))
+    assert -grid_kw.mean() < 29 / 0.98
+
+
+@pytest.mark.parametrize("late_s", LATE_FIGURES)
+def test_a_battery_that_covers_the_load_gives_way_to_the_sun_on_a_share_of_nothing(late_s):
+    grid_kw, solar_kw, battery_kw = quarter_hour(80.0, 120.0, 0.0, late_s, battery_kw=100.0, limit_kw=0.0)
+    assert battery_kw.min() < -70, "it began by covering the load"
+    assert solar_kw[120:].min() > 75 and -grid_kw.mean() < 2

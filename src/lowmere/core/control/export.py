@@ -1,12 +1,14 @@
 """A farm under an export cap: how much it may export, and how it keeps to that.
 
-    leave       = max(its fixed share, its lease)
+    leave       = max(its fixed share, its lease); with no lease, max(its share, what an import cap needs)
     lease       = (1 - cut) * its measured export, or with no cut its export + the increments not yet seen
     battery    >= the surplus beyond the leave, as far as its bounds and its grant allow
-    solar limit = demand + the battery's measured power + leave
+    solar limit = demand + the battery's measured charging + leave - what it has exported beyond its leave
 
-The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share. Solar is
-limited only by what the battery is measured to take, so a battery that is full or stalls causes no export.
+The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share. A signal
+withholds the share only while the feeder is measured over its export cap. Solar is limited only by what the
+battery is measured to take, so a battery that is full or stalls causes no export. Discharge doesn't lower the
+limit: the battery only covers load that the sun leaves.
 """
 
 import math
@@ -14,10 +16,16 @@ import math
 import numba
 
 from lowmere.core.control.grant import INCREMENT_LIFE_S, LIFE_S
+from lowmere.core.grid.time import INTERVAL_S
 
 AT_LIMIT = 0.98  # of its limit: solar that gives this much is taken to be curtailed
 PROBE = 0.05  # of the battery's kW: what it adds at each sample to find curtailed sun, if it has no surplus
-_INCREMENTS = 8
+# How old a figure can be: as old as the drivers accept, and one sample more.
+METER_LATE_S, SOLAR_LATE_S = 13.0, 33.0
+EXCUSED_S = 9.0  # of its leave, which is 1% of a quarter-hour: an excess that the shares leave room for
+MAKE_UP_S = 30.0  # over which any more is made up. Faster would swing behind a late meter.
+_INCREMENTS, _SAMPLES = 8, 24
+_TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE = range(6)
 
 EXPORT_FIELDS = [
     ("solar_limit_kw", "f8"),  # as last commanded; inf with no export cap
@@ -25,6 +33,11 @@ EXPORT_FIELDS = [
     ("export_lease_kw", "f8"),
     ("export_signal_s", "f8"),  # when the last signal with a lease was issued
     ("export_increments", "f8", (_INCREMENTS, 2)),  # newest first: when each was issued, and its kW
+    ("withholds_share", "i8"),  # whether that signal did
+    ("steady_demand_kw", "f8"),  # that the limit was last set by
+    ("exported_over_kws", "f8"),  # beyond its leave, and not yet made up
+    ("solar_count", "i8"),
+    ("solar_samples", "f8", (_SAMPLES, 6)),  # a ring, with the limit and setpoint that each was taken under
 ]
 
 
@@ -42,6 +55,7 @@ def leave_kw(state, uptime_s, export_kw, bounds, signal):  # type: ignore[no-unt
         is_in_time = uptime_s <= signal.issued_s + INCREMENT_LIFE_S
         added_kw = is_in_time * signal.export_increment * bounds.export_kw
         state.export_lease_kw = min(base_kw, _held_kw(state, uptime_s, bounds)) + added_kw
+        state.withholds_share = signal.withholds_export_shares
         state.export_signal_s = increments[0, 0] = signal.issued_s
         increments[0, 1] = added_kw
     return _held_kw(state, uptime_s, bounds)
@@ -49,8 +63,10 @@ def leave_kw(state, uptime_s, export_kw, bounds, signal):  # type: ignore[no-unt
 
 @numba.njit(cache=True, inline="always")
 def _held_kw(state, uptime_s, bounds):  # type: ignore[no-untyped-def]
-    lease_kw = state.export_lease_kw if uptime_s < state.export_signal_s + LIFE_S else 0.0
-    return max(min(lease_kw, bounds.export_kw), bounds.export_share_kw)
+    if uptime_s >= state.export_signal_s + LIFE_S:
+        return max(bounds.export_share_kw, bounds.needed_export_kw)
+    lease_kw = min(state.export_lease_kw, bounds.export_kw)
+    return lease_kw if state.withholds_share else max(lease_kw, bounds.export_share_kw)
 
 
 @numba.njit(cache=True)
@@ -67,9 +83,61 @@ def excess_kw(sample, solar_limit_kw, leave_kw, battery_kw):  # type: ignore[no-
 
 
 @numba.njit(cache=True)
-def solar_limit_kw(sample, setpoint_kw, leave_kw):  # type: ignore[no-untyped-def]
-    """The most that the solar may give until the next sample."""
-    return max(sample.demand_kw + min(sample.battery_kw, setpoint_kw), 0.0) + leave_kw
+def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ignore[no-untyped-def]
+    """The most that the solar may give until the next sample. `state` has the battery's new setpoint."""
+    last_s = state.solar_samples[(state.solar_count - 1) % _SAMPLES, _TIME]
+    if not 0 <= uptime_s - last_s <= SOLAR_LATE_S:
+        state.solar_count = 0
+    seconds = uptime_s - last_s if state.solar_count else 0.0
+    row = state.solar_samples[state.solar_count % _SAMPLES]
+    row[_TIME], row[_SOLAR], row[_LIMIT] = uptime_s, sample.solar_kw, was_limit_kw
+    row[_BATTERY], row[_SETPOINT], row[_LEAVE] = sample.battery_kw, sample.setpoint_kw, leave_kw
+    was_kw = state.steady_demand_kw if state.solar_count else sample.demand_kw
+    state.solar_count += 1
+
+    least_kw, most_kw = _demand_range_kw(state, uptime_s, sample)
+    state.steady_demand_kw = min(max(was_kw, least_kw), most_kw)
+    charging_kw = max(min(sample.battery_kw, state.setpoint_kw), 0.0)
+    limit_kw = max(state.steady_demand_kw + charging_kw, 0.0) + leave_kw
+
+    recent_leave_kw = _recent(state, _LEAVE, uptime_s - METER_LATE_S)[1]
+    over_kw = sample.solar_kw - sample.demand_kw - max(sample.battery_kw, 0.0) - recent_leave_kw
+    state.exported_over_kws = max(state.exported_over_kws + over_kw * seconds, 0.0)
+    if sample.now_s % INTERVAL_S < seconds:  # A quarter-hour that has ended can't be made up for.
+        state.exported_over_kws = 0.0
+    owed_kws = max(state.exported_over_kws - EXCUSED_S * leave_kw, 0.0)
+    return max(limit_kw - owed_kws / MAKE_UP_S, 0.0)
+
+
+@numba.njit(cache=True)
+def _demand_range_kw(state, uptime_s, sample):  # type: ignore[no-untyped-def]
+    """The least and the most demand that explain the meter, if the three figures are not of one moment.
+
+    Each change of the limit would otherwise come back as a change of demand, and the limit would swing. So
+    the demand is taken to have stayed, as far as recent figures and commands allow.
+    """
+    least_solar_kw, most_solar_kw = _recent(state, _SOLAR, uptime_s - METER_LATE_S)
+    least_limit_kw, most_limit_kw = _recent(state, _LIMIT, uptime_s - SOLAR_LATE_S)
+    if sample.solar_kw >= AT_LIMIT * least_limit_kw:  # It may have followed any of those limits since.
+        least_solar_kw, most_solar_kw = min(least_solar_kw, least_limit_kw), max(most_solar_kw, most_limit_kw)
+    least_kw, most_kw = _recent(state, _BATTERY, uptime_s - METER_LATE_S)
+    least_set_kw, most_set_kw = _recent(state, _SETPOINT, uptime_s - METER_LATE_S)
+    least_kw = min(least_kw, sample.battery_kw + sample.setpoint_kw - most_set_kw)
+    most_kw = max(most_kw, sample.battery_kw + sample.setpoint_kw - least_set_kw)
+    grid_kw = sample.demand_kw - sample.solar_kw + sample.battery_kw
+    return grid_kw + least_solar_kw - most_kw, grid_kw + most_solar_kw - least_kw
+
+
+@numba.njit(cache=True)
+def _recent(state, column, since_s):  # type: ignore[no-untyped-def]
+    """The lowest and the highest of a column of the samples since this time."""
+    least, most = math.inf, -math.inf
+    for number in range(state.solar_count - 1, max(state.solar_count - _SAMPLES, 0) - 1, -1):
+        if state.solar_samples[number % _SAMPLES, _TIME] < since_s:
+            break
+        value = state.solar_samples[number % _SAMPLES, column]
+        least, most = min(least, value), max(most, value)
+    return least, most
 
 
 @numba.njit(cache=True)

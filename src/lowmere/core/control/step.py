@@ -72,6 +72,7 @@ class Bounds(NamedTuple):
     backup_kwh: float = 0.0
     export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
     export_kw: float = 0.0  # the connection that way
+    needed_export_kw: float = 0.0  # what it may export with no lease, since an import cap needs that solar
 
 
 class StepInputs(NamedTuple):
@@ -108,7 +109,8 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
             state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(sample, was_limit_kw, exported_kw, inputs.battery.kw)
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
-        state.solar_limit_kw = solar_limit_kw(sample, state.setpoint_kw, exported_kw)
+        if inputs.bounds.export_share_kw < np.inf:
+            state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
     return verdict
 
 

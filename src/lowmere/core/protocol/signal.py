@@ -44,6 +44,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
         export=None if decision.export_cut == NO_LEASE else export,
+        withholds_export_shares=decision.withholds_export_shares,
     )
 
 
@@ -53,7 +54,7 @@ def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Sig
 
 
 def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
-    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-1]))
+    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-2], *[True] * signal.withholds_export_shares))
 
 
 class _Sync(NamedTuple):
@@ -149,4 +150,5 @@ class SignalReceiver:
             signal.releases_awards,
             signal.export[0] / WHOLE if signal.export else NO_LEASE,
             signal.export[1] / WHOLE if signal.export and not is_misdated else 0.0,
+            signal.withholds_export_shares,
         )

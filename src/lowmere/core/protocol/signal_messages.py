@@ -30,3 +30,4 @@ class Signal(Message, frozen=True, tag="S"):
     releases_awards: bool
     export: tuple[Part, Part] | None = None  # its cut and increment, if it gives a lease
     signature: bytes = b""
+    withholds_export_shares: bool = False  # signed only if set, so farms of the last release take the rest
