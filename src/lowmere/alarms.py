@@ -50,7 +50,10 @@ class AlarmKind(StrEnum):
     OVERLOAD_FORECAST = "overload_forecast", ALARM
     TEMPORARY_CAP_UNCHECKED = "temporary_cap_unchecked", ALARM
     PEAKS_OVER_CAP = "peaks_over_cap", NOTICE
-    BRANCH_NEEDS_SOLAR = "branch_needs_solar", NOTICE
+    BRANCH_NEEDS_SOLAR = "branch_needs_solar", ALARM
+    FEEDER_NEEDS_SOLAR = "feeder_needs_solar", ALARM
+    EXPORT_CAP_UNHELD = "export_cap_unheld", ALARM
+    FARMS_NOT_CURTAILING = "farms_not_curtailing", NOTICE
     NO_ROOM_TO_CHARGE = "no_room_to_charge", NOTICE
     VERSION_TIGHTENED = "version_tightened", NOTICE
     PEAKS_OVERSTATED = "peaks_overstated", NOTICE

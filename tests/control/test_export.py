@@ -102,7 +102,7 @@ def test_solar_that_an_import_cap_needs_is_exported_only_with_no_lease():
 
 
 def quarter_hour(demand_kw, sun_kw, share_kw, late_s=(0, 0, 0), battery_kw=0.0, limit_kw=math.inf):
-    """By second, the true grid, solar and battery kW. Each figure is so late, and the plan covers the load."""
+    """By second, the true grid, solar and battery kW. Each figure is so late. The plan covers the load."""
     bounds = Bounds(-math.inf, -math.inf, export_share_kw=share_kw, export_kw=200.0)
     inputs = StepInputs(Targets(keep_kwh=0.0), bounds, BatteryParams(400.0, battery_kw, 1.0, 0.0))
     state, rows, noise = new_states(1)[0], [], np.random.default_rng(0)

@@ -110,7 +110,7 @@ class Rig:
     def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
         limit = SafetyLimits(now, 1000.0, 500.0, flat(1), flat(allowance), headroom=self.headroom)
-        limit = replace(limit, export_share=self.export_share)
+        limit = replace(limit, export_share=self.export_share, export_cap_kw=self.export_share and 900.0)
         policy = replace(STARTING_POLICY, allowance=flat(allowance))
         outcome = Outcome("feeder", round, now * 900, 3600, round, policy, limit)
         self.program.round_client.hear(sign(outcome, KEY))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE, Bounds
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import Rig
 
 
@@ -68,3 +69,35 @@ async def test_a_farm_with_a_hybrid_is_not_asked_whether_it_has_panels(tmp_path)
         rig.config = replace(rig.config, driver={"kind": "sunspec", **more})
         await rig.boot()
         assert ("config" in (await rig.program.describe()).troubles) == is_asked
+
+
+async def obey(*_):
+    pass
+
+
+@pytest.mark.parametrize(("share", "cap_kw", "is_kept"), [(0.5, 300.0, 0), (0.5, 900.0, 1), (None, 900.0, 0)])
+async def test_a_share_is_given_up_at_once_under_an_export_cap_that_no_round_has_checked(
+    tmp_path, share, cap_kw, is_kept
+):
+    rig = Rig(tmp_path)
+    rig.can_curtail, rig.limit_solar, rig.export_share = True, obey, share
+    await rig.boot()
+    rig.publish(1)
+    client = rig.program.round_client
+    client.hear(NewRoundInputs(replace(client.machine.limits.outlook, export_cap_kw=cap_kw)))
+    await rig.run(3)
+    assert (rig.program.loop.command.solar_limit_kw > rig.load_kw) == is_kept
+
+
+@pytest.mark.parametrize("flaw", [None, "shadow mode", "no limit in its driver", "refused", "ignored"])
+async def test_a_farm_declares_that_it_curtails_only_while_its_inverter_obeys(tmp_path, flaw):
+    async def refuse(*_):
+        raise OSError("does not answer")
+
+    rig = Rig(tmp_path, shadow=flaw == "shadow mode")
+    rig.can_curtail, rig.limit_solar = flaw != "no limit in its driver", refuse if flaw == "refused" else obey
+    if flaw == "ignored":
+        rig.spoil = lambda sample: sample._replace(grid_kw=sample.grid_kw - 60, solar_kw=60.0)
+    await rig.boot()
+    await rig.run(90)
+    assert (rig.open(1).contribution.curtails is True) == (flaw is None)

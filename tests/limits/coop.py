@@ -42,6 +42,7 @@ class Coop:
         self.solar_kw = 0 * self.demand_kw if solar_kw is None else solar_kw
         self.prices, self.caps, self.stored = CHEAP_FIRST, [], 0.0
         self.now, self.state, self.policy = START - 4, b"", STARTING_POLICY
+        self.not_curtailing = set()
         self.held, self.bids = {}, {}  # by row: what the farm last heard, and last bid
 
     def run(
@@ -81,7 +82,8 @@ class Coop:
 
     def update(self, farm):
         declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
-        return LocalUpdate(INITIAL_PARAMETERS, 0.0, 0.0, *declared)
+        curtails = farm.site.site_id not in self.not_curtailing
+        return LocalUpdate(INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails)
 
     def _bids(self, row, candidate):
         farm, active = self.farms[row], self.active(row)

@@ -112,9 +112,11 @@ def test_export_shares_fit_the_cap_with_the_sites_that_cannot_curtail_at_their_c
 
 def test_a_farm_that_may_not_know_of_a_lower_export_cap_is_remembered_at_its_old_share():
     coop = Coop(replace(FEEDER, export_cap_kw=8000.0)).run(hours=2, away=[0])
+    old_share = load_state(coop.state).export_shares["01"]
     coop.run(replace(FEEDER, export_cap_kw=4000.0), hours=2, away=[0, 1])
     shares = load_state(coop.state).export_shares
-    assert [shares[each] for each in ("00", "01", "02")] == pytest.approx([1, 0.49, 0.245])
+    assert (shares["00"], shares["01"]) == (1, old_share) == (1, pytest.approx((0.98 * 20 - 1) / 39))
+    assert 0.96 * 4000 < 400 * sum(shares.values()) < 0.981 * 4000
 
 
 def test_under_an_export_cap_every_export_can_be_reported_even_after_a_week_with_no_sun():

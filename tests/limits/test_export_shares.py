@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.site import Branch
-from lowmere.core.limits.export import share_of
+from lowmere.core.limits.export import needed_share_of, share_of
 from tests.limits.coop import EVERYONE, FEEDER, Coop, changed, steady_kw
 
 PUMPS, SUNNY, OTHER_BRANCH = range(8), range(8, 12), range(12, 30)
@@ -63,3 +63,50 @@ def test_shares_fit_the_export_cap_whoever_misses_the_rounds_that_move_them():
 def test_a_farm_that_may_have_changed_branch_takes_the_lowest_share():
     limit = pumping(800.0).limit
     assert share_of(limit, "08", None) == share_of(limit, "39", "") < share_of(limit, "08", "a")
+
+
+def sunny(export_cap_kw, not_curtailing=()):
+    coop = Coop(replace(FEEDER, export_cap_kw=export_cap_kw), solar_kw=steady_kw(250.0))
+    coop.not_curtailing = {f"{row:02}" for row in not_curtailing}
+    return coop.run(hours=2)
+
+
+@pytest.mark.parametrize("has_sum", [True, False])
+def test_a_lower_export_cap_is_dealt_around_the_shares_that_absent_farms_still_hold(has_sum):
+    coop = sunny(9000.0)
+    coop.run(replace(FEEDER, export_cap_kw=3000.0), hours=2, away=range(4), has_sum=has_sum)
+    assert has_sum * 0.97 * 3000 < held_kw(coop, EVERYONE) <= 3000
+    assert held_kw(coop.run(hours=3), [0, 39]) == pytest.approx(0.98 * 3000 / 20)
+
+
+def test_a_farm_that_has_not_shown_that_it_curtails_counts_at_its_connection_and_is_named():
+    coop = sunny(3000.0, not_curtailing=[0, 1])
+    assert held_kw(coop, range(2, 40)) + 2 * 400 == pytest.approx(0.98 * 3000)
+    (notice,) = (each for each in coop.result.alarms if each.kind == AlarmKind.FARMS_NOT_CURTAILING)
+    assert notice.text.endswith(": 00, 01")
+    coop.not_curtailing = set()
+    assert held_kw(coop.run(hours=2), EVERYONE) == pytest.approx(0.98 * 3000)
+    assert AlarmKind.FARMS_NOT_CURTAILING not in coop.kinds
+
+
+def test_an_export_cap_that_farms_which_do_not_curtail_can_pass_is_an_alarm():
+    coop = sunny(3000.0, not_curtailing=range(8))
+    assert AlarmKind.EXPORT_CAP_UNHELD in coop.kinds and held_kw(coop, range(8, 40)) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_shares_fit_the_export_cap_as_it_changes_and_farms_come_go_and_stop_curtailing(seed):
+    coop, rng = sunny(9000.0), np.random.default_rng(seed)
+    for _ in range(6):
+        rows, cap_kw = rng.permutation(40), rng.uniform(4000, 9000)
+        coop.not_curtailing = {f"{row:02}" for row in rows[:3]}
+        coop.run(replace(FEEDER, export_cap_kw=cap_kw), away=rows[3:9])
+        assert held_kw(coop, rows[3:]) + 3 * 400 <= cap_kw
+
+
+def test_an_import_cap_that_needs_more_solar_than_the_export_cap_allows_gets_it_at_those_hours():
+    demand_kw, solar_kw = steady_kw(), steady_kw(250.0)
+    demand_kw.reshape(40, -1, 96)[:20, :, 44:52], solar_kw[:20] = 220.0, 0
+    coop = Coop(replace(FEEDER, export_cap_kw=300.0), demand_kw, solar_kw).run(hours=2)
+    assert 20 * 220 - 4000 < 20 * 400 * needed_share_of(coop.limit, "", 48) < 1300
+    assert needed_share_of(coop.limit, "", 70) == 0 and AlarmKind.FEEDER_NEEDS_SOLAR in coop.kinds

@@ -229,7 +229,17 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
         if not is_off[i] and (second % 3 == 0 or heard[i, 0] > states[i].signal_s):
             row = heard[i]
             signal = HeardSignal(
-                row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7] > 0, row[8], row[9]
+                row[0],
+                row[1],
+                row[2],
+                row[3],
+                row[4],
+                row[5],
+                row[6],
+                row[7] > 0,
+                row[8],
+                row[9],
+                row[10] > 0,
             )
             sampled[i, 0], sampled[i, 1] = (load_kw[i] + power_kw[i]) * noise[0, i], power_kw[i] * noise[1, i]
             to_kwh = _KWH / 2 + max(want[i], 0.0) * award_kw[i] * max(900 - now_s % 900, 6.0) / 3600

@@ -168,13 +168,16 @@ class ControlLoop:
         """Send the limit to the solar inverter; or with no export cap, lift any that it was left with."""
         limit_kw, fallback_kw = command.solar_limit_kw, command.solar_fallback_kw
         if self._shadow or (limit_kw is None and not self._driver.can_curtail):
+            self.battery.inverter.took_limit = False
             return {}
         if limit_kw is None:
             limit_kw = fallback_kw = math.inf
         try:
             await self._driver.limit_solar(limit_kw, fallback_kw, _hold_s(command, self._clock.uptime_s()))
         except Exception as error:
+            self.battery.inverter.took_limit = False
             return {"solar": f"it took no limit: {str(error) or repr(error)}"}
+        self.battery.inverter.took_limit = True
         return {}
 
 

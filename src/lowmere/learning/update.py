@@ -30,6 +30,9 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     # What the step does to the reward, and to the violation at the congestion price, in the reward's units.
     reward_change: float = 0.0
     violation_change: float = 0.0
+    # Whether it is live, and its solar inverter obeys limits. It is left out unless true, so the last
+    # release's updates keep their digests.
+    curtails: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 def flaw(update: LocalUpdate) -> str | None:

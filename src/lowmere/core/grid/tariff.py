@@ -45,6 +45,12 @@ class RoundInputs(msgspec.Struct, frozen=True):
     reference_price: float = 0.0  # see the function of that name
     other_tariffs: tuple[tuple[frozenset[str], TariffPrices], ...] = ()  # each with the farms that are on it
     branch_caps: tuple[tuple[str, CapSpan], ...] = ()  # temporary ones, each with its branch's id
+    export_cap_kw: float | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def export_limit_kw(self) -> float:
+        """The export cap, or infinity if there is none."""
+        return np.inf if self.export_cap_kw is msgspec.UNSET else self.export_cap_kw
 
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
         """The caps of one of the feeder's branches, with no prices."""

@@ -27,9 +27,9 @@ from lowmere.core.limits.bids import NO_SALE, absorbs_for, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
 from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tags
 from lowmere.core.limits.export import (
+    export_alarms,
     export_binds,
     export_room,
-    short_branches,
     with_export_shares,
     with_issued_shares,
 )
@@ -145,14 +145,15 @@ def check_round(
             limit = replace(limit, absorbs=absorbs_for(excess_kw, feeder.cap_kw, noise_kw))
         if feeder.export_cap_kw is not None:
             limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
-    over_kw = {
-        each: part.check.demand_over_cap_kw()
-        for each, part in zip(ids, parts[1:], strict=True)
-        if part.inside.any()
+    needed_kw = {
+        # The export cap yields to load that was measured or stated, and not to connections.
+        each: part.check.needed_solar_kw(feeder.uninstalled_peak_kw is not None)
+        for each, part in zip(["", *ids], parts, strict=True)
+        if part.inside.any() and feeder.export_cap_kw is not None
     }
-    state, short = with_export_shares(state, feeder, farms, inside, over_kw), tuple[Alarm, ...]()
+    state, short = with_export_shares(state, feeder, farms, inside, needed_kw), tuple[Alarm, ...]()
     if feeder.export_cap_kw is not None:
-        limit, short = with_issued_shares(limit, feeder, state), short_branches(feeder, state)
+        limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state)
     state = replace(
         state.issuing(outlook.now, allowance),
         sold_kw=whole.sold_kw,

@@ -17,6 +17,7 @@ from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS, OPEN
 from lowmere.core.limits.summed import Summed
 
 USED = 1 - 1e-4  # of a cap. The rest is left spare, since allowances and terms are stored in 32 bits.
+CLEAR_DAY = 3.0  # times the week's mean solar: the most that is expected
 
 
 class Constraint(NamedTuple):
@@ -153,13 +154,20 @@ class ConstraintCheck:
             over_listing_kw=terms.over_listing_kw - beyond_kw[most].repeat(DAY // DAY_PARTS),
         )
 
-    def demand_over_cap_kw(self) -> float:
-        """The most by which the week's worst day is over the cap with no sun; absent farms are as usual."""
+    def needed_solar_kw(self, counts_uninstalled: bool) -> Floats:
+        """How far the week's worst day is over the cap with no sun, as far as sun can make that up.
+
+        Absent farms are as usual.
+        """
+        feeder, summed = self._feeder, self._summed
         no_sun = self.load_alone._replace(
-            summed_kw=self._summed.worst_day_kw(0), uninstalled_kw=self._unseen.uninstalled_kw
+            summed_kw=summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR)),
+            uninstalled_kw=self._unseen.uninstalled_kw * counts_uninstalled,
+            absent_charging_kw=np.zeros(DAY),
         )
-        idle = no_sun._replace(absent_charging_kw=np.zeros(DAY)).with_losses(self._farms.losses)
-        return float((idle.total_kw - self._limit.cap_kw).max(initial=0))
+        over_kw = no_sun.with_losses(self._farms.losses).total_kw - self._limit.cap_kw
+        needed_kw: Floats = np.minimum(over_kw, CLEAR_DAY * summed.solar_kw()).clip(0)
+        return needed_kw
 
     def _unsold(self) -> tuple[Terms, float]:
         """The awards' terms with no charging, and the losses. Two meters see all that no farm reports."""

@@ -1,16 +1,20 @@
 """What a round settles for an export cap: each farm's share of it, and the export that plans may count on.
 
-A farm may always export its share, a part of its export connection, since the cap holds even if all do. More
-needs a lease from the live loop: see `live/export.py`. The sites that can't curtail come off the cap first.
+A farm may export its share, a part of its export connection, since the cap holds even if all do. More needs a
+lease from the live loop: see `live/export.py`. Sites that have not shown that they curtail come off the cap
+first, and so does all that absent farms may still hold.
 
-Curtailment raises a branch's import, so on a branch a share is a matter of safety, and elsewhere only of
-money. The cap is therefore dealt out in this order, evenly within each step:
+Curtailment raises the import, so a share can be a matter of safety. The cap is therefore dealt out in this
+order, evenly within each step:
 
-    1. to a branch's farms that have sun, as far as its demand was over its cap on the week's worst day
-    2. to the same farms, as far as the branch's connections are over its firm cap
-    3. to all farms
+    1. to a branch's farms that have sun, as far as its demand needed that sun on the week's worst day
+    2. to all farms that have sun, as far as the feeder's did
+    3. to a branch's farms that have sun, as far as the branch's connections are over its firm cap
+    4. to all farms
 
-journal/export-shares-and-branches.md has the other rules that were tried.
+Where the shares fall short of 1 and 2, the import cap wins: at those times of day, a farm with no lease may
+export its part of what is needed, and an alarm says so. journal/export-shares-and-branches.md has the other
+rules that were tried.
 """
 
 from collections.abc import Mapping
@@ -19,26 +23,28 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Bools, Floats, unpack
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.limits.alarms import on_branch, slot_in_words
-from lowmere.core.limits.envelope import SafetyLimits, has_tag, site_tags
+from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
 from lowmere.core.limits.reserve import FarmBounds
 from lowmere.core.limits.state import CheckState
 
 SHARED = 0.98  # of the cap. The rest is for farms' meters' errors, and the seconds that inverters take.
 AMPLE = 8.0  # times a farm's usual export: room that no weather fills
+NAMED = 5  # farms in one alarm
 
 
 def export_share(feeder: Feeder) -> float | None:
-    """The farms' mean share, which with no branches is that of each; None with no export cap."""
+    """The farms' mean share, once all that are listed as curtailing do; None with no export cap."""
     if feeder.export_cap_kw is None:
         return None
-    return _part(_shared_kw(feeder), _curtailable_kw(feeder).sum())
+    listed_kw = sum(site.connection_kw[1] for site in feeder.installed_sites if site.curtails)
+    return _part(SHARED * feeder.export_cap_kw - uncurtailed_kw(feeder), listed_kw)
 
 
 def uncurtailed_kw(feeder: Feeder) -> float:
-    """The summed export connections of the sites whose solar nothing limits."""
+    """The summed export connections of the sites that are listed with nothing to limit their solar."""
     return sum(site.connection_kw[1] for site in feeder.sites if not (site.installed and site.curtails))
 
 
@@ -71,26 +77,31 @@ def export_binds(feeder: Feeder, limit: SafetyLimits) -> list[str]:
 
 
 def with_export_shares(
-    state: CheckState, feeder: Feeder, farms: FarmBounds, checked: Bools, over_kw: Mapping[str, float]
+    state: CheckState, feeder: Feeder, farms: FarmBounds, checked: Bools, needed_kw: Mapping[str, Floats]
 ) -> CheckState:
     """The state once a round has issued its shares. A `checked` farm has heard the last, but may miss these.
 
-    `over_kw` is how far demand alone was over its cap, for each branch that had a sum. A share falls at once,
+    `needed_kw` is as in `CheckState.needed_solar_kw`, for each part that had a sum. A share falls at once,
     but rises only into room that no farm can still hold, so the cap holds whoever misses the outcome.
     """
     if feeder.export_cap_kw is None:
-        return replace(state, issued_export_shares={}, export_shares={}, branches_over_kw={})
-    known_kw, ids, size_kw = {**state.branches_over_kw, **over_kw}, farms.site_ids, _curtailable_kw(feeder)
-    state = replace(
-        state, branches_over_kw={b.branch_id: known_kw.get(b.branch_id, 0.0) for b in feeder.branches}
-    )
+        state = replace(state, issued_export_shares={}, export_shares={}, export_cap_kw=None)
+        return replace(state, needed_solar_kw={}, curtailing=())
+    known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
+    state = replace(state, needed_solar_kw={name: known[name] for name in _names(feeder) if name in known})
+    ids, size_kw, shared_kw = farms.site_ids, _curtailable_kw(feeder, state), _shared_kw(feeder, state)
     last = np.array([state.issued_export_shares.get(each, 1.0) for each in ids])
     held = np.where(checked, last, [state.export_shares.get(each, 1.0) for each in ids])
     due = _due_shares(feeder, state)
-    rise, free_kw = (due - last).clip(0), _shared_kw(feeder) - held @ size_kw
+    rise, free_kw = (due - last).clip(0), shared_kw - held @ size_kw
     issued = np.minimum(last + rise * _part(float(free_kw), rise @ size_kw), due)
+    kept = held * ~checked  # Only what is left after that can be dealt.
+    issued *= _part(shared_kw - kept @ size_kw + ROUNDING * shared_kw, (issued - kept).clip(0) @ size_kw)
+    if state.export_cap_kw is None or feeder.export_cap_kw < state.export_cap_kw:
+        held = kept  # Checked farms have heard of the lower cap, and given up their shares.
     return replace(
         state,
+        export_cap_kw=feeder.export_cap_kw,
         issued_export_shares=dict(zip(ids, issued.tolist(), strict=True)),
         export_shares=dict(zip(ids, np.maximum(held, issued).tolist(), strict=True)),
     )
@@ -111,6 +122,12 @@ def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -
             (b.branch_id, float(highest[n])) for n, b in enumerate(feeder.branches, 1)
         ),
         lower_export_shares=tuple((share, site_tags(ids)) for share, ids in lower.items()),
+        export_cap_kw=feeder.export_cap_kw,
+        needed_export_shares=tuple(
+            (name, pack((needed_kw / sunny_kw.sum()).clip(max=1)))
+            for name, needed_kw, sunny_kw in _needs(feeder, state)
+            if needed_kw.any() and sunny_kw.any()
+        ),
     )
 
 
@@ -123,55 +140,111 @@ def share_of(limit: SafetyLimits, site_id: str, branch_id: str | None) -> float 
     return min([sections.get(branch_id, min(sections.values())), *lower])
 
 
-def short_branches(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
-    """A notice for each branch that needed more of its farms' solar than their shares let them give."""
+def needed_share_of(limit: SafetyLimits, branch_id: str, interval: int) -> float:
+    """The part of its export connection that the import caps above a farm need of it in an interval."""
+    needs = (shares for name, shares in limit.needed_export_shares if name in ("", branch_id))
+    return max((float(unpack(shares)[interval % DAY]) for shares in needs), default=0.0)
+
+
+def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
+    """By farm, the most of its export connection that it may use with no lease, at any time of day."""
+    shares = np.array([state.export_shares.get(site.site_id, 1.0) for site in feeder.installed_sites])
+    for _, needed_kw, sunny_kw in _needs(feeder, state):
+        shares = np.maximum(shares, (sunny_kw > 0) * _part(needed_kw.max(), sunny_kw.sum()))
+    return np.where(_curtailable_kw(feeder, state) > 0, shares, 1.0)
+
+
+def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
+    """Why the shares may not hold the export cap: solar that an import cap needs, or that nothing limits."""
     shares = np.array([state.issued_export_shares[site.site_id] for site in feeder.installed_sites])
-    found = []
-    for branch, sunny_kw in zip(feeder.branches, _sunny_kw(feeder, state), strict=True):
-        over_kw, given_kw = state.branches_over_kw[branch.branch_id], shares @ sunny_kw
-        if round(given_kw) < round(min(over_kw, sunny_kw.sum())):
+    found = [*_not_curtailing(feeder, state)]
+    for name, needed_kw, sunny_kw in _needs(feeder, state):
+        if round(given_kw := shares @ sunny_kw) < round(min(needed_kw.max(), sunny_kw.sum())):
             text = (
-                f"demand was up to {over_kw:.0f} kW over the cap, and with no signal the export cap lets "
-                f"its farms' solar cover only {given_kw:.0f} kW of their neighbours'"
+                f"demand needs up to {needed_kw.max():.0f} kW of solar to stay under the cap, at "
+                f"{slot_in_words(int(needed_kw.argmax()))}, and export shares give only {given_kw:.0f} kW. "
+                "With no signal farms export what it needs, so the export cap may then be passed"
             )
-            found.append(on_branch(branch.branch_id, Alarm(AlarmKind.BRANCH_NEEDS_SOLAR, text)))
+            alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
+            found.append(on_branch(name, alarm) if name else alarm)
     return tuple(found)
 
 
+def _not_curtailing(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
+    """Names the farms that are listed as curtailing, and don't. It is an alarm if their sun fills the cap."""
+    unproved_kw, sunless = _unproved_kw(feeder, state), set(state.sunless)
+    if not unproved_kw:
+        return ()
+    names = ", ".join(list(unproved_kw)[:NAMED]) + " and others" * (len(unproved_kw) > NAMED)
+    text = (
+        f"{len(unproved_kw)} farm(s) have not shown that they can limit their solar, and count at "
+        f"{sum(unproved_kw.values()):.0f} kW of the export cap of {feeder.export_cap_kw:.0f} kW: {names}"
+    )
+    sunny_kw = sum(kw for each, kw in unproved_kw.items() if each in state.peaks and each not in sunless)
+    is_unheld = sunny_kw + uncurtailed_kw(feeder) > (feeder.export_cap_kw or 0.0)
+    return (Alarm(AlarmKind.EXPORT_CAP_UNHELD if is_unheld else AlarmKind.FARMS_NOT_CURTAILING, text),)
+
+
 def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
-    sunny_kw, size_kw, room_kw = _sunny_kw(feeder, state), _curtailable_kw(feeder), _shared_kw(feeder)
-    seen_kw = [state.branches_over_kw[branch.branch_id] for branch in feeder.branches]
+    size_kw, sections = _curtailable_kw(feeder, state), np.array(feeder.sections, int)
+    (_, feeders_kw, sunny_kw), *branches = _needs(feeder, state)
+    # A farm with no export to limit is given its section's share, which keeps it out of the outcome's lists.
+    sunny = (sunny_kw > 0) | (size_kw == 0)
+    on_branches = [sunny & (sections == section) for section in range(1, feeder.section_count)]
     possible_kw = [
         (1 + own.losses) * sum(site.connection_kw[0] for site in own.sites) - own.lowest_cap_kw
         for own in map(feeder.on_branch, feeder.branches)
     ]
-    most_kw, given_kw = sunny_kw.sum(1), np.zeros(len(feeder.branches))
-    for needed_kw in seen_kw, possible_kw:
-        more_kw = (np.minimum(needed_kw, most_kw) - given_kw).clip(0)
-        given_kw += more_kw * _part(room_kw - given_kw.sum(), more_kw.sum())
-    by_section = np.array([0.0, *map(_part, given_kw, most_kw)])
-    # A farm with no export to limit is given its section's share, which keeps it out of the outcome's lists.
-    first = by_section[list(feeder.sections)] * (sunny_kw.any(0) | (size_kw == 0))
-    shares: Floats = first + (1 - first) * _part(room_kw - given_kw.sum(), size_kw.sum() - given_kw.sum())
+    steps: list[tuple[list[Bools], list[float]]] = [
+        (on_branches, [needed_kw.max() for _, needed_kw, _ in branches]),
+        ([sunny], [feeders_kw.max()]),
+        (on_branches, possible_kw),
+        ([np.ones(len(size_kw), bool)], [size_kw.sum()]),
+    ]
+    shares, shared_kw = np.zeros(len(size_kw)), _shared_kw(feeder, state)
+    for groups, wanted_kw in steps:
+        rise = np.zeros(len(size_kw))
+        for group, kw in zip(groups, wanted_kw, strict=True):
+            left = group * (1 - shares)
+            rise += left * _part(kw - group * shares @ size_kw, left @ size_kw)
+        shares += rise * _part(shared_kw - shares @ size_kw, rise @ size_kw)
     return shares.clip(max=1)
 
 
-def _shared_kw(feeder: Feeder) -> float:
-    return SHARED * (feeder.export_cap_kw or 0.0) - uncurtailed_kw(feeder)
+def _names(feeder: Feeder) -> list[str]:
+    return ["", *(branch.branch_id for branch in feeder.branches)]
 
 
-def _curtailable_kw(feeder: Feeder) -> Floats:
-    return np.array([site.connection_kw[1] * site.curtails for site in feeder.installed_sites], float)
+def _needs(feeder: Feeder, state: CheckState) -> list[tuple[str, Floats, Floats]]:
+    """For the feeder and each branch: its name, the solar that it needs by slot, and who can give that.
+
+    The last is by farm: the export connections of its farms that curtail, unless they declare no sun.
+    """
+    sunless, sections = set(state.sunless), np.array(feeder.sections, int)
+    kw = _curtailable_kw(feeder, state) * [site.site_id not in sunless for site in feeder.installed_sites]
+    return [
+        (name, unpack(state.needed_solar_kw.get(name, ALL_ZERO)), kw * (sections == section) if name else kw)
+        for section, name in enumerate(_names(feeder))
+    ]
 
 
-def _sunny_kw(feeder: Feeder, state: CheckState) -> Floats:
-    """Branch x farm: the export connections of its farms that curtail, unless they declare no sun."""
-    sunless = set(state.sunless)
-    kw = _curtailable_kw(feeder) * [site.site_id not in sunless for site in feeder.installed_sites]
-    on_branch_kw: Floats = np.equal.outer(np.arange(1, feeder.section_count), feeder.sections) * kw
-    return on_branch_kw
+def _shared_kw(feeder: Feeder, state: CheckState) -> float:
+    unlimited_kw = uncurtailed_kw(feeder) + sum(_unproved_kw(feeder, state).values())
+    return SHARED * (feeder.export_cap_kw or 0.0) - unlimited_kw
 
 
-def _part(room_kw: float, wanted_kw: float) -> float:
+def _unproved_kw(feeder: Feeder, state: CheckState) -> dict[str, float]:
+    """The export connections of the farms that are listed as curtailing, and have not declared that."""
+    proved = set(state.curtailing)
+    listed = (site for site in feeder.installed_sites if site.curtails and site.connection_kw[1])
+    return {site.site_id: site.connection_kw[1] for site in listed if site.site_id not in proved}
+
+
+def _curtailable_kw(feeder: Feeder, state: CheckState) -> Floats:
+    proved, sites = set(state.curtailing), feeder.installed_sites
+    return np.array([site.connection_kw[1] * (site.curtails and site.site_id in proved) for site in sites])
+
+
+def _part(room_kw: float | Floats, wanted_kw: float | Floats) -> float:
     """The part of what is wanted that fits."""
-    return float(np.clip(room_kw / max(wanted_kw, 1e-9), 0, 1))
+    return float(np.clip(room_kw / np.maximum(wanted_kw, 1e-9), 0, 1))

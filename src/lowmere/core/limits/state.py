@@ -28,7 +28,10 @@ class CheckState(msgspec.Struct, frozen=True):
     sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing
     branches_sold_kw: dict[str, bytes] = {}  # as `sold_kw`, by branch
     branches_usual_price: dict[str, bytes] = {}
-    branches_over_kw: dict[str, float] = {}  # by branch, its demand beyond its cap when it last had a sum
+    # For the feeder, under "", and by branch: the solar that kept it under its cap, by slot, at its last sum.
+    needed_solar_kw: dict[str, bytes] = {}
+    curtailing: tuple[str, ...] = ()  # under an export cap, the farms that last declared that they curtail
+    export_cap_kw: float | None = None  # that the last shares were dealt from
     issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
     # The merge rule's, which the check only carries.
@@ -60,6 +63,12 @@ class CheckState(msgspec.Struct, frozen=True):
             peaks_when_summed={site_id: when_summed[site_id] for site_id in ids if site_id in when_summed},
             sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
         )
+
+    def with_curtailing(self, feeder: Feeder, declared: Mapping[str, bool]) -> "CheckState":
+        """The state once these farms have said whether they curtail. A silent one's inverter falls back."""
+        curtails = dict.fromkeys(self.curtailing, True) | dict(declared)
+        ids = (site.site_id for site in feeder.installed_sites)
+        return replace(self, curtailing=tuple(filter(curtails.get, ids)))
 
     def lacks_batteries_of(self, feeder: Feeder) -> bool:
         """Whether a battery has been added or enlarged since the last round, if there was one."""

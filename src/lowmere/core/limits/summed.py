@@ -45,6 +45,11 @@ class Summed(NamedTuple):
         worst_kw: Floats = self.days_kw.max(0)[near // BLOCK].max(1)
         return worst_kw
 
+    def solar_kw(self) -> Floats:
+        """By slot, about the week's mean solar: by how much its block's demand is above its load."""
+        solar_kw: Floats = self.days_kw.mean(0) - self.load_kw.reshape(-1, BLOCK).max(1)
+        return solar_kw.repeat(BLOCK)
+
     def latest_excess_kw(self, now: int) -> float:
         """By how much demand in the last two whole blocks before interval `now` was above the week's mean."""
         by_day_kw = self.days_kw[:, now % DAY // BLOCK - np.array([1, 2])].mean(1)

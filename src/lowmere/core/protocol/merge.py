@@ -75,6 +75,7 @@ class CheckedMerge:
         offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
         candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
         known = replace(known, rule_state={} if earlier else kept).declaring(self._feeder, declared)
+        known = known.with_curtailing(self._feeder, {i: each.curtails is True for i, each in updates.items()})
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)))
 
     def decide(

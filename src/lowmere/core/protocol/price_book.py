@@ -13,7 +13,7 @@ from itertools import product
 from typing import Annotated, Literal
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
@@ -137,6 +137,7 @@ class PriceBook:
             currency=self.currency,
             repeating=self._repeating(MAIN_TARIFF),
             other_tariffs=others,
+            export_cap_kw=UNSET if feeder.export_cap_kw is None else float(feeder.export_cap_kw),
         )
         if len(farms) <= 1:
             return outlook

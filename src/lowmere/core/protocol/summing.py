@@ -3,6 +3,7 @@
 import hashlib
 from operator import attrgetter
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Site
@@ -22,7 +23,8 @@ MAX_GROWTH = 2.0  # how many times the installed battery or connection a farm le
 def outlook_digest(outlook: RoundInputs) -> bytes:
     """The SHA-256 of the time and the caps that a check is about. It is the same on every tariff."""
     common = replace(outlook.without_prices(), nominal_cap_kw=float(outlook.nominal_cap_kw))
-    return hashlib.sha256(encode(common)).digest()
+    # No farm's values depend on the export cap, and the last release's outlooks have none.
+    return hashlib.sha256(encode(replace(common, export_cap_kw=UNSET))).digest()
 
 
 def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:

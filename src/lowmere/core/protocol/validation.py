@@ -47,6 +47,7 @@ def validate_outlook(outlook: RoundInputs) -> None:
         _require_between("outlook.branch_caps", cap_kw, 0, MAX_FLOAT32)
         for interval in start, end:
             _require_between("outlook.branch_caps", interval, -MAX_INTERVAL, MAX_INTERVAL)
+    _require_between("outlook.export_cap_kw", outlook.export_limit_kw, 0, math.inf)
     _require_between("outlook.reference_price", outlook.reference_price, 0, MAX_FLOAT32)
     _require_between("len(outlook.currency)", len(outlook.currency), 0, MAX_CURRENCY)
     try:
@@ -86,6 +87,9 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
         _require_between("limit.branch_export_shares", share, 0, 1)
     for share, _ in limit.lower_export_shares:
         _require_between("limit.lower_export_shares", share, 0, 1)
+    _require_between("limit.export_cap_kw", limit.export_cap_kw or 0.0, 0, MAX_FLOAT32)
+    for _, shares in limit.needed_export_shares:
+        _require_row("limit.needed_export_shares", shares, 0, 1)
     if limit.export_room:
         _require_row("limit.export_room", limit.export_room, 0, AMPLE)
     _require_between("limit.absorbs", limit.absorbs, 0, 1)

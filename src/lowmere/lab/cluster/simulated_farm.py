@@ -127,7 +127,7 @@ class SimulatedFarm:
         self.round_client.link.report(self._health)
         machine, spoiler = self.round_client.machine, self.link.spoiler
         spoiler.attach(machine)
-        machine.battery.can_curtail = self._can_curtail
+        machine.battery.can_curtail, machine.battery.inverter.took_limit = self._can_curtail, True
         machine.live.read_kw = self._live_kw
         machine.live.seeded_dither = partial(self._noise.dither, self._place)
         machine.live.seeded_noise = self._noise.words

@@ -53,6 +53,7 @@ class StudyFarm:
         self.site = SimulatedSite(site.battery, *traces, battery_lag_s(fleet.feeder_of(site_id), faults))
         self.machine = FarmMachine(site, identity, Saved(site=site))
         self.machine.battery.can_curtail = fleet.feeder_of(site_id).export_cap_kw is not None
+        self.machine.battery.inverter.took_limit = True
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
 

@@ -135,7 +135,7 @@ async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) ->
 async def set_export_cap(
     call: RequestContext, feeder_id: str, body: NewExportCap, insist: bool = False
 ) -> Done:
-    """Set or lift a feeder's export cap. A farm keeps to it once it has heard the next round's outcome."""
+    """Set or lift a feeder's export cap. Under a lower one, farms have no shares until the next round."""
     register, kw = await register_of(call, feeder_id), body.export_cap_kw
     must_be_held(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
     refuse_doubts(export_cap_doubts(feeder), insist)
@@ -143,4 +143,9 @@ async def set_export_cap(
     await call.commit(
         AuditEvent(f"gave feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id), put_roster(feeder)
     )
-    return Done(f"Feeder {feeder_id} has {words}. Each farm follows once it hears the next round's outcome.")
+    was_kw = register.feeder.export_cap_kw
+    if kw is not None and (was_kw is None or kw < was_kw):
+        when = "It holds at once: until the next round, farms export only what the live signal allows."
+    else:
+        when = "Each farm's share follows with the next round's outcome."
+    return Done(f"Feeder {feeder_id} has {words}. {when}")

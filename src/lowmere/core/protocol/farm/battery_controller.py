@@ -19,9 +19,9 @@ from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.export import share_of
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
+from lowmere.core.protocol.farm.curtailment import ExportShare, InverterWatch, export_share
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver
@@ -61,6 +61,8 @@ class BatteryController:
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
+        self.inverter = InverterWatch()
+        self._interval = 0  # of the last plan or turn
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -96,6 +98,7 @@ class BatteryController:
 
     def plan(self, moment: Clocks, interval: int) -> StepInputs:
         """The plan for an interval that has been observed. It holds until the limits or mean load change."""
+        self._interval = interval
         active, refusal = self._limits.active_limits(moment), self._limits.check_refusal
         demand_kw, solar_kw = self.history.at(interval)
         is_near = abs(demand_kw - solar_kw - self._planned_load_kw) <= REPLAN_AFTER * self.site.battery.kw
@@ -122,25 +125,22 @@ class BatteryController:
 
     @property
     def export_share_kw(self) -> float | None:
-        """What it may export with no lease, by its last outcome, however old; None with no export cap.
+        """What it may export with no lease; None with no export cap."""
+        share = self._export_share()
+        return max(share) if share else None
 
-        Its share may have gone to others if it has just booted, since the disk may be old, or if it has been
-        checked since an outcome that it missed. It then exports nothing until it hears one.
-        """
-        outcome, site = self._trust.outcome, self.site
-        if (not outcome or self._trust.rebooted) and self.can_curtail and site.curtails:
-            return 0.0
-        if not (outcome and site.curtails) or outcome.limit.export_share is None:
-            return None
-        if self._trust.rebooted or self._trust.saved.check_answer[0] > outcome.round + 1:
-            return 0.0
-        branch_id = site.branch_id if self._trust.limit else None  # It may have been moved since.
-        return (share_of(outcome.limit, site.site_id, branch_id) or 0.0) * site.connection_kw[1]
+    def _export_share(self) -> ExportShare | None:
+        heard = filter(None, (self._limits.outlook, self._trust.saved.revised))
+        return export_share(self._trust, heard, self.can_curtail, self._interval)
 
     def _with_export_share(self, inputs: StepInputs) -> StepInputs:
-        if (share_kw := self.export_share_kw) is None:
+        if not (share := self._export_share()):
             return inputs
-        bounds = inputs.bounds._replace(export_share_kw=share_kw, export_kw=self.site.connection_kw[1])
+        bounds = inputs.bounds._replace(
+            export_share_kw=share.share_kw,
+            export_kw=self.site.connection_kw[1],
+            needed_export_kw=share.needed_kw,
+        )
         if -math.inf < bounds.award_kw < 0:  # Curtailment raises the draw, which must not use up the award.
             bounds = bounds._replace(award_kw=0.0)
         return inputs._replace(bounds=bounds)
@@ -155,6 +155,8 @@ class BatteryController:
 
     def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
+        self._interval = int(moment.now_s // INTERVAL_S)
+        self.inverter.sampled(moment.uptime_s, sample.solar_kw, float(self.control_state["solar_limit_kw"]))
         command = self._command(moment, sample, clock_trouble)
         if (share_kw := self.export_share_kw) is None:
             return command

@@ -87,6 +87,7 @@ class FarmRound:
             step = self._local_update(
                 battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
             )
+            step = replace(step, curtails=True) if battery.inverter.curtails else step
             self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
         return Reaction(reply=self._update)
 

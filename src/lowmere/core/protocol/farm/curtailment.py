@@ -1,0 +1,66 @@
+"""A farm's part in an export cap between signals: what it may export, and whether its inverter obeys."""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from lowmere.core.control.export import SOLAR_LATE_S
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.export import needed_share_of, share_of
+from lowmere.core.protocol.farm.trust import Trust
+
+OBEYS_WITHIN_S = 2 * SOLAR_LATE_S  # for the inverter to follow a limit, and its figure to show that
+OVER_LIMIT, OVER_LIMIT_KW = 1.05, 2.0  # The figure's error, and an inverter's steps of whole percents.
+DISBELIEVED_S = 86_400.0  # after it has ignored a limit. The night can't show that it has been mended.
+
+
+class ExportShare(NamedTuple):
+    """What a farm may export with no lease."""
+
+    share_kw: float = 0.0  # its part of the export cap
+    needed_kw: float = 0.0  # what an import cap needs of it at this time of day, which comes first
+
+
+def export_share(
+    trust: Trust, heard: Iterable[RoundInputs], can_curtail: bool, interval: int
+) -> ExportShare | None:
+    """By its last outcome, however old, and the caps that it has `heard` of. None with no export cap.
+
+    Its share is 0 under a cap that the outcome did not check. So it is if the share may have gone to others:
+    if it has just booted, since the disk may be old, or has been checked since an outcome that it missed.
+    """
+    outcome, site = trust.outcome, trust.site
+    if not site.curtails:
+        return None
+    heard_kw = min((each.export_limit_kw for each in heard), default=math.inf)
+    if not outcome or outcome.limit.export_share is None:
+        may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
+        return ExportShare() if may_be_capped else None
+    limit, export_kw = outcome.limit, site.connection_kw[1]
+    needed_kw = needed_share_of(limit, site.branch_id, interval) * export_kw
+    is_unchecked = heard_kw < (math.inf if limit.export_cap_kw is None else limit.export_cap_kw)
+    if is_unchecked or trust.rebooted or trust.saved.check_answer[0] > outcome.round + 1:
+        return ExportShare(0.0, needed_kw)
+    branch_id = site.branch_id if trust.limit else None  # It may have been moved since.
+    return ExportShare((share_of(limit, site.site_id, branch_id) or 0.0) * export_kw, needed_kw)
+
+
+class InverterWatch:
+    """The evidence that a farm can limit its solar. Without it, the farm counts at its export connection."""
+
+    def __init__(self) -> None:
+        self.took_limit = False  # whether the farm is live, and its driver delivered the last limit
+        self._over_since_s, self._ignored_s, self._sampled_s = math.inf, -math.inf, 0.0
+
+    def sampled(self, uptime_s: float, solar_kw: float, limit_kw: float) -> None:
+        """Take the solar's figure, and the limit that it was under."""
+        is_over = self.took_limit and solar_kw > OVER_LIMIT * limit_kw + OVER_LIMIT_KW
+        self._over_since_s = min(self._over_since_s, uptime_s) if is_over else math.inf
+        self._sampled_s = uptime_s
+        if uptime_s - self._over_since_s >= OBEYS_WITHIN_S:
+            self._ignored_s = uptime_s
+
+    @property
+    def curtails(self) -> bool:
+        """What the farm declares in a round."""
+        return self.took_limit and self._sampled_s - self._ignored_s >= DISBELIEVED_S
