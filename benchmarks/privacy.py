@@ -72,7 +72,7 @@ def print_live(fleet: Fleet, seen: Seen, seed: int) -> None:
 def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
     """With no checks missed, so that the noise is the only difference."""
     accounting = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
-    cells = [f"planning alone {accounting.savings(planning_alone(accounting)).sum():.0f}"]
+    cells = [f"planning alone {accounting.savings(accounting.limited(planning_alone(accounting))).sum():.0f}"]
     for each_kw in (0.0, noise_kw):
         with tempfile.TemporaryDirectory() as folder:
             study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))

@@ -10,12 +10,13 @@ It needs the `research` extra. Bad input raises `UserError`. docs/how-to/researc
 
 import contextlib
 import dataclasses
+import inspect
 import os
 import tempfile
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from itertools import product
-from numbers import Integral
+from numbers import Integral, Real
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,7 +27,7 @@ from lowmere.errors import UserError
 from lowmere.lab.fleet import folder as fleet_folder
 from lowmere.lab.fleet import synthetic
 from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
-from lowmere.lab.fleet.folder import Fleet, write_fleet
+from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.report.result import Result, Totals
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
@@ -34,6 +35,7 @@ from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.rules import Rule, rule_named, rule_names
 from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.update import PARAMETERS
+from lowmere.runtime.files import writing
 
 __all__ = [
     "PARAMETERS",
@@ -90,10 +92,16 @@ def generate_fleet(
 
 def read_fleet(folder: Path | str) -> Fleet:
     """The fleet in a folder. A likely mistake in it gives a warning."""
-    fleet = fleet_folder.read_fleet(folder)
+    fleet = fleet_folder.read_fleet(_path("folder", folder))
     for warning in fleet_folder.review_fleet(fleet, Path(folder)).conclude(insist=True):
         warnings.warn(warning, stacklevel=2)
     return fleet
+
+
+def write_fleet(fleet: Fleet, path: Path | str) -> None:
+    """Writes a fleet folder, over any that is there."""
+    with writing(folder := _path("path", path)):
+        fleet_folder.write_fleet(_fleet(fleet), folder)
 
 
 def make_rule(base: str | Rule = "default", **parts: Any) -> Rule:
@@ -101,6 +109,11 @@ def make_rule(base: str | Rule = "default", **parts: Any) -> Rule:
     rule, known = _rule(base), (*Rule._fields, *Strategy._fields)
     if unknown := parts.keys() - known:
         raise UserError(f"a rule has no part called {min(unknown)!r}; its parts are {', '.join(known)}")
+    for name, part in parts.items():
+        kind: Any = {"strategy": Strategy, "penalty": Real}.get(name, Callable)
+        is_optional = (Rule._field_defaults | Strategy._field_defaults).get(name, ...) is None
+        if not (isinstance(part, kind) or (is_optional and part is None)):
+            raise UserError(f"{name} is {part!r}; expected a {kind.__name__}")
     of_strategy = {name: parts.pop(name) for name in Strategy._fields if name in parts}
     rule = rule._replace(**parts)
     return rule._replace(strategy=rule.strategy._replace(**of_strategy))
@@ -128,7 +141,7 @@ def study(
         model: Your own `Model`. Each farm gets a deep copy.
         rounds: Hours to run. The default is all that the traces hold.
         seed: For the farms' own randomness. The same inputs and seed give the same result.
-        faults: A faults file, or a dictionary of the same form. Faults of replicas are ignored.
+        faults: A faults file, or a dictionary of the same form. It warns of any that it skips.
         meters: True puts two meters on every feeder, and False none. The default is as the fleet says.
         check: False publishes whatever the rule likes and sends no signal, to show what both prevent.
         processes: How many share the farms. It does not change the result. The default is by cores.
@@ -141,6 +154,8 @@ def study(
         fleet = dataclasses.replace(fleet, feeders=feeders, folder=None)
     if not isinstance(faults, str | os.PathLike | Mapping | None):
         raise UserError(f"faults is {faults!r}; expected a file's path, or a dictionary")
+    if not callable(on_round):
+        raise UserError(f"on_round is {on_round!r}; expected a function of a round's number")
     planned = NO_FAULTS if faults is None else read_faults(faults, fleet, None)
     options = StudyOptions(
         None if rounds is None else _whole("rounds", rounds, 1),
@@ -151,9 +166,11 @@ def study(
         _model(model),
     )
     with contextlib.ExitStack() as stack:
-        folder = Path(out or stack.enter_context(tempfile.TemporaryDirectory(prefix="lowmere-")))
+        folder = _path("out", out or stack.enter_context(tempfile.TemporaryDirectory(prefix="lowmere-")))
         experiment = Study(fleet, folder, options, planned)
         stack.callback(experiment.folder.release)
+        if skipped := experiment.skipped_faults:
+            warnings.warn(f"a study can't apply these faults: {', '.join(skipped)}", stacklevel=2)
         experiment.run(on_round)
         return Result(folder, fleet)
 
@@ -165,7 +182,7 @@ def read_run(folder: Path | str, fleet: Fleet | None = None) -> Result:
         folder: The run folder.
         fleet: Its fleet. The default is to read the fleet folder that the run names.
     """
-    return Result(Path(folder), None if fleet is None else _fleet(fleet))
+    return Result(_path("folder", folder), None if fleet is None else _fleet(fleet))
 
 
 def compare(
@@ -185,7 +202,12 @@ def compare(
         seeds: For the farms' own randomness.
         options: Any others of `study`.
     """
-    if isinstance(rules, str | Rule):
+    known = inspect.signature(study).parameters.keys() - {"fleet", "rule", "model", "seed"}
+    if unknown := options.keys() - known:
+        raise UserError(f"compare has no option {min(unknown)!r}; it has seeds, {', '.join(sorted(known))}")
+    if not isinstance(seeds, Iterable):
+        raise UserError(f"seeds is {seeds!r}; expected a list of whole numbers, such as range(3)")
+    if isinstance(rules, str | Rule) or not isinstance(rules, Iterable):
         raise UserError("rules must be a list of names, or a dictionary such as {'mine': make_rule(...)}")
     named_rules = rules if isinstance(rules, Mapping) else {name: name for name in rules}
     cases = product(
@@ -205,6 +227,12 @@ def _each(name: str, given: object, checked: Callable[[Any], T]) -> list[tuple[s
     if not (isinstance(given, Mapping) and given):
         raise UserError(f"{name} is {given!r}; expected at least one, by name")
     return [(key, checked(value)) for key, value in given.items()]
+
+
+def _path(name: str, value: object) -> Path:
+    if not isinstance(value, str | os.PathLike):
+        raise UserError(f"{name} is {value!r}; expected a folder's path")
+    return Path(value)
 
 
 def _whole(name: str, value: object, least: int) -> int:

@@ -23,10 +23,10 @@ class Result:
         self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
         self.ledger = Accounting(case.fleet, self.battery_kw.shape[1])
         self.draw_kw = self.ledger.draw_kw(self.battery_kw)
-        self.savings = self.ledger.savings(self.battery_kw).sum(1)
+        self.savings = self.ledger.savings(self.ledger.limited(self.battery_kw)).sum(1)
         self.published = summary.published / (summary.published + summary.refused)
         self.rounds = pq.read_table(out / "rounds.parquet").to_pylist()
-        assert not self.ledger.breached(self.draw_kw).any()
+        assert not self.ledger.breaches(self.ledger.limited(self.battery_kw))
         assert summary.breaches == 0
         assert not (self.battery_kw > 0)[~self.ledger.metered].any()
         assert self.battery_kw.max() > 0 or not must_charge, "a fleet that never charges proves nothing"

@@ -61,7 +61,7 @@ def test_a_rival_that_breaches_is_not_called_safe(run):
     found = examine(read_run(run))
     assert found.fixed.breaches == 0
     assert "Safe fixed limits would save" in str(answers(found))
-    breaching = replace(found, fixed=score(found.accounts, uncoordinated(found.accounts)))
+    breaching = replace(found, fixed=score(found.accounts, found.uncoordinated))
     assert "safe" not in str(answers(breaching)).lower()
 
 
@@ -104,9 +104,7 @@ def test_compare_scores_what_a_study_and_its_report_would(made, tmp_path):
     assert [(row["rule"], row["check"]) for row in rows] == expected
     found = examine(read_run(made / "run"))
     assert float(rows[0]["of_optimum"]) == pytest.approx(found.lowmere.of_optimum, abs=1e-3)
-    assert float(rows[2]["of_optimum"]) == pytest.approx(
-        score(found.accounts, planning_alone(found.accounts)).of_optimum
-    )
+    assert float(rows[2]["of_optimum"]) == pytest.approx(score(found.accounts, found.alone).of_optimum)
     assert (tmp_path / "compare.md").read_text() in printed
     assert (tmp_path / "compare.png").read_bytes().startswith(PNG)
 
@@ -160,7 +158,11 @@ def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
     found, summary = examine(read_run(run)), json.loads((run / "run.json").read_text())["summary"]
     assert found.run.cycled_kw.any()
     saving = found.lowmere.saving_by_farm.sum()
-    assert found.accounts.savings(found.run.battery_kw).sum() > saving == pytest.approx(summary["saving"])
+    assert (
+        found.accounts.savings(found.accounts.limited(found.run.battery_kw)).sum()
+        > saving
+        == pytest.approx(summary["saving"])
+    )
     metered_kw = found.run.measured.draw_kw[0]
     assert metered_kw == pytest.approx(found.lowmere.draw_kw[0], abs=0.05 * found.accounts.cap_kw[0, 0])
 

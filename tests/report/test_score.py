@@ -9,7 +9,7 @@ from lowmere.lab.fleet.synthetic import FIRST_INTERVAL, generate
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import _pooled, optimum
 from lowmere.lab.report.score import score
-from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.accounting import Accounting, Powers
 
 PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
 
@@ -22,6 +22,10 @@ def two_farms(cap_kw: float, caps=(), **limits) -> Accounting:
     return Accounting(
         Fleet(feeders, ("a", "b"), FIRST_INTERVAL, load_kw, 0 * load_kw, prices, 0 * prices, caps), 8
     )
+
+
+def powers(battery_kw, cycled_kw=0.0) -> Powers:
+    return Powers(battery_kw, 0 * battery_kw + cycled_kw, 0 * battery_kw)
 
 
 @pytest.mark.parametrize(("cap_kw", "moved_kwh"), [(100, 4), (21, 1), (19, 0)])
@@ -60,7 +64,7 @@ def test_so_do_the_yardsticks(yardstick):
 
 def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
     battery_kw = np.array([[2.0] * 4 + [-4.0] * 4, [4.0] * 2 + [0.0] * 6])
-    got = score(two_farms(100), battery_kw, span=slice(4, 8))
+    got = score(two_farms(100), powers(battery_kw), span=slice(4, 8))
     assert got.saving.sum() == pytest.approx(4 * 0.45)
     assert got.of_optimum == pytest.approx(1, abs=1e-4)
     assert got.saving_by_farm == pytest.approx([1.6, -0.2])
@@ -69,10 +73,13 @@ def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
 def test_power_that_goes_in_and_out_within_an_interval_costs_wear_and_losses():
     accounts, idle_kw, cycled_kw = two_farms(100), np.zeros((2, 8)), np.array([[2.0] * 8, [0.0] * 8])
     accounts.batteries[:, 2] = 0.8
-    assert score(accounts, idle_kw, cycled_kw).saving_by_farm == pytest.approx([-4 * 0.05, 0])
+    assert score(accounts, powers(idle_kw, cycled_kw)).saving_by_farm == pytest.approx([-4 * 0.05, 0])
     assert accounts.stored_kwh(idle_kw, 8, cycled_kw) == pytest.approx([2 + 4 * 0.8 - 4 / 0.8, 2])
     # The optimum may end as empty as the batteries did, so it has more to sell.
-    assert score(accounts, idle_kw, cycled_kw).optimum.sum() > score(accounts, idle_kw).optimum.sum()
+    assert (
+        score(accounts, powers(idle_kw, cycled_kw)).optimum.sum()
+        > score(accounts, powers(idle_kw)).optimum.sum()
+    )
 
 
 def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
@@ -84,14 +91,14 @@ def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
 def test_a_breach_is_what_batteries_add_over_the_cap_in_force():
     start = FIRST_INTERVAL + HISTORY
     accounts = two_farms(25, (CapChange("f", start + 4, start + 8, 16, start),))
-    got = score(accounts, np.array([[5, 6, 0, 0, 0, -1, 1, 0], [0.0] * 8]))
+    got = score(accounts, powers(np.array([[5, 6, 0, 0, 0, -1, 1, 0], [0.0] * 8])))
     assert (got.breaches, got.peak_over_cap) == (2, 21 / 16)
 
 
 def test_a_farm_that_buys_dear_is_worse_off():
     accounts = two_farms(100)
     accounts.batteries[:, 0] = 40
-    assert score(accounts, np.array([[0.0] * 4 + [4.0] * 4, [0.0] * 8])).farms_worse_off == 1
+    assert score(accounts, powers(np.array([[0.0] * 4 + [4.0] * 4, [0.0] * 8]))).farms_worse_off == 1
 
 
 @pytest.mark.parametrize("market", [False, True])
@@ -121,16 +128,14 @@ def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
         assert (accounts.load_kw + power_kw)[power_kw < 0].min() > -1e-9
         assert not power_kw[~accounts.metered].any()
     assert (accounts.load_kw + alone_kw)[alone_kw > 0].max() < 50 + 1e-9
-    assert accounts.breaches(accounts.draw_kw(free_kw)) > accounts.breaches(accounts.draw_kw(alone_kw))
-    assert 0.5 < score(accounts, alone_kw).of_optimum < 1
+    assert accounts.breaches(powers(free_kw)) > accounts.breaches(powers(alone_kw))
+    assert 0.5 < score(accounts, powers(alone_kw)).of_optimum < 1
 
 
 def test_the_safe_part_of_the_shares_has_no_breach_where_whole_shares_have():
     fleet = generate(16, seed=1, spiky=True)
     accounts, part = Accounting(fleet, 14 * DAY), safe_part(fleet)
-    breaches = [
-        accounts.breaches(accounts.draw_kw(planning_alone(accounts, each))) for each in (part, part + 0.02, 1)
-    ]
+    breaches = [accounts.breaches(powers(planning_alone(accounts, each))) for each in (part, part + 0.02, 1)]
     assert part > 0
     assert breaches[0] == 0 < min(breaches[1:])
 

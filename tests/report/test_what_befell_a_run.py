@@ -92,7 +92,7 @@ def test_the_headline_counts_the_quarter_hours_over_an_operators_cap(run):
 
 def test_an_export_higher_than_the_cap_is_in_the_headline(run):
     sunny = dataclasses.replace(FLEET, solar_kw=FLEET.solar_kw + 2 * FEEDER.cap_kw / len(FEEDER.sites))
-    cap = answers(examine(read_run(run, sunny)))[0]
+    cap = answers(examine(dataclasses.replace(read_run(run), fleet=sunny)))[0]
     assert "export was higher than the cap" in cap.answer and cap.tone == "watch"
     assert re.search(r"Export reached 1\d\d\.\d% of the cap", cap.detail)
 
@@ -172,7 +172,7 @@ def test_an_older_runs_breach_is_still_found(run):
         patch.setattr("lowmere.lab.report.run._gives_summary", lambda *_: True)
         verified = CliRunner().invoke(app, ["verify", str(run)])
     assert verified.exit_code == 1 and "Cap BROKEN" in verified.output
-    assert f"but not {accounts.breaches(accounts.draw_kw(battery_kw))} of them" in verified.output
+    assert f"but not {accounts.breaches(accounts.limited(battery_kw))} of them" in verified.output
 
 
 def test_an_older_run_is_not_scored_on_another_fleet(run):

@@ -55,7 +55,7 @@ def test_each_farm_buys_only_in_its_own_cheap_hours_and_is_billed_by_them(folder
     assert accounts.import_price[:3, 8].tolist() == [0.26, 0.25, 0.05]
     assert evening[80:].sum() > 0.6 * evening.sum() and morning[4:16].sum() > 0.9 * morning.sum() > 0
     assert flat.sum() < 0.05 * morning.sum()
-    assert (accounts.savings(battery_kw).sum(1) >= 0).all()
+    assert (accounts.savings(accounts.limited(battery_kw)).sum(1) >= 0).all()
 
 
 @pytest.mark.cluster

@@ -8,7 +8,7 @@ import typer
 from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.errors import UserError
-from lowmere.runtime.files import writing
+from lowmere.runtime.files import write_atomically, writing
 
 OwnFleet = Annotated[Path | None, typer.Option(help="Its fleet folder.", show_default="the run's own")]
 EXIT_UNJUDGED = 5  # 2 to 4 are in errors.py
@@ -34,7 +34,7 @@ def report(
         raise UserError(f"--battery-price is {battery_price:g}, but must be a price per kWh, above 0")
     found = examine(read_run(run, fleet_of(run, fleet) if fleet else None))
     with writing(run):
-        (run / "report.html").write_text(page(found, run.resolve().name, battery_price), encoding="utf-8")
+        write_atomically(run / "report.html", page(found, run.resolve().name, battery_price).encode())
         write_picture(found, run / "report.png")
     for each in answers(found, battery_price):
         typer.echo(f"{each.question:<24}{each.answer}. {each.detail}")
@@ -69,8 +69,9 @@ def compare(
 
     names = _listed(rules) if rules else rule_names()
     runs = sweep.compare(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, on_run)
-    sweep.write_comparison(runs, out)
     typer.echo(sweep.markdown(runs))
+    with writing(out):
+        sweep.write_comparison(runs, out)
     typer.echo(f"The table and the plot are in {out}.")
 
 

@@ -90,7 +90,8 @@ def study(
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
     experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
     summary = _run_with_progress(experiment.run, experiment.rounds, experiment.folder)
-    _print([*_figures(summary, farms), ("Run folder", str(out))])
+    skipped = [("Not applied", f"{each}, which needs `simulate`") for each in experiment.skipped_faults]
+    _print([*_figures(summary, farms), *skipped, ("Run folder", str(out))])
 
 
 def print_page(out: Path) -> None:

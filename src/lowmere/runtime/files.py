@@ -16,16 +16,21 @@ def writing(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise UserError(f"can't write {path}: {error.strerror}") from None
+        raise UserError(f"can't write {path}: {error.strerror or error}") from None
 
 
 def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
     """Replaces a file's contents, and returns once they are on the disk."""
-    with open(path.with_suffix(".new"), "wb", opener=partial(os.open, mode=mode)) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    path.with_suffix(".new").replace(path)
+    draft = path.with_suffix(".new")
+    with open(draft, "wb", opener=partial(os.open, mode=mode)) as file:
+        try:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        except OSError:
+            draft.unlink()
+            raise
+    draft.replace(path)
     sync_folder(path.parent)
 
 

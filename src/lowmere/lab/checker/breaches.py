@@ -9,8 +9,7 @@ from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.accounting import Accounting, Held
-from lowmere.lab.run.operated_caps import with_operated_caps
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.store_records import OperatorActionLog
 
 
@@ -25,22 +24,20 @@ def judge_breaches(
 
     `farms_kw` is the same for each farm that is on a branch or under an export cap, with its curtailment.
     """
-    added_kw = np.array(battery_kw)
-    accounting = Accounting(with_operated_caps(fleet, operations), added_kw.shape[1])
-    draw_kw = accounting.idle_kw + added_kw
-    figures = zip(fleet.feeders, draw_kw, accounting.cap_kw, accounting.breached(draw_kw), strict=True)
-    caps = [Held(feeder.feeder_id, "", *each) for feeder, *each in figures]
-    if farms_kw:
-        caps += accounting.other_caps(
-            np.array([farms_kw.get(each, 0 * draw_kw[0]) for each in fleet.site_ids])
-        )
-    for feeder_id, name, kw, cap_kw, breached in caps:
-        operated, where = (
-            OperatorActions(operations, feeder_id),
-            f"{feeder_id}, {name}" if name else feeder_id,
-        )
+    accounting = Accounting(fleet, np.array(battery_kw).shape[1], operations)
+    added_kw = np.zeros(accounting.load_kw.shape)
+    for site_id, kw in (farms_kw or {}).items():
+        added_kw[fleet.row(site_id)] = kw
+    for feeder, total_kw in zip(fleet.feeders, battery_kw, strict=True):
+        # Only the feeder's own cap binds its other farms, so one of them can stand for all.
+        if others := [site.site_id for site in feeder.sites if site.site_id not in (farms_kw or {})]:
+            rows = [fleet.row(site.site_id) for site in feeder.sites]
+            added_kw[fleet.row(others[0])] = total_kw - added_kw[rows].sum(0)
+    for feeder_id, name, kw, cap_kw, breached in accounting.caps(added_kw):
+        operated = OperatorActions(operations, feeder_id)
+        where = feeder_id if name == "import" else f"{feeder_id}, {name}"
         for column in np.flatnonzero(~np.isnan(kw)).tolist():
             round, holds = column // INTERVALS_PER_HOUR + 1, not breached[column]
-            if operated.can_judge(report, Invariant.NO_BREACH, round, holds):
+            if not holds or operated.can_judge(report, Invariant.NO_BREACH, round, holds):
                 example = "feeder {}, round {}: {:.0f} of {:.0f} kW"
                 report.expect(Invariant.NO_BREACH, holds, example, where, round, kw[column], cap_kw[column])

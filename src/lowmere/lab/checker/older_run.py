@@ -34,10 +34,10 @@ def verify_older_run(path: Path, fleet: Fleet | None, recorded: Events) -> Check
     for row in adoptions:
         rules = by_feeder[run.fleet.feeder_of(row["site_id"]).feeder_id]
         rules.version_seen(row["version"], row["policy_sha256"])
-    battery_kw = [
-        run.battery_kw[[run.fleet.row(s.site_id) for s in f.sites]].sum(0) for f in run.fleet.feeders
-    ]
-    judge_breaches(run.fleet, run.operations, battery_kw, report)
+    added_kw = run.powers.added_kw
+    feeders_kw = [added_kw[[run.fleet.row(s.site_id) for s in f.sites]].sum(0) for f in run.fleet.feeders]
+    farms_kw = dict(zip(run.fleet.site_ids, added_kw, strict=True))
+    judge_breaches(run.fleet, run.operations, feeders_kw, report, farms_kw)
     for invariant in judged_with(recorded):
         if not report.checked[invariant]:
             report.set_aside(invariant, 1, WHY)

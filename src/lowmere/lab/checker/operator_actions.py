@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
+from lowmere.lab.run.operated_caps import is_about
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
 
@@ -69,7 +70,7 @@ class OperatorActions:
             self._priced_from = min(self._priced_from, round)
         if change.kind in (AuditKind.REVOCATION, AuditKind.FARM_REMOVED):
             self._shut_out.setdefault(change.target, round)
-        match change.kind if change.target in (feeder_id, "") else None:
+        match change.kind if is_about(change, feeder_id) or not change.target else None:
             case AuditKind.CAP:
                 self._capped_from = min(self._capped_from, round)
                 if through := operation.share_through[feeder_id]:

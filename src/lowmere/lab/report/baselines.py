@@ -25,6 +25,12 @@ def planning_alone(accounts: Accounting, part: float = 1.0) -> Floats:
     fleet, share_kw = accounts.fleet, np.empty(accounts.load_kw.shape)
     for feeder, rows, cap_kw in zip(fleet.feeders, accounts.rows, accounts.cap_kw, strict=True):
         share_kw[rows] = np.outer([site.share_kw for site in feeder.sites], cap_kw / feeder.cap_kw)
+    for held in accounts.caps(0 * share_kw):  # A branch's temporary cap scales its farms' shares too.
+        (feeder,) = (each for each in fleet.feeders if each.feeder_id == held.feeder_id)
+        for branch in (each for each in feeder.branches if held.name == f"branch {each.branch_id}"):
+            for site in feeder.on_branch(branch).sites:
+                row, scale = fleet.row(site.site_id), (held.cap_kw / branch.cap_kw).clip(max=1)
+                share_kw[row] = np.minimum(share_kw[row], site.share_kw * scale)
     if part == 1:
         return _dispatch(accounts, share_kw, accounts.import_kw)
     nominal_kw = np.array([fleet.site(site_id).share_kw for site_id in fleet.site_ids])
@@ -41,7 +47,7 @@ def safe_part(fleet: Fleet) -> float:
     accounts = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
 
     def is_safe(steps: int) -> bool:
-        return not accounts.breaches(accounts.draw_kw(planning_alone(accounts, steps / PART_STEPS)))
+        return not accounts.breaches(accounts.limited(planning_alone(accounts, steps / PART_STEPS)))
 
     safe, unsafe = (PART_STEPS, PART_STEPS + 1) if is_safe(PART_STEPS) else (0, PART_STEPS)
     while unsafe - safe > 1:

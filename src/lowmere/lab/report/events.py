@@ -3,6 +3,7 @@
 from typing import Any, NamedTuple
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.fleet.faults import MeterErrors
 from lowmere.lab.report.run import Run
 
 _REPLICA_FAULTS = {
@@ -20,7 +21,7 @@ _FARM_FAULTS = {
     "cut_off": "cut off",
     "lie": "sent false updates",
     "crash": "crashed",
-    "lose_keepers": "failed as keepers",
+    "greedy": "trained on their rewards alone",
     "spoil": "spoiled the secure sums",
 }
 
@@ -37,6 +38,7 @@ class RunEvent(NamedTuple):
 def faults_of(run: Run) -> list[RunEvent]:
     """The faults of replicas, farms and meters, in order. Earlier releases recorded only some of them."""
     manifest, faults = run.manifest, run.manifest.get("faults", {})
+    is_earlier_study = "model" in manifest and "skipped_faults" not in manifest
     events = [
         RunEvent(each["round"], each["rounds"], _of_replicas(each), each.get("at_s") or 0.0)
         for each in manifest.get("strikes", ())
@@ -44,8 +46,12 @@ def faults_of(run: Run) -> list[RunEvent]:
     for each in faults.get("site_events", manifest.get("hostile", ())):
         farms = f"{len(each['sites']):,} farms" if len(each["sites"]) != 1 else f"Farm {each['sites'][0]}"
         what = f"{farms} {_FARM_FAULTS.get(each['do'], each['do'])}"
+        what = "A group of keepers failed" if each["do"] == "lose_keepers" else what
+        if is_earlier_study and each["do"] in ("crash", "lose_keepers"):
+            continue  # It recorded them, but applied neither.
         events.append(RunEvent(each["round"], each["rounds"], what))
-    for each in faults.get("meter_events", ()) if any(feeder.metered for feeder in run.fleet.feeders) else ():
+    has_meters = any(each.metered or any(own.meters for own in each.branches) for each in run.fleet.feeders)
+    for each in faults.get("meter_events", ()) if has_meters else ():
         what = (
             f"{'Every' if each['all'] else 'The first'} feeder meter failed ({each['how'].replace('_', ' ')})"
         )
@@ -60,8 +66,17 @@ def changes_of(run: Run) -> list[RunEvent]:
 
 def chances_of(run: Run) -> str:
     """The farms' random faults in words, such as "4% late, 1% stale base". Empty if there were none."""
-    chances = run.manifest.get("faults", {}).get("chances", {})
+    faults = run.manifest.get("faults", {})
+    chances = faults.get("chances", {}) | {"deaf to the live signal": faults.get("meter", {}).get("deaf")}
     return ", ".join(f"{chance:.0%} {name.replace('_', ' ')}" for name, chance in chances.items() if chance)
+
+
+def meter_errors_of(run: Run) -> list[str]:
+    """A sentence on the meters' errors and the signal's delay, unless they were the usual ones."""
+    given, usual = run.manifest.get("faults", {}).get("meter", {}), MeterErrors()
+    names = given.keys() - {"deaf"}
+    changed = [f"{name} {given[name]:g}" for name in names if given[name] != getattr(usual, name, None)]
+    return [f"Readings had {', '.join(sorted(changed))}."] * bool(changed)
 
 
 def effect_of(run: Run, event: RunEvent) -> str:

@@ -15,16 +15,16 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.status import LIVE_RESERVE_WORDS
 from lowmere.lab.report import plots
-from lowmere.lab.report.events import chances_of, changes_of, effect_of, faults_of
+from lowmere.lab.report.events import chances_of, changes_of, effect_of, faults_of, meter_errors_of
 from lowmere.lab.report.markup import MOST_ROWS, counted, folded, table
 from lowmere.lab.report.plots import styled, svg
 from lowmere.lab.report.run import MeterTotals
 from lowmere.lab.report.score import WORSE_OFF, Findings, scored
 from lowmere.lab.report.year_section import year_headline, year_section
-from lowmere.store.audit import AuditKind
+from lowmere.lab.run.accounting import Powers
+from lowmere.lab.run.operated_caps import CAP_CHANGES
 
 FLOORS = "Large farms that draw less than their reports can show"
-_CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
 _RESERVES = RESERVE_WORDS | LIVE_RESERVE_WORDS | {"losses_kw": "Line losses", "floors_kw": FLOORS}
 
 
@@ -47,21 +47,23 @@ def answers(found: Findings, battery_price: float | None = None) -> list[Headlin
 
 
 def _cap_answer(found: Findings) -> Headline:
-    ours, others = found.lowmere, found.accounts.over_cap(found.uncoordinated_kw).max()
-    detail = (
-        f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}"
-    )
-    hours = found.accounts.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
+    ours = found.lowmere
+    imports = (each for each in found.accounts.caps(found.uncoordinated.added_kw) if each.name != "export")
+    worst = max(imports, key=lambda each: each.peak_over_cap)
+    detail = f"The peak was {ours.peak_over_cap:.1%} of the cap. "
+    detail += f"Uncoordinated batteries would reach {worst.peak_over_cap:.0%}"
+    detail += "" if worst.name == "import" else f" of the cap of {worst.name}"
+    hours = found.accounts.breaches(found.uncoordinated) / INTERVALS_PER_HOUR
     detail += f", and be in breach for {hours:,g} h." if hours else "."
     if export := found.accounts.export_over_cap(ours.draw_kw).max():
         detail += f" Export reached {export:.1%} of the cap, which limits only import."
-    for each in sorted(ours.other_caps, key=lambda each: -each.peak_over_cap)[:3]:
+    for each in sorted(ours.caps[len(ours.draw_kw) :], key=lambda each: -each.peak_over_cap)[:3]:
         detail += f" The {each.name} of {each.feeder_id} reached {each.peak_over_cap:.1%} of its own cap."
     if curtailed_kwh := found.run.curtailed_kw.sum() / INTERVALS_PER_HOUR:
-        detail += f" {curtailed_kwh:,.0f} kWh of solar were curtailed, which the saving leaves out."
-    if operated := sum(each.change.kind in _CAP_CHANGES for each in found.run.operations):
+        detail += f" {curtailed_kwh:,.0f} kWh of solar were curtailed, and earn nothing."
+    if operated := sum(each.change.kind in CAP_CHANGES for each in found.run.operations):
         detail += f" This counts {counted(operated, 'change')} that the operator made to the cap."
-    question, over = "Did the cap hold?", int((found.accounts.over_cap(ours.draw_kw).round(4) > 1).sum())
+    question, over = "Did the cap hold?", _intervals_over(found, found.run.powers)
     if ours.breaches:
         return Headline(question, counted(ours.breaches, "breach", "breaches"), detail, "bad")
     if over:
@@ -70,6 +72,11 @@ def _cap_answer(found: Findings) -> Headline:
     if export > 1:
         return Headline(question, "No breaches, but export was higher than the cap", detail, "watch")
     return Headline(question, "No breaches", detail, "good")
+
+
+def _intervals_over(found: Findings, powers: Powers) -> int:
+    """How many intervals are over a cap, whatever the cause, over all caps."""
+    return sum(int((each.over_cap.round(4) > 1).sum()) for each in found.accounts.caps(powers.added_kw))
 
 
 def _meter_answer(found: Findings) -> Headline:
@@ -149,6 +156,9 @@ def _faults_answer(found: Findings) -> Headline:
     texts = [f"{each.what} in round {each.round}." for each in faults[:3]]
     texts += [f"And {len(faults) - 3:,} more."] * (len(faults) > 3)
     texts += [f"Farms in each round: {chances}."] * bool(chances)
+    texts += meter_errors_of(found.run)
+    if skipped := found.run.manifest.get("skipped_faults"):
+        texts.append(f"Not applied, since a study has no replicas or disks: {', '.join(skipped)}.")
     if "faults" not in found.run.manifest:
         texts.append("This run did not record every fault of farms and meters.")
     answer = counted(len(faults), "fault") if faults else "Only farms' links" if chances else "None"
@@ -197,25 +207,30 @@ def _cap_section(found: Findings) -> Iterable[str]:
     yield _figure(plots.whole_run, found)
     if accounts.intervals > 2 * DAY:
         yield _figure(plots.tightest_day, found)
-    draws_kw = {
-        "Lowmere": found.lowmere.draw_kw,
-        f"{found.fixed_name} ({found.fixed_part:.0%} of each share)": found.fixed.draw_kw,
-        "Planning alone in whole shares": found.alone_kw,
-        "Uncoordinated batteries": found.uncoordinated_kw,
-        "Idle batteries": accounts.idle_kw,
+    dispatches = {
+        "Lowmere": found.run.powers,
+        f"{found.fixed_name} ({found.fixed_part:.0%} of each share)": found.fixed.powers,
+        "Planning alone in whole shares": found.alone,
+        "Uncoordinated batteries": found.uncoordinated,
+        "Idle batteries": accounts.limited(0 * accounts.load_kw),
     }
     rows = [
         (
             name,
-            f"{accounts.over_cap(draw_kw).max():.1%}",
-            f"{accounts.breaches(draw_kw):,}",
-            f"{(accounts.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR:,g}",
-            f"{accounts.export_over_cap(draw_kw).max():.1%}",
+            f"{accounts.over_cap(accounts.draw_kw(powers.added_kw)).max():.1%}",
+            f"{accounts.breaches(powers):,}",
+            f"{_intervals_over(found, powers) / INTERVALS_PER_HOUR:,g}",
+            f"{accounts.export_over_cap(accounts.draw_kw(powers.added_kw)).max():.1%}",
         )
-        for name, draw_kw in draws_kw.items()
+        for name, powers in dispatches.items()
     ]
     columns = ["Peak, of the cap", "Breaches", "Hours over the cap", "Peak export, of the cap"]
     yield table(["All feeders" if many else "", *columns], rows)
+    if len(found.lowmere.caps) > len(accounts.rows):
+        yield (
+            "<p>Breaches and hours count the caps on branches and on export too. The other rows are given a "
+            "perfect limiter on their solar.</p>"
+        )
     if many:
         yield _feeder_table(found)
     if gaps := int((~accounts.metered).sum()):
@@ -332,6 +347,8 @@ def _saving_section(found: Findings) -> Iterable[str]:
         yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
     else:
         yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"
+    if found.run.curtailed_kw.any():
+        yield "<p>The optimum knows no export cap, so the first plot values all sun as if it were sold.</p>"
     yield _figure(plots.saving_over_time, found)
     yield _figure(plots.saving_by_farm, found)
     batteries_kwh = found.accounts.batteries[:, 0]

@@ -161,7 +161,7 @@ def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
     axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
     allowed = np.minimum(others, np.maximum(cap, idle))
     axes.fill_between(times, allowed, others, step="post", color=UNCOORDINATED, alpha=0.3, lw=0)
-    if (breached := accounts.breached(found.lowmere.draw_kw)[feeder, span]).any():
+    if (breached := found.lowmere.caps[feeder].breached[span]).any():
         axes.plot(times[:-1][breached], draw[:-1][breached], "o", color=RED, ms=4, zorder=5, label="Breach")
     axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
     name = found.run.fleet.feeders[feeder].feeder_id if len(accounts.rows) > 1 else "the feeder"

@@ -13,9 +13,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import score
-from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.folder import is_older, stored_evidence
-from lowmere.lab.run.operated_caps import with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.learning.update import PARAMETERS
 
@@ -37,7 +35,7 @@ class Result:
     def __init__(self, folder: Path, fleet: Fleet | None) -> None:
         self._run = run = read_run(folder, fleet)
         self.fleet = run.fleet
-        self._accounts = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
+        self._accounts = run.accounts()
         self._parameters, self._weights = [], {}
         for each in () if is_older(run.manifest) else stored_evidence(folder):
             weights = self._weights[each.feeder_id, each.round] = np.full(len(run.fleet.site_ids), np.nan)
@@ -48,7 +46,7 @@ class Result:
     @cached_property
     def score(self) -> Totals:
         """The run in a few figures. The optimum is solved for when this is first read."""
-        got = score(self._accounts, self._run.battery_kw, self._run.cycled_kw)
+        got = score(self._accounts, self._run.powers)
         saving, refused = float(got.saving_by_farm.sum()), len(self._run.refusals)
         return Totals(got.of_optimum, saving, got.peak_over_cap, got.breaches, got.farms_worse_off, refused)
 
@@ -65,7 +63,7 @@ class Result:
             for site in map(self.fleet.site, self.fleet.site_ids)
         ]
         table = pd.DataFrame(rows, columns=["site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw"])
-        return table.assign(saving=self._accounts.savings(self._run.battery_kw, self._run.cycled_kw).sum(1))
+        return table.assign(saving=self._accounts.savings(self._run.powers).sum(1))
 
     @cached_property
     def feeders(self) -> pd.DataFrame:
@@ -73,7 +71,7 @@ class Result:
         grids = {
             "cap_kw": self._accounts.cap_kw,
             "load_kw": self._accounts.idle_kw,
-            "draw_kw": self._accounts.draw_kw(self._run.battery_kw),
+            "draw_kw": self._accounts.draw_kw(self._run.powers.added_kw),
             "measured_kw": self._run.measured.draw_kw,
         }
         feeder_ids = [feeder.feeder_id for feeder in self.fleet.feeders]

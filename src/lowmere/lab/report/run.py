@@ -4,6 +4,7 @@ import math
 import re
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,8 +17,16 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.accounting import Accounting
-from lowmere.lab.run.folder import SIGNAL, another_fleet, fleet_of, is_older, read_manifest, stored_operations
+from lowmere.lab.run.accounting import Accounting, Powers
+from lowmere.lab.run.folder import (
+    SIGNAL,
+    another_fleet,
+    checked_fleet,
+    fleet_of,
+    is_older,
+    read_manifest,
+    stored_operations,
+)
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
@@ -118,6 +127,15 @@ class Run:
     operations: OperatorActionLog
 
     @property
+    def powers(self) -> Powers:
+        """Its dispatch."""
+        return Powers(self.battery_kw, self.cycled_kw, self.curtailed_kw)
+
+    def accounts(self) -> Accounting:
+        """Its loads and prices, and its caps as the operator left them."""
+        return Accounting(self.fleet, self.battery_kw.shape[1], self.operations)
+
+    @property
     def hours(self) -> int:
         """The run's length."""
         return int(self.battery_kw.shape[1]) // INTERVALS_PER_HOUR
@@ -138,7 +156,7 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
     manifest = read_manifest(path)
     if not manifest.get("finished"):
         raise UserError(f"{path} holds a run that did not finish, so it has no results; run it again")
-    fleet = fleet or fleet_of(path)
+    fleet = checked_fleet(path, fleet) if fleet else fleet_of(path)
     try:
         dispatch = pq.read_table(path / "dispatch.parquet", read_dictionary=["site_id", "mode"])
         rounds = pq.read_table(path / "rounds.parquet").to_pylist()
@@ -146,9 +164,7 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
         raise UserError(f"{path} is damaged: {error}") from None
     battery_kw, cycled_kw, curtailed_kw, fallback_share = _grids(path, dispatch, fleet)
     measured = read_measured(path, fleet, battery_kw.shape[1])
-    if is_older(manifest) and not _gives_summary(fleet, battery_kw, cycled_kw, manifest["summary"]):
-        raise another_fleet(path, fleet)
-    return Run(
+    run = Run(
         fleet,
         manifest,
         battery_kw,
@@ -159,17 +175,24 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
         measured,
         stored_operations(path),
     )
+    if (is_older(manifest) or not manifest.get("fleet_sha256")) and not _gives_summary(run):
+        raise another_fleet(path, fleet)
+    return run
 
 
-def _gives_summary(fleet: Fleet, battery_kw: Floats, cycled_kw: Floats, summary: dict[str, Any]) -> bool:
-    """Whether this fleet gives an older run's peak and saving. That stands in for the fleet's digest."""
-    accounts = Accounting(fleet, battery_kw.shape[1])
-    peak, saving = (
-        accounts.over_cap(accounts.draw_kw(battery_kw)).max(),
-        accounts.savings(battery_kw, cycled_kw),
-    )
-    return math.isclose(peak, summary["peak_over_cap"], abs_tol=1e-9) and math.isclose(
-        saving.sum(), summary["saving"], abs_tol=1e-6
+def _gives_summary(run: Run) -> bool:
+    """Whether its fleet gives a run's peak and saving, which stand in for a digest that it lacks.
+
+    A fleet that was made in Python has none, since writing it to a folder may round its figures.
+    """
+    summary, powers = run.manifest["summary"], run.powers
+    accounts = Accounting(run.fleet, run.battery_kw.shape[1]) if is_older(run.manifest) else run.accounts()
+    is_close = partial(math.isclose, rel_tol=1e-5, abs_tol=1e-4)
+    # Earlier releases valued curtailed sun as sold.
+    savings = accounts.savings(powers), accounts.savings_if_all_sun_were_sold(powers)
+    peak = accounts.over_cap(accounts.draw_kw(powers.added_kw)).max()
+    return is_close(peak, summary["peak_over_cap"]) and any(
+        is_close(each.sum(), summary["saving"]) for each in savings
     )
 
 

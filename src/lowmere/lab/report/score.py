@@ -15,8 +15,7 @@ from lowmere.core.limits.reserve import floors_kw
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
-from lowmere.lab.run.accounting import Accounting, Held
-from lowmere.lab.run.operated_caps import with_operated_caps
+from lowmere.lab.run.accounting import Accounting, Held, Powers
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -28,13 +27,14 @@ SHORT_RUN = 4 * DAY  # intervals
 class Score:
     """One dispatch's peak, breaches and savings, and the optimum to set them against."""
 
+    powers: Powers
     draw_kw: Floats  # feeder x interval
     peak_over_cap: float
     breaches: int
     saving_by_farm: Floats  # over the whole run
-    saving: Floats  # by interval of the scored span
+    saving: Floats  # by interval of the scored span, as if all sun were sold
     optimum: Floats  # likewise
-    other_caps: tuple[Held, ...] = ()  # of branches and of export. Their breaches are among `breaches`.
+    caps: list[Held]  # the feeders' own first
 
     @property
     def farms_worse_off(self) -> int:
@@ -56,26 +56,18 @@ def scored(intervals: int) -> slice:
     return slice(0 if intervals < SHORT_RUN else intervals // 2, intervals)
 
 
-def score(
-    accounts: Accounting,
-    battery_kw: Floats,
-    cycled_kw: Floats | None = None,
-    curtailed_kw: Floats | float = 0.0,
-    *,
-    span: slice | None = None,
-) -> Score:
-    """The score of battery kW (site x interval). `span` is what to set against the optimum."""
-    draw_kw, savings = accounts.draw_kw(battery_kw + curtailed_kw), accounts.savings(battery_kw, cycled_kw)
-    others = tuple(accounts.other_caps(battery_kw + curtailed_kw))
-    late = span or scored(accounts.intervals)
+def score(accounts: Accounting, powers: Powers, *, span: slice | None = None) -> Score:
+    """The score of a dispatch. `span` is what to set against the optimum."""
+    draw_kw, late = accounts.draw_kw(powers.added_kw), span or scored(accounts.intervals)
     return Score(
+        powers=powers,
         draw_kw=draw_kw,
         peak_over_cap=float(accounts.over_cap(draw_kw).max()),
-        breaches=accounts.breaches(draw_kw) + sum(int(each.breached.sum()) for each in others),
-        other_caps=others,
-        saving_by_farm=savings.sum(1),
-        saving=savings[:, late].sum(0),
-        optimum=optimum(accounts, battery_kw, late, cycled_kw=cycled_kw),
+        breaches=accounts.breaches(powers),
+        caps=accounts.caps(powers.added_kw),
+        saving_by_farm=accounts.savings(powers).sum(1),
+        saving=accounts.savings_if_all_sun_were_sold(powers)[:, late].sum(0),
+        optimum=optimum(accounts, powers.battery_kw, late, cycled_kw=powers.cycled_kw),
     )
 
 
@@ -88,9 +80,9 @@ class Findings:
     lowmere: Score
     fixed: Score  # of farms that plan alone, and charge within `fixed_part` of their shares
     fixed_part: float
-    alone_kw: Floats  # feeder x interval, with whole shares
-    uncoordinated_kw: Floats  # likewise
-    reserves_kw: dict[str, Floats]  # by name, likewise
+    alone: Powers  # with whole shares
+    uncoordinated: Powers
+    reserves_kw: dict[str, Floats]  # by name: feeder x interval
     meters_worth: float | None  # what the optimum loses to reserves that meters would free; None with none
 
     @property
@@ -98,6 +90,11 @@ class Findings:
         """The start of each interval, and the end of the last."""
         intervals = first_interval_of(self.run.fleet, 1) + np.arange(self.accounts.intervals + 1)
         return (intervals * INTERVAL_S).astype("datetime64[s]")
+
+    @property
+    def uncoordinated_kw(self) -> Floats:
+        """The feeders' draw with uncoordinated batteries: feeder x interval."""
+        return self.accounts.draw_kw(self.uncoordinated.added_kw)
 
     @property
     def fixed_name(self) -> str:
@@ -109,7 +106,7 @@ class Findings:
         """The feeder and interval of the worst breach, or else where draw or load pressed the cap hardest."""
         accounts, draw_kw = self.accounts, self.lowmere.draw_kw
         strain = accounts.over_cap(np.maximum(draw_kw, accounts.idle_kw))
-        breached = accounts.breached(draw_kw)
+        breached = np.array([each.breached for each in self.lowmere.caps[: len(strain)]])
         return divmod(int((strain * breached if breached.any() else strain).argmax()), accounts.intervals)
 
     @property
@@ -129,15 +126,13 @@ class Findings:
 
 def examine(run: Run) -> Findings:
     """Scores a run and its rivals."""
-    accounts = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
-    lowmere, part = score(accounts, run.battery_kw, run.cycled_kw, run.curtailed_kw), safe_part(run.fleet)
-    alone_kw, uncoordinated_kw = (
-        accounts.draw_kw(each(accounts)) for each in (planning_alone, uncoordinated)
-    )
-    fixed = score(accounts, planning_alone(accounts, part))
+    accounts = run.accounts()
+    lowmere, part = score(accounts, run.powers), safe_part(run.fleet)
+    alone, free = (accounts.limited(each(accounts)) for each in (planning_alone, uncoordinated))
+    fixed = score(accounts, accounts.limited(planning_alone(accounts, part)))
     reserves_kw = run.measured.reserves_kw | _floors_kw(run, accounts)
     worth = _meters_worth(run, accounts, lowmere, reserves_kw)
-    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw, reserves_kw, worth)
+    return Findings(run, accounts, lowmere, fixed, part, alone, free, reserves_kw, worth)
 
 
 def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:

@@ -1,6 +1,5 @@
 """Several rules and seeds, with and without the check, on several fleets, as one table and one plot."""
 
-import csv
 import os
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -27,6 +26,7 @@ from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.pool import process_pool
 from lowmere.lab.run.scenario import check_request
 from lowmere.lab.study.study import Study, StudyOptions
+from lowmere.runtime.tables.writing import write_csv
 
 ALONE = "planning alone"
 _COLUMNS = "fleet", "rule", "check", "of optimum", "peak/cap", "breaches", "rounds refused", "farms worse off"
@@ -102,12 +102,12 @@ def _scored(
     fleet, planned = _inputs(folder, faults)
     accounts, refused = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
     if options is None:
-        got = score(accounts, planning_alone(accounts))
+        got = score(accounts, accounts.limited(planning_alone(accounts)))
     else:
         with tempfile.TemporaryDirectory(dir=scratch) as out:
             refused = Study(fleet, Path(out), options, planned).run().refused
             run = read_run(Path(out), fleet)
-        got = score(accounts, run.battery_kw, run.cycled_kw, run.curtailed_kw)
+        got = score(accounts, run.powers)
     rule, check, seed = (str(options.rule), options.check, options.seed) if options else (ALONE, None, None)
     return SweepRun(
         name, rule, check, seed, got.of_optimum, got.peak_over_cap, got.breaches, refused, got.farms_worse_off
@@ -116,11 +116,14 @@ def _scored(
 
 def write_comparison(runs: Sequence[SweepRun], out: Path) -> None:
     """Writes compare.csv, which has a row for every seed, compare.md and compare.png."""
-    with (out / "compare.csv").open("w", newline="", encoding="utf-8") as file:
-        csv.writer(file).writerows([[field.name for field in fields(SweepRun)], *map(astuple, runs)])
-    (out / "compare.md").write_text(markdown(runs), encoding="utf-8")
-    with plots.styled():
-        _plot(runs).savefig(out / "compare.png", dpi=130)
+    with tempfile.TemporaryDirectory(dir=out) as name:  # A full disk must leave an earlier table whole.
+        drafts = Path(name)
+        write_csv(drafts / "compare.csv", [field.name for field in fields(SweepRun)], map(astuple, runs))
+        (drafts / "compare.md").write_text(markdown(runs), encoding="utf-8")
+        with plots.styled():
+            _plot(runs).savefig(drafts / "compare.png", dpi=130)
+        for draft in list(drafts.iterdir()):
+            draft.replace(out / draft.name)
 
 
 def markdown(runs: Sequence[SweepRun]) -> str:

@@ -3,10 +3,8 @@
 from collections.abc import Callable, Iterable
 from html import escape
 
-import numpy as np
-
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.site import DAY
 from lowmere.lab.report.markup import counted, folded, table
 from lowmere.lab.report.score import Findings
 from lowmere.lab.report.year import LEAST_DAYS, LEAST_WEEKS, YEAR, Estimate, payback_years, yearly
@@ -19,7 +17,11 @@ def year_headline(found: Findings, battery_price: float | None) -> tuple[str, st
     (saved, off_bills), money = _savings(found), found.run.fleet.money
     if not (year := yearly(saved.sum(0))):
         return None
-    detail = f"From {money(_rough(year.low))} to {money(_rough(year.high))}, if the year is like these days."
+    detail = (
+        f"That is if the year is like these days. The run's worst {_period(found)} would make "
+        f"{money(_rough(year.low))} a year, and its best {money(_rough(year.high))}; other seasons can be "
+        "outside both."
+    )
     if battery_price:
         payback = _payback(battery_price * found.accounts.batteries[:, 0].sum(), off_bills.sum(0))
         detail += f" Years to pay back {money(battery_price)} per kWh: {payback}."
@@ -34,7 +36,7 @@ def year_section(found: Findings, battery_price: float | None) -> Iterable[str]:
     if (days := found.accounts.intervals // DAY - 1) < LEAST_DAYS:
         yield f"<p>It takes a run of {LEAST_DAYS + 1} days or more to estimate a year.</p>"
         return
-    period = "week" if days >= 7 * LEAST_WEEKS else "day"
+    period = _period(found)
     yield (
         f"<p>This scales the {counted(days, 'day')} after the first to a year. In brackets are a year of the "
         f"worst {period} and one of the best. Other seasons' load, sun and prices can fall outside that.</p>"
@@ -75,12 +77,15 @@ def year_section(found: Findings, battery_price: float | None) -> Iterable[str]:
     yield folded("Each farm's year", ["Farm (tariff)" if is_mixed else "Farm", *columns], rows)
 
 
+def _period(found: Findings) -> str:
+    return "week" if found.accounts.intervals // DAY - 1 >= 7 * LEAST_WEEKS else "day"
+
+
 def _savings(found: Findings) -> tuple[Floats, Floats]:
     """Site x interval: the saving, and the fall in the bill, which is that before wear."""
     run, accounts = found.run, found.accounts
-    saved = accounts.savings(run.battery_kw, run.cycled_kw)
-    discharged_kwh = (np.maximum(-run.battery_kw, 0) + run.cycled_kw) / INTERVALS_PER_HOUR
-    return saved, saved + accounts.batteries[:, 3:] * discharged_kwh
+    saved = accounts.savings(run.powers)
+    return saved, saved + accounts.wear(run.powers)
 
 
 def _meters_per_year(found: Findings) -> float | None:

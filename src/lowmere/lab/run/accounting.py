@@ -9,30 +9,53 @@ from numpy.typing import NDArray
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.run.operated_caps import layouts_of, with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of, temporary_caps
+from lowmere.lab.run.store_records import Layout, OperatorActionLog
 
 SLACK_KW = 0.01
 
 
+class Powers(NamedTuple):
+    """A dispatch: mean kW, as site x interval."""
+
+    battery_kw: Floats  # positive is charging
+    cycled_kw: Floats  # what went both in and out within the interval. It wears the battery too.
+    curtailed_kw: Floats  # the solar that was thrown away
+
+    @property
+    def added_kw(self) -> Floats:
+        """What it adds to each site's draw."""
+        return self.battery_kw + self.curtailed_kw
+
+
 class Held(NamedTuple):
-    """A branch's cap or an export cap through a run. Arrays are by interval."""
+    """One cap through a run. Arrays are by interval, and the cap is infinite while there is none."""
 
     feeder_id: str
-    name: str  # "branch ID" or "export"
+    name: str  # "import", "export" or "branch ID"
     kw: Floats
     cap_kw: Floats
     breached: NDArray[np.bool_]
 
     @property
+    def over_cap(self) -> Floats:
+        """Each figure, as a fraction of the cap."""
+        parts: Floats = self.kw / self.cap_kw.clip(SLACK_KW)
+        return parts
+
+    @property
     def peak_over_cap(self) -> float:
         """The highest figure, as a fraction of the cap."""
-        return float((self.kw / np.maximum(self.cap_kw, SLACK_KW)).max())
+        return float(self.over_cap.max())
 
 
 class Accounting:
     """A fleet's loads, caps and prices over a run's first `intervals`. `battery_kw` is site x interval."""
 
-    def __init__(self, fleet: Fleet, intervals: int) -> None:
+    def __init__(self, fleet: Fleet, intervals: int, operations: OperatorActionLog = ()) -> None:
+        """The caps are the fleet's own, as an operator's `operations` changed them."""
+        fleet, self._layouts = with_operated_caps(fleet, operations), layouts_of(fleet, operations)
         self.fleet, self.intervals = fleet, intervals
         span = slice(HISTORY, HISTORY + intervals)
         self.traced_kw = np.array([_filled(row) for row in fleet.demand_kw - fleet.solar_kw])  # with history
@@ -47,6 +70,7 @@ class Accounting:
         self.batteries = np.array([(b.kwh, b.kw, b.efficiency, b.wear_per_kwh) for b in batteries], float)
         is_idle = [not site.installed for site in sites]  # Nothing steers a battery that it is listed with.
         self.batteries[is_idle, :2] = self.backup_kwh[is_idle] = 0.0
+        self._curtails = np.array([site.installed and site.curtails for site in sites])
         self.rows = [np.array([fleet.row(site.site_id) for site in each.sites]) for each in fleet.feeders]
         self.cap_kw = np.array([_caps_kw(fleet, f.feeder_id, f.cap_kw, intervals) for f in fleet.feeders])
         self.idle_kw = self._by_feeder(self.load_kw)
@@ -66,44 +90,48 @@ class Accounting:
         part: Floats = (-draw_kw).clip(min=0) / nominal_kw
         return part
 
-    def breached(self, draw_kw: Floats) -> NDArray[np.bool_]:
-        """Where the draw is over the cap, and the batteries caused that or made it worse."""
-        most_kw: Floats = np.maximum(self.cap_kw, self.idle_kw) + SLACK_KW
-        return draw_kw > most_kw
+    def caps(self, added_kw: Floats) -> list[Held]:
+        """Every cap, given what batteries and curtailment add to each site. The feeders' own come first.
 
-    def breaches(self, draw_kw: Floats) -> int:
-        """How many intervals are breached, over all feeders."""
-        return int(self.breached(draw_kw).sum())
-
-    def other_caps(self, added_kw: Floats) -> Iterator[Held]:
-        """Every branch and export cap, given what batteries and curtailment add: site x interval.
-
-        Solar can be curtailed, so any export beyond a cap is a breach.
+        An import cap is breached where they caused an excess or made it worse. Solar can be curtailed, so
+        any export beyond a cap is a breach.
         """
-        for feeder, rows in zip(self.fleet.feeders, self.rows, strict=True):
-            for branch in feeder.branches:
-                own = rows[[site.branch_id == branch.branch_id for site in feeder.sites]]
-                cap_kw = _caps_kw(
-                    self.fleet, feeder.feeder_id, branch.cap_kw, self.intervals, branch.branch_id
-                )
-                kw = (idle_kw := self.load_kw[own].sum(0)) + added_kw[own].sum(0)
-                breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
-                yield Held(feeder.feeder_id, f"branch {branch.branch_id}", kw, cap_kw, breached)
-            if feeder.export_cap_kw is not None:
-                kw, cap_kw = (
-                    -(self.load_kw + added_kw)[rows].sum(0),
-                    np.full(self.intervals, feeder.export_cap_kw),
-                )
-                yield Held(feeder.feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
+        own = [
+            Held(feeder.feeder_id, "import", kw, cap_kw, kw > np.maximum(cap_kw, idle_kw) + SLACK_KW)
+            for feeder, kw, cap_kw, idle_kw in zip(
+                self.fleet.feeders, self.draw_kw(added_kw), self.cap_kw, self.idle_kw, strict=True
+            )
+        ]
+        return own + [each for number in range(len(own)) for each in self._other_caps(number, added_kw)]
 
-    def savings(self, battery_kw: Floats, cycled_kw: Floats | None = None) -> Floats:
-        """Site x interval: the bill with an idle battery, less the bill as dispatched and the wear.
+    def breaches(self, powers: Powers) -> int:
+        """How many intervals are breached, over all caps."""
+        return sum(int(each.breached.sum()) for each in self.caps(powers.added_kw))
 
-        `cycled_kw` is the mean power that went both in and out within an interval. It wears the battery too.
+    def limited(self, battery_kw: Floats) -> Powers:
+        """A rival's dispatch. A perfect limiter holds any export cap for it, by one cut in every export."""
+        draw_kw, curtailed_kw = self.load_kw + battery_kw, np.zeros(battery_kw.shape)
+        for number, rows in enumerate(self.rows):
+            over_kw = -draw_kw[rows].sum(0) - self._export_cap_kw(number)
+            curtailed_kw[rows] = _spread(over_kw, (-draw_kw[rows]).clip(0) * self._curtails[rows, None])
+        return Powers(battery_kw, np.zeros(battery_kw.shape), curtailed_kw)
+
+    def savings(self, powers: Powers) -> Floats:
+        """Site x interval: the bill with idle batteries, less the bill as dispatched and the wear.
+
+        Curtailed sun earns nothing in either bill.
         """
-        wear = self.batteries[:, 3:] * (np.maximum(-battery_kw, 0) + (0 if cycled_kw is None else cycled_kw))
-        per_hour: Floats = self._bill(self.load_kw) - self._bill(self.load_kw + battery_kw) - wear
-        return per_hour / INTERVALS_PER_HOUR
+        return self._savings(powers, self._curtailed_if_idle_kw(powers))
+
+    def savings_if_all_sun_were_sold(self, powers: Powers) -> Floats:
+        """The same as if there were no export cap, which is how the optimum is worked out."""
+        return self._savings(powers._replace(curtailed_kw=(none := np.zeros(self.load_kw.shape))), none)
+
+    def wear(self, powers: Powers) -> Floats:
+        """Site x interval: what the batteries' discharge cost in wear."""
+        discharged_kw: Floats = np.maximum(-powers.battery_kw, 0) + powers.cycled_kw
+        wear: Floats = self.batteries[:, 3:] * discharged_kw / INTERVALS_PER_HOUR
+        return wear
 
     def stored_kwh(self, battery_kw: Floats, after: int, cycled_kw: Floats | None = None) -> Floats:
         """Each battery's charge after so many intervals. It starts half full, and cycling loses both ways."""
@@ -114,11 +142,73 @@ class Accounting:
         stored: Floats = kwh / 2 + (in_kw * efficiency - out_kw / efficiency) / INTERVALS_PER_HOUR
         return stored.clip(0, kwh)
 
+    def _savings(self, powers: Powers, if_idle_kw: Floats) -> Floats:
+        fall: Floats = self._bill(self.load_kw + if_idle_kw) - self._bill(self.load_kw + powers.added_kw)
+        return fall / INTERVALS_PER_HOUR - self.wear(powers)
+
+    def _curtailed_if_idle_kw(self, powers: Powers) -> Floats:
+        """What was curtailed, and all that batteries took which the export cap had no room for.
+
+        A farm that stored its own surplus would have lost that first.
+        """
+        curtailed_kw = powers.curtailed_kw.copy()
+        for number, rows in enumerate(self.rows):
+            over_kw = -self.idle_kw[number] - self._export_cap_kw(number)
+            more_kw = np.minimum(over_kw, powers.battery_kw[rows].sum(0))
+            for most_kw in powers.battery_kw[rows], np.inf:
+                export_kw = -(self.load_kw[rows] + curtailed_kw[rows]) * self._curtails[rows, None]
+                curtailed_kw[rows] += (lost_kw := _spread(more_kw, np.minimum(export_kw, most_kw).clip(0)))
+                more_kw -= lost_kw.sum(0)
+        return curtailed_kw
+
+    def _other_caps(self, number: int, added_kw: Floats) -> Iterator[Held]:
+        feeder_id, layouts = self.fleet.feeders[number].feeder_id, self._layouts[number].values()
+        for branch_id in dict.fromkeys(each for layout in layouts for each in layout.branches):
+            cap_kw, (kw, idle_kw) = np.full(self.intervals, np.inf), np.zeros((2, self.intervals))
+            for span, before, after in self._periods(number):
+                was, now = before.branches.get(branch_id), after.branches.get(branch_id)
+                if was and now and was[1] == now[1]:
+                    rows = np.isin(self.fleet.site_ids, now[1])
+                    whole_kw = _caps_kw(self.fleet, feeder_id, max(was[0], now[0]), self.intervals, branch_id)
+                    cap_kw[span] = whole_kw[span]
+                    idle_kw[span] = self.load_kw[rows, span].sum(0)
+                    kw[span] = idle_kw[span] + added_kw[rows, span].sum(0)
+            breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
+            yield Held(feeder_id, f"branch {branch_id}", kw, cap_kw, breached)
+        if any(layout.export_cap_kw is not None for layout in layouts):
+            kw = -self.idle_kw[number] - added_kw[self.rows[number]].sum(0)
+            cap_kw = self._export_cap_kw(number)
+            yield Held(feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
+
+    def _export_cap_kw(self, number: int) -> Floats:
+        cap_kw = np.full(self.intervals, np.inf)
+        for span, before, after in self._periods(number):
+            if before.export_cap_kw is not None and after.export_cap_kw is not None:
+                cap_kw[span] = max(before.export_cap_kw, after.export_cap_kw)
+        return cap_kw
+
+    def _periods(self, number: int) -> Iterator[tuple[slice, Layout, Layout]]:
+        """Spans of intervals, with a feeder's layout at each end. A change is dated only by its hour."""
+        (_, before), *changes = sorted(self._layouts[number].items())
+        start = 0
+        for round, after in changes:
+            hour = slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
+            yield slice(start, hour.start), before, before
+            yield hour, before, after
+            start, before = hour.stop, after
+        yield slice(start, None), before, before
+
     def _bill(self, draw_kw: Floats) -> Floats:
         return draw_kw * np.where(draw_kw > 0, self.import_price, self.export_price)
 
     def _by_feeder(self, site_kw: Floats) -> Floats:
         return np.array([site_kw[rows].sum(0) for rows in self.rows])
+
+
+def _spread(total_kw: Floats, most_kw: Floats) -> Floats:
+    """Each interval's total, over the sites in proportion to the most that each can take."""
+    spread_kw: Floats = most_kw * (total_kw / most_kw.sum(0).clip(1e-9)).clip(0, 1)
+    return spread_kw
 
 
 def _filled(load_kw: Floats) -> Floats:

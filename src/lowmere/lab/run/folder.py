@@ -34,6 +34,7 @@ from lowmere.lab.run.history import HISTORY_FOLDER, STORE
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import FinalStoreState, OperatorActionLog
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.files import write_atomically, writing
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 RUN_FORMAT = 2  # of the evidence, the history and the fleet's digest. Up to 0.4.1 a run stated none.
@@ -150,7 +151,7 @@ class RunFolder:
     def add_round(self, evidence: Evidence, began_s: float) -> None:
         """File a decided round, which began at the wall-clock time `began_s`."""
         data = zlib.compress(encode(evidence), level=1)
-        with (self.path / EVIDENCE).open("ab") as file:
+        with writing(self.path), (self.path / EVIDENCE).open("ab") as file:
             file.write(len(data).to_bytes(4) + data)
         self._rounds.append(_row(evidence, began_s))
 
@@ -158,12 +159,11 @@ class RunFolder:
         """File all that operators have done so far."""
         if operations != self.operations:
             self.operations = operations
-            (self.path / OPERATIONS).write_bytes(msgspec.json.encode(operations, order="deterministic"))
+            self._write(OPERATIONS, msgspec.json.encode(operations, order="deterministic"))
 
     def add_store(self, stored: dict[str, FinalStoreState]) -> None:
         """File what the store held at the end, by feeder."""
-        (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
-        (self.path / HISTORY_FOLDER / STORE).write_bytes(encode(stored))
+        self._write(f"{HISTORY_FOLDER}/{STORE}", encode(stored))
 
     def rounds(self) -> pa.Table:
         """The table of rounds.parquet: a row for each decided round of each feeder."""
@@ -179,6 +179,16 @@ class RunFolder:
 
     def finish(self, results: Mapping[str, object]) -> None:
         """Write the tables, add `results` to the manifest, and take the place of any earlier run."""
+        try:
+            with writing(self.path):
+                self._write_tables()
+                self._write_manifest({"finished": True, **results})
+                _take_over(self._out)
+        finally:
+            self.release()
+        self.path = self._out
+
+    def _write_tables(self) -> None:
         pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
         pq.write_table(self.rounds(), self.path / "rounds.parquet")
         if self._signal:
@@ -186,12 +196,6 @@ class RunFolder:
             pq.write_table(pa.Table.from_pylist(self._signal, pa.schema(types)), self.path / SIGNAL)
         if self._adoptions:
             pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
-        self._write_manifest({"finished": True, **results})
-        try:
-            _take_over(self._out)
-        finally:
-            self.release()
-        self.path = self._out
 
     def describe(self) -> str:
         """What the folder holds now, for the user."""
@@ -218,7 +222,12 @@ class RunFolder:
         )
 
     def _write_manifest(self, results: Mapping[str, object]) -> None:
-        (self.path / MANIFEST).write_text(json.dumps({**self._manifest, **results}, indent=2) + "\n")
+        self._write(MANIFEST, json.dumps({**self._manifest, **results}, indent=2).encode() + b"\n")
+
+    def _write(self, name: str, data: bytes) -> None:
+        with writing(self.path):
+            (self.path / name).parent.mkdir(exist_ok=True)
+            write_atomically(self.path / name, data)
 
 
 def read_manifest(run: Path) -> dict[str, Any]:
@@ -233,10 +242,15 @@ def read_manifest(run: Path) -> dict[str, Any]:
 def fleet_of(run: Path, folder: Path | None = None) -> Fleet:
     """The fleet that a run was made on, from `folder` or else from where it was then. Raises UserError."""
     manifest = read_manifest(run)
-    sha256 = None if is_older(manifest) else manifest.get("fleet_sha256")
     if not (folder or manifest["fleet"]):
         raise UserError(f"{run} does not say which fleet it was run on; give the folder with --fleet")
-    fleet = read_fleet(folder or manifest["fleet"])
+    return checked_fleet(run, read_fleet(folder or manifest["fleet"]))
+
+
+def checked_fleet(run: Path, fleet: Fleet) -> Fleet:
+    """The fleet. Raises UserError if the run has the digest of another."""
+    manifest = read_manifest(run)
+    sha256 = None if is_older(manifest) else manifest.get("fleet_sha256")
     if sha256 and sha256 != fleet.sha256():
         raise another_fleet(run, fleet)
     return fleet
@@ -244,8 +258,9 @@ def fleet_of(run: Path, folder: Path | None = None) -> Fleet:
 
 def another_fleet(run: Path, fleet: Fleet) -> UserError:
     """The error for a run that was not made on this fleet."""
+    where = f" in {fleet.folder}" if fleet.folder else ""
     return UserError(
-        f"{run} was not run on this fleet: the sites, traces, prices or caps in {fleet.folder} differ; "
+        f"{run} was not run on this fleet: the sites, traces, prices or caps{where} differ; "
         "give the run's own with --fleet, or run it again"
     )
 

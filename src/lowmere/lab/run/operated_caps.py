@@ -11,10 +11,13 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import CapChange, Fleet
 from lowmere.lab.run.scenario import first_interval_of
-from lowmere.lab.run.store_records import OperatorActionLog
+from lowmere.lab.run.store_records import Layout, OperatorActionLog
 from lowmere.store.audit import AuditEntry, AuditKind
 
-_SPAN = re.compile(r" kW from (?P<start>[-\d :]+) UTC until (?:(?P<end>[-\d :]+) UTC|further notice)$")
+_SPAN = re.compile(
+    r" kW(?: on branch .+)? from (?P<start>[-\d :]+) UTC until (?:(?P<end>[-\d :]+) UTC|further notice)$"
+)
+CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
 
 
 def with_operated_caps(fleet: Fleet, operations: OperatorActionLog) -> Fleet:
@@ -27,14 +30,17 @@ def with_operated_caps(fleet: Fleet, operations: OperatorActionLog) -> Fleet:
     listed_kw = {feeder.feeder_id: feeder.cap_kw for feeder in fleet.feeders}
     for action in operations:
         change, now = action.change, first_interval_of(fleet, action.round)
-        if change.target not in listed_kw or change.value is None:
+        if change.kind not in CAP_CHANGES or change.value is None:
             continue
+        if not (feeder_id := next((each for each in listed_kw if is_about(change, each)), None)):
+            continue  # It was added during the run, and has no farm of the fleet's.
+        branch_id = change.target[len(feeder_id) + 1 :]
         if change.kind is AuditKind.CAP:
             start, end = _span(change, last)
-            caps.append(CapChange(change.target, start, end, change.value, announced=max(start, now)))
+            caps.append(CapChange(feeder_id, start, end, change.value, max(start, now), branch_id))
         elif change.kind is AuditKind.CAP_CANCELLED:
-            named = change.target, _span(change, last)[0], change.value
-            same = [cap for cap in caps if (cap.feeder_id, cap.start, cap.cap_kw) == named and cap.end > now]
+            named = feeder_id, branch_id, _span(change, last)[0], change.value
+            same = [c for c in caps if (c.feeder_id, c.branch_id, c.start, c.cap_kw) == named and c.end > now]
             if cap := next(
                 (cap for cap in same if cap.end == _span(change, last)[1]), same[0] if same else None
             ):
@@ -46,6 +52,21 @@ def with_operated_caps(fleet: Fleet, operations: OperatorActionLog) -> Fleet:
             caps += [_until(before, now)] if before else []
             nominal[change.target] = CapChange(change.target, now, last, change.value, announced=now)
     return dataclasses.replace(fleet, caps=(*caps, *nominal.values()))
+
+
+def is_about(change: AuditEntry, feeder_id: str) -> bool:
+    """Whether a change's target is this feeder, or the change is a cap on one of its branches."""
+    branch_id = change.target.removeprefix(f"{feeder_id}/")
+    return change.target == feeder_id or f" kW on branch {branch_id} from " in change.what
+
+
+def layouts_of(fleet: Fleet, operations: OperatorActionLog) -> list[dict[int, Layout]]:
+    """By feeder, each layout by the round in which it was set. The fleet folder's is that of round 0."""
+    layouts = {feeder.feeder_id: {0: Layout.of(feeder)} for feeder in fleet.feeders}
+    for action in operations:
+        for feeder_id, layout in action.layouts.items():
+            layouts[feeder_id][action.round] = layout
+    return list(layouts.values())
 
 
 def _until(cap: CapChange, end: int) -> CapChange:

@@ -49,6 +49,22 @@ async def _stored(client: Client, keys: layout.FeederKeys) -> FinalStoreState:
     )
 
 
+class Layout(Struct, frozen=True):
+    """A feeder's export cap and branches."""
+
+    export_cap_kw: float | None
+    branches: dict[str, tuple[float, tuple[str, ...]]]  # each one's nominal cap, and its sites
+
+    @classmethod
+    def of(cls, feeder: Feeder) -> "Layout":
+        """This roster's."""
+        branches = {
+            each.branch_id: (each.cap_kw, tuple(site.site_id for site in feeder.on_branch(each).sites))
+            for each in feeder.branches
+        }
+        return cls(feeder.export_cap_kw, branches)
+
+
 class OperatorAction(Struct, frozen=True):
     """One entry of the audit log, with what it may have changed."""
 
@@ -57,6 +73,7 @@ class OperatorAction(Struct, frozen=True):
     rosters: tuple[str, ...]  # feeders whose roster it, or a change first seen with it, rewrote
     share_through: dict[str, int]  # by feeder, as its orders had it when this was first seen
     batteries: dict[str, Battery] = {}  # by farm, as those rosters had them then
+    layouts: dict[str, Layout] = {}  # by feeder, likewise
 
 
 OperatorActionLog = tuple[OperatorAction, ...]  # oldest first
@@ -85,17 +102,18 @@ async def read_operations(
     if not revisions:
         return known
     rosters, share_through, batteries = [], {}, dict[str, Battery]()
+    layouts = dict[str, Layout]()
     for feeder_id in feeder_ids:
         keys = layout.FeederKeys(feeder_id)
         roster, orders = await client.read(Get(keys.roster), Get(keys.orders))
         # A restore may put back any roster.
         if gap or any(item.revision >= min(revisions.values()) for item in roster):
             rosters.append(feeder_id)
-            batteries |= {
-                site.site_id: site.battery for item in roster for site in decode(item.value, Feeder).sites
-            }
+            for feeder in (decode(item.value, Feeder) for item in roster):
+                batteries |= {site.site_id: site.battery for site in feeder.sites}
+                layouts[feeder_id] = Layout.of(feeder)
         share_through[feeder_id] = overrides_in(orders).share_through
     return known + tuple(
-        OperatorAction(change, _round_of(revision, ended), tuple(rosters), share_through, batteries)
+        OperatorAction(change, _round_of(revision, ended), tuple(rosters), share_through, batteries, layouts)
         for change, revision in revisions.items()
     )

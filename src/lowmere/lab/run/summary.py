@@ -5,9 +5,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.accounting import Accounting, Powers
 from lowmere.lab.run.folder import RunFolder
-from lowmere.lab.run.operated_caps import with_operated_caps
 
 
 @dataclass(frozen=True)
@@ -29,9 +28,10 @@ class Summary:
 
 def summarise(run: RunFolder) -> Summary:
     """The figures of a run whose every hour is filed."""
-    accounting = Accounting(with_operated_caps(run.fleet, run.operations), run.battery_kw.shape[1])
-    added_kw = run.battery_kw + run.curtailed_kw
-    draw_kw, others = accounting.draw_kw(added_kw), list(accounting.other_caps(added_kw))
+    accounting = Accounting(run.fleet, run.battery_kw.shape[1], run.operations)
+    powers = Powers(run.battery_kw, run.cycled_kw, run.curtailed_kw)
+    draw_kw = accounting.draw_kw(powers.added_kw)
+    others = [each for each in accounting.caps(powers.added_kw) if each.name != "import"]
     outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
     return Summary(
         published=outcomes.count("published"),
@@ -39,8 +39,8 @@ def summarise(run: RunFolder) -> Summary:
         missed=len(run.fleet.feeders) * accounting.intervals // INTERVALS_PER_HOUR - len(outcomes),
         peak_over_cap=float(accounting.over_cap(draw_kw).max()),
         peak_export_over_cap=float(accounting.export_over_cap(draw_kw).max()),
-        breaches=accounting.breaches(draw_kw) + sum(int(each.breached.sum()) for each in others),
-        saving=float(accounting.savings(run.battery_kw, run.cycled_kw).sum()),
+        breaches=accounting.breaches(powers),
+        saving=float(accounting.savings(powers).sum()),
         fallback_share=float(run.fallback.mean()),
         turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
         turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,

@@ -22,7 +22,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
-from lowmere.core.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
+from lowmere.core.protocol.messages import Check, FromFarm, Instruction, Query, ToFarm, Unmask, to_farm
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
@@ -54,11 +54,15 @@ class StudyFarm:
         self.machine = FarmMachine(site, identity, Saved(site=site))
         self.machine.battery.can_curtail = fleet.feeder_of(site_id).export_cap_kw is not None
         self.machine.battery.inverter.took_limit = True
+        self.is_lost = False  # as a keeper, for the rest of the round's check
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
 
     def hear(self, now_s: float, message: ToFarm, sent: list[FromFarm]) -> bool:
         """Adds what the farm sends to `sent`. False if it has lost its connection."""
+        self.is_lost |= self.faults.vanishes_at(message)
+        if self.is_lost and isinstance(message, Query | Unmask | Check):
+            return True
         if held := self.faults.released_by(message):
             sent.append(held)
         if self.faults.drops_at(message):
@@ -104,6 +108,7 @@ class FarmBatch:
         """Give each farm its faults for a round."""
         for site_id, farm in self.farms.items():
             farm.faults.begin(round, faults.for_site(site_id, round))
+            farm.is_lost = False
 
     def deliver(self, now_s: float, mail: Mail) -> list[FarmAnswer]:
         """The answers of this process's farms to their mail."""

@@ -25,7 +25,7 @@ from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.noise import noise_on
-from lowmere.lab.fleet.faults import NO_FAULTS, Faults
+from lowmere.lab.fleet.faults import NO_FAULTS, Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import feeder_loads
 from lowmere.lab.run.folder import RunFolder
@@ -67,9 +67,11 @@ class Study:
         named = options.rule if isinstance(options.rule, str) else "default"
         check_request(fleet, named, options.rounds)
         self.rounds = options.rounds or fleet.rounds
+        faults, self.skipped_faults = _possible(faults)
         self._fleet, self._options, self._faults = fleet, options, faults
         manifest = vars(options) | {"rounds": self.rounds, "faults": msgspec.to_builtins(faults)}
         manifest |= {
+            "skipped_faults": self.skipped_faults,
             "rule": named if named == options.rule else "custom",
             "model": options.model and type(options.model).__name__,
         }
@@ -205,6 +207,17 @@ class Study:
     def _terms(self, feeder: Feeder) -> RoundConfig:
         terms, options = RoundConfig.of(self._settings, feeder), self._options
         return replace(terms, merge=CheckedMerge(feeder, options.rule, terms.noise_kw, options.check))
+
+
+def _possible(faults: Faults) -> tuple[Faults, list[str]]:
+    """The faults that a study can apply, and the others in words. A crashed farm still stays away."""
+    crashes = [each for each in faults.site_events if each.do == "crash"]
+    away = [SiteEvent(each.round + 1, "cut_off", each.sites, each.rounds - 1) for each in crashes]
+    kept = tuple(each for each in (*faults.site_events, *away) if each.do != "crash" and each.rounds)
+    skipped = [(each.round, str(each.do)) for each in faults.replica_events]
+    skipped += [(each.round, "crash") for each in crashes]
+    words = [f"{do} in round {round}" for round, do in sorted(skipped)]
+    return msgspec.structs.replace(faults, site_events=kept, replica_events=()), words
 
 
 def _processes(farms: int) -> int:
