@@ -168,6 +168,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields |= _plain(fields.pop("contribution"))
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
+        fields["curtails"] = message.contribution.curtails is True
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):
