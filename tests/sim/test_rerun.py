@@ -67,7 +67,7 @@ def test_a_crash_at_any_move_of_the_swap_loses_neither_run(tmp_path, monkeypatch
         old, new = files(out), RunFolder(out, FLEET, 2, {"name": "new"})
 
         def failing(source, target, moves=moves, fatal=fatal):
-            if next(moves) == fatal:
+            if source.suffix != ".new" and next(moves) == fatal:  # Writing the manifest is no move.
                 raise KeyboardInterrupt
             return replace(source, target)
 
