@@ -194,7 +194,6 @@ def test_the_deployment_guide(tmp_path, capfd):
         the_network_operators_cap_is_obeyed(coop)
         the_setpoint_follows_the_cap(coop)
         the_caps_are_proved_hours_later(coop, first_month)
-        coop.load_last_price(0.2)  # A restore turns back only the loaded prices that the backup holds.
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
         a_dead_controller_leaves_no_battery_charging(coop)

@@ -1,12 +1,13 @@
 """With `outside_copy`, a confirmed change outlives a lone replica's rollback, and the loss of every disk."""
 
 import contextlib
+import shutil
 from pathlib import Path
 
 import pytest
 
 from lowmere.store.backup import unpack
-from tests.deployment.coop import Coop, eventually
+from tests.deployment.coop import Coop, eventually, running_coop
 
 pytestmark = pytest.mark.cluster
 
@@ -107,3 +108,47 @@ def test_a_lone_replica_waits_while_its_copys_share_is_not_mounted(tmp_path, cap
         assert eventually(lambda: answer() or "can't vouch" in capfd.readouterr().err) is True
         (tmp_path / "share/0").rename(tmp_path / "elsewhere/0")
         assert eventually(answer) == 401
+
+
+def first_answer(coop: Coop, token: str, replica: int = 0) -> int:
+    """The status of the first answer that is no refusal."""
+
+    def answer():
+        with contextlib.suppress(OSError):
+            status, _ = coop.request("GET", "/api/v1/changes", token, replica=replica)
+            return status != 503 and status
+
+    return eventually(answer)
+
+
+def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_path):
+    with contextlib.ExitStack() as stack:
+        coop = Coop(tmp_path, stack)  # with no `outside_copy`
+        (replica,), home = coop.replicas, coop.configs[0].parent
+        shutil.copytree(home, tmp_path / "image")
+        replica.start()
+        coop.await_quorum()
+        token = coop.ask("operators", "add", "anna")["token"]
+        coop.ask("caps", "add", "feeder", 500)
+        replica.kill()
+        shutil.rmtree(home)
+        shutil.copytree(tmp_path / "image", home)
+        replica.start()
+        assert (first_answer(coop, token), caps_kw(coop)) == (200, [500])
+
+
+@pytest.mark.parametrize("replicas", [1, 3], ids=["one with no settings", "three with copies"])
+def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, replicas):
+    with running_coop(tmp_path) if replicas == 1 else coop_with_copies(tmp_path, replicas) as coop:
+        token = coop.ask("operators", "add", "leaver")["token"]
+        coop.stop_all()
+        for replica in coop.replicas:
+            replica.copy_disk(1)
+        coop.start_all()
+        coop.ask("replicas", "list", "--wait", 120)
+        coop.ask("operators", "remove", "leaver")
+        for replica in coop.replicas:
+            replica.kill()
+            replica.roll_back(1)
+        coop.start_all()
+        assert {first_answer(coop, token, number) for number in reversed(range(replicas))} == {401}

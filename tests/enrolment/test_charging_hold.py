@@ -113,6 +113,19 @@ async def posing_as_the_api(coop, thief):
             coop.operator.write_text(text)
 
 
+def lose_every_disk_and_restore(coop, backup):
+    for replica in coop.replicas.values():
+        replica.kill()
+        replica.wipe()
+    for replica in coop.replicas.values():
+        replica.start()
+    (earlier,) = coop.operator.parent.glob("operator.toml.before-*")
+    earlier.replace(coop.operator)
+    restore = "restore", backup, "--yes", "--replica", coop.configs["r0"]
+    assert "add --force" in coop.run(*restore).stderr
+    eventually(lambda: coop.run(*restore, "--force").returncode == 0)
+
+
 @pytest.fixture
 def north(tmp_path):
     with contextlib.ExitStack() as stack:
@@ -132,6 +145,7 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
         await until(lambda: sum(draws_kw(farms)) > CAP_KW)
         assert max(draws_kw(farms)) <= IMPORT_KW
         assert {each.machine.site.backup_kwh for each in farms} == {BACKUP_KWH}
+        await coop.command("operators", "add", "thief")
         await coop.command("backup", "stolen.backup")
 
         await revoke(coop, "r2")
@@ -176,3 +190,16 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
         changes = [each["what"] for each in await coop.command("changes")]
         assert any(f"confirmed the caps and rosters with digest {digest}" in each for each in changes)
         assert any("as stolen" in each for each in changes)
+
+        # The thief's backup comes back after every disk is lost, and must be reviewed again.
+        await asyncio.to_thread(lose_every_disk_and_restore, coop, "stolen.backup")
+        assert [each["name"] for each in await coop.command("operators", "list")] == ["engineer"]
+        assert "charging_held" in (await asyncio.to_thread(coop.run, "status")).stdout
+        held = await coop.command("rounds", "north")
+        timetable = farms[0].machine.trust.timetable
+        later = timetable.round_at(time.time()) + 4
+        await until(lambda: timetable.round_at(time.time()) > later)
+        assert await coop.command("rounds", "north") == held and sum(draws_kw(farms)) <= CAP_KW
+        await coop.command("feeders", "set-cap", "north", CAP_KW)
+        assert (await asyncio.to_thread(coop.run, "replicas", "confirm", typed="y\n")).returncode == 0
+        await coop.a_version_passes(farms)

@@ -1,9 +1,12 @@
 """A restore puts back the backup's prices, and leaves those that it never had."""
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.catalogue import put_tariff
@@ -24,3 +27,16 @@ async def test_later_prices_in_the_backups_last_utc_day_stay():
     await put_tariff(call.client, [day_of(0.75, 0.5)])
     await restore(call.client, backup, "me", NOW_S, force=True)
     assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == day_of(0.25, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("market", "left"), [(None, None), ((0.125, 0.125), None), ((0.125, np.nan), day_of(np.nan, 9))]
+)
+async def test_a_later_price_goes_wherever_the_backups_rates_or_market_give_one(market, left):
+    call, day_ahead = await founded(), market and DayAhead("entsoe", "IE_SEM")
+    fetched = [replace(day_of(*market), tariff_id=day_ahead.market)] if market else []
+    await put_tariff(call.client, fetched, {"main": TariffTerms("UTC", 0.25, 0.125, day_ahead=day_ahead)})
+    backup = await backup_of(call)
+    await put_tariff(call.client, [day_of(9)])
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == left

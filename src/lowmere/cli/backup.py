@@ -71,9 +71,11 @@ def restore(
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
         else "Restored the tariffs and caps as of {}. Later caps, farms, logins and overrides all stay. "
-        "So do prices that were loaded for other times than the backup's; `tariff unload` drops those."
+        "So do prices for times at which the backup has none; `tariff unload` drops those."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
     resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
+    if done.awaits_review:
+        resumes = "It may hold what a thief wrote, so no round runs until `lowmere replicas confirm`."
     api.show(done, f"{what}\n{resumes}")
 
 
@@ -99,7 +101,7 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     """Restores through this machine's replica, whose certificate stands in for a login."""
     from lowmere.replica.coordinator.config import read_replica_config
     from lowmere.replica.coordinator.heartbeat import check_clock
-    from lowmere.store.after_theft import check_not_unconfirmed
+    from lowmere.store.after_theft import for_review
     from lowmere.store.client import Client, StoreUnavailable
     from lowmere.store.etcd.member_list import current_peers
     from lowmere.store.etcd.recovery import found_again
@@ -108,8 +110,7 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     member = (config := read_replica_config(path)).member
     check_cluster(saved, member.cluster_id)
     saved = saved.with_timetable_of(listed := config.replica_list_cache().replicas)
-    if not force:
-        check_not_unconfirmed(saved, listed, bytes.fromhex(config.cluster_key))
+    saved = for_review(saved, listed, bytes.fromhex(config.cluster_key), force=force)
     client = Client(
         member.local_client_url, member.tls.client(), member.deadline_s, config.replica_list_cache()
     )

@@ -26,6 +26,7 @@ OperatorToml = Annotated[
 ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_okay=False)]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 UNCHANGED = ", and nothing was changed"
+IN_DOUBT = "the change may or may not have been made; see `lowmere changes`"
 CONNECT_S = 3.0
 PATIENCE_S = 15.0  # for a store that stalls, as on a slow disk or in an election
 AGAIN_S = 0.25
@@ -240,7 +241,6 @@ def _exchange(
     headers: dict[str, str],
 ) -> tuple[int, bytes]:
     """One request's status and answer. Raises Unavailable if a change may have been made."""
-    unknown = "the change may or may not have been made; see `lowmere changes`"
     try:
         connection.request(method, path, data, headers)
         connection.sock.settimeout(
@@ -251,9 +251,9 @@ def _exchange(
     except (OSError, http.client.HTTPException) as error:
         if method == "GET":
             raise
-        raise Unavailable(f"{error}: {unknown}") from None
+        raise Unavailable(f"{error}: {IN_DOUBT}") from None
     if status >= 500 and method != "GET" and not _failure(answer).is_unchanged:
-        raise Unavailable(f"{_failure(answer).error}: {unknown}")
+        raise Unavailable(f"{_failure(answer).error}: {IN_DOUBT}")
     return status, answer
 
 

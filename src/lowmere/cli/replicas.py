@@ -1,15 +1,16 @@
 """The commands that run a replica and change the set of replicas. See docs/how-to/replicas.md."""
 
+import contextlib
 import json
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 
 import msgspec
 import typer
 
-from lowmere.cli.remote import ApiClient, NoQuorum, ReplicaToml, segment
+from lowmere.cli.remote import IN_DOUBT, UNCHANGED, ApiClient, NoQuorum, ReplicaToml, segment
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -43,12 +44,14 @@ def replica(config: ReplicaToml) -> None:
     from lowmere.replica.coordinator.config import read_replica_config
     from lowmere.replica.coordinator.preflight import check_replica
     from lowmere.replica.launcher import run_replica
+    from lowmere.replica.outside_copy import with_a_witness
     from lowmere.runtime.config import naming
     from lowmere.runtime.logs import log_to_stderr
 
     parsed = read_replica_config(config)
     with naming(config):
         check_replica(parsed)
+        parsed = with_a_witness(parsed)
     log_to_stderr(parsed.member.name)
     run_replica(parsed)
 
@@ -113,7 +116,7 @@ def add(
         lone = _lone_history(api) if len(peers) == 1 else None
         signed = coop.lists.draft(server.name, coop.since_of(server.name), lone=lone)
         try:
-            note = _post(coop, api, f"?no_old_images={no_old_images}", server.peer(), signed)
+            note, exit_code = _post(coop, api, f"?no_old_images={no_old_images}", server.peer(), signed)
             break
         except Unavailable:
             raise
@@ -122,6 +125,7 @@ def add(
                 raise
     coop.point_at(server)
     _say(api, note)
+    raise typer.Exit(exit_code)
 
 
 @replicas.command()
@@ -146,7 +150,7 @@ def replace(
     server = Server.parse(replica, workers) if "=" in replica else old
     signed = coop.lists.draft(name, since := coop.lists.take_number(), is_stolen=stolen)
     try:
-        note = _post(coop, api, f"/replacements?stolen={stolen}", server.peer(), signed)
+        note, exit_code = _post(coop, api, f"/replacements?stolen={stolen}", server.peer(), signed)
     except Unavailable:
         # A lost quorum comes back only through replacements, and one at the old address needs no change.
         # It brings the new list with it. A cluster with a quorum must be asked, since it may have to refuse.
@@ -154,17 +158,18 @@ def replace(
         is_outage = "health" in listed
         if server != old or not ((is_silent and is_outage) or stolen):
             raise
-        note = NOT_RECORDED
+        note, exit_code = NOT_RECORDED, 1
         coop.adopt(signed)
     folder = coop.write_folder(server, list(peers.values()), since)
     coop.point_at(server, instead_of=old)
+    copy = " Its replica.toml is new, so add any `outside_copy` or `[openadr]` that the old one had."
     held = (
         " Once it runs, no farm charges until `lowmere replicas confirm`."
         if stolen and note == NOT_RECORDED
         else ""
     )
-    _say(api, f"{note} Copy {folder} to {server.host} and start it there.{held}", folder)
-    raise typer.Exit(int(note == NOT_RECORDED))
+    _say(api, f"{note} Copy {folder} to {server.host} and start it there.{held}{copy}", folder)
+    raise typer.Exit(exit_code)
 
 
 @replicas.command()
@@ -177,10 +182,11 @@ def remove(
     coop = CoopFolder(api.config)
     peer = _named(name, _peers(_catch_up(coop, api, shun=name)))
     signed = coop.lists.draft(name, None, is_stolen=stolen)
-    note = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
+    note, exit_code = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
     coop.retire(name)
     coop.point_at(None, instead_of=server_of(peer, 1))
     _say(api, note)
+    raise typer.Exit(exit_code)
 
 
 @replicas.command()
@@ -196,7 +202,7 @@ def confirm(
     That removes every other login, gives you a new token, and revokes every meter.
     With --json and no --digest, it only shows them.
     """
-    from lowmere.provision.operator import joined_by_another
+    from lowmere.provision.operator import joined_by_another, read_operator_config
     from lowmere.provision.replicas import CoopFolder
     from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
 
@@ -220,7 +226,7 @@ def confirm(
             f"the digest is {digest}, but the caps and rosters now have {review['digest']}; "
             "they have changed, so review them again"
         )
-    signed = coop.lists.confirmation(review["charge_from_s"])
+    signed = coop.lists.confirmation(review["charge_from_s"], read_operator_config(api.config).token)
     with coop.changing_token() as token:
         body = {"digest": digest, "replica_list": list_as_text(signed), "new_token": token}
         note = api.ask("POST", path, body)["message"]
@@ -275,15 +281,35 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
     return listed
 
 
-def _post(coop: "CoopFolder", api: ApiClient, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
-    """Makes a change of replicas, keeps the lists that follow from it, and returns the API's sentence."""
+class _Made(NamedTuple):
+    """What to say of a change of replicas that is in force, and the exit code."""
+
+    note: str
+    exit_code: int = 0
+
+
+def _post(coop: "CoopFolder", api: ApiClient, path: str, peer: "Peer", signed: "SignedReplicaList") -> _Made:
+    """Makes a change of replicas, and keeps the lists that follow from it.
+
+    One that was made but not confirmed has revoked keys all the same, so the command must still finish.
+    """
     from lowmere.runtime.pki.replica_list_cache import list_as_text
 
     body = {"peer": peer, "replica_list": list_as_text(signed)}
-    done = api.ask("POST", PATH + path, body, shun=peer.name)
+    try:
+        done = api.ask("POST", PATH + path, body, shun=peer.name)
+        made = _Made(done["message"])
+    except Unavailable as error:
+        done = {}
+        with contextlib.suppress(Unavailable):
+            done = {} if UNCHANGED in str(error) else api.ask("GET", PATH, shun=peer.name)
+        if done.get("replica_list") != body["replica_list"]:
+            raise
+        reason = str(error).removesuffix(f": {IN_DOUBT}")
+        made = _Made(f"The change is made, but was not confirmed ({reason}).", error.exit_code)
     coop.adopt(signed)
     _keep_member_list(coop, done)
-    return str(done["message"])
+    return made
 
 
 def _keep_member_list(coop: "CoopFolder", answer: dict[str, Any]) -> None:

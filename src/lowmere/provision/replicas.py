@@ -28,6 +28,7 @@ from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_confi
 from lowmere.runtime.config import read_config
 from lowmere.runtime.files import write_atomically, writing
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store.credentials import login_digest, token_sha256
 from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, newest, read_member_list, save_member_list
 
@@ -72,13 +73,17 @@ class ListIssuer:
         entries += [self._keys.of_replica(name, since).listed] if since else []
         entries.sort(key=lambda each: each.name)
         charge_from_s = UNTIL_CONFIRMED if is_stolen else self.list_cache.replicas.charge_from_s
-        listed = ReplicaList(self.take_number(), tuple(entries), charge_from_s, lone, last.epochs)
+        listed = replace(last, number=self.take_number(), replicas=tuple(entries))
+        listed = replace(listed, charge_from_s=charge_from_s, lone_history=lone)
         return sign_list(listed, self._keys.signing)
 
-    def confirmation(self, charge_from_s: float) -> SignedReplicaList:
-        """The next list: the same replicas, and farms may charge again from the round that starts then."""
-        last = self.list_cache.replicas
-        listed = ReplicaList(self.take_number(), last.replicas, charge_from_s, epochs=last.epochs)
+    def confirmation(self, charge_from_s: float, token: str = "") -> SignedReplicaList:
+        """The next list: the same replicas, and farms may charge again from the round that starts then.
+
+        `token` is that of the operator who confirms.
+        """
+        last, login = self.list_cache.replicas, token and token_sha256(login_digest(token))
+        listed = ReplicaList(self.take_number(), last.replicas, charge_from_s, None, last.epochs, login)
         return sign_list(listed, self._keys.signing)
 
     def skip(self, last_round: int, timetable: Timetable, now_s: float) -> SignedReplicaList:

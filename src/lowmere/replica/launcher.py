@@ -29,13 +29,11 @@ from lowmere.replica.coordinator.relay import Relay
 from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.openadr.follower import follow_network_operator
-from lowmere.replica.outside_copy import restore_if_rolled_back
 from lowmere.replica.prices.fetcher import fetch_prices
+from lowmere.replica.start_gate import COMPARING, pass_gate
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.runtime.logs import log_to_stderr
-from lowmere.store.client import Client
-from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.supervisor import Supervisor
 
 log = logging.getLogger(__name__)
@@ -95,9 +93,11 @@ def run_replica(
 async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work) -> None:
     _cancel_on(signal.SIGTERM)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(Supervisor(config.member).run())
-        if config.outside_copy and len(current_peers(config.member)) == 1:
-            await _check_against_outside_copy(config)
+        supervisor = Supervisor(config.member, COMPARING if config.outside_copy else "")
+        tasks.create_task(supervisor.run())
+        tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
+        if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.
+            await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
         for index in range(config.workers):
             worker = partial(_named, "lowmere-worker", partial(_once_compiled, partial(work, config, index)))
             tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker))
@@ -105,19 +105,7 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve,
             tasks.create_task(
                 _keep_responsive(f"{config.member.name}/relay-{index}", relaying, compiles=True)
             )
-        tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
         tasks.create_task(_keep_responsive(f"{config.member.name}/signer", partial(sign, config)))
-
-
-async def _check_against_outside_copy(config: ReplicaConfig) -> None:
-    member = config.member
-    client = Client(
-        member.local_client_url, member.tls.client(), member.deadline_s, config.replica_list_cache()
-    )
-    try:
-        await restore_if_rolled_back(config, client, WallClock())
-    finally:
-        await client.close()
 
 
 async def _named(title: str, body: Body) -> None:

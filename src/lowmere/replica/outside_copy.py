@@ -2,48 +2,68 @@
 
 The replica confirms a change only once the copy holds it. That makes the copy a witness too: a store that
 lacks something in it has been rolled back, which a lone replica has no other way to tell.
+See start_gate.py.
 """
 
 import asyncio
-import contextlib
 import logging
+import os
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from lowmere.core.protocol.codec import Malformed
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.runtime.clock import Clock
+from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.checks import check_folder
 from lowmere.store import layout
-from lowmere.store.backup import DEADLINE_S, Backup, read_store, save, unpack
+from lowmere.store.backup import Backup, read_store, save, unpack
 from lowmere.store.client import Client, Get, StoreUnavailable, under
+from lowmere.store.divergence import has_lost
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.restore import check_cluster, has_lost, restore
+from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
 
 FOLLOW_S = 5.0  # between looks for rounds, and for changes that other replicas confirmed
 WRITE_S = 20.0  # less than a command waits for its answer
-RETRY_S = 1.0
+RETRY_S = 0.25
+DRAWS_S = 30.0  # after the end of a quarter-hour, by when its draws are stored
 
 
 class OutsideCopy:
-    """Writes the store to the file `path`."""
+    """Writes the store to a replica's `outside_copy`."""
 
-    def __init__(self, path: Path, member: MemberConfig, client: Client, clock: Clock) -> None:
-        self._path, self._member, self._client, self._clock = path, member, client, clock
+    def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
+        assert config.outside_copy
+        self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
         self._writing = asyncio.Lock()
-        self._revision = 0  # of the last change or round entry that the file holds
+        self._holds = (
+            0,
+            0,
+        )  # the revision of the file's last change, round entry or vote; and its quarter-hour
 
     async def catch_up(self) -> None:
         """Returns once the file holds every change that was stored before the call. Raises Unavailable."""
+        reason = "it timed out"
         try:
-            # A write that is given up on keeps the lock, or it could later replace a newer file.
-            await asyncio.wait_for(asyncio.shield(self._write_if_behind()), WRITE_S)
-        except (OSError, StoreUnavailable) as error:
-            reason = getattr(error, "strerror", None) or str(error) or "it timed out"
+            async with asyncio.timeout(WRITE_S):
+                while True:
+                    try:
+                        # A write that is given up on keeps the lock, or it could later replace a newer file.
+                        return await asyncio.shield(self._write_if_behind())
+                    except StoreUnavailable as error:  # as when a new replica list restarts etcd
+                        reason = str(error)
+                        await asyncio.sleep(RETRY_S)
+        except OSError as error:
+            reason = error.strerror or str(error) or reason
             raise Unavailable(f"can't bring `outside_copy` ({self._path}) up to date: {reason}") from None
 
     async def follow(self) -> None:
@@ -65,71 +85,78 @@ class OutsideCopy:
                 Get(layout.SETTINGS),
                 under(layout.CHANGES, 1, descending=True),
                 under(layout.TIPS),
+                under(layout.VOTES),
             )
             revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
-            if revision == self._revision or not settings or marker_in(gap).is_restoring:
+            holds = revision, int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
+            if holds == self._holds or not settings or marker_in(gap).is_restoring:
                 return
             values = await read_store(self._client)
             if [gap] != await self._client.read(Get(layout.GAP)):
                 raise StoreUnavailable("a restore has begun")
-            backup = Backup(self._member.cluster_id, self._clock.now_s(), values)
+            backup = Backup(self._config.member.cluster_id, self._clock.now_s(), values)
             await asyncio.to_thread(self._replace, backup)
-            self._revision = revision
+            self._holds = holds
 
     def _replace(self, backup: Backup) -> None:
         """A file with anything that the store lacks is kept under another name."""
+        member = self._config.member
         try:
-            old = _read(self._path, self._member)
+            old = read_copy(self._path, member, self._config.needs_its_copy)
             reason = "the store lacks some of it" if old and has_lost(backup.values, old.values) else ""
-        except UserError as error:
+        except (UserError, Malformed, ValueError) as error:
             reason = str(error)
-        mark = MemberDisk(self._member).outside_copy_mark
-        if reason:
-            mark.unlink(missing_ok=True)  # The file is about to be missing for a good reason.
-            kept = self._path.rename(f"{self._path}.kept-{time.time_ns()}")
+        if reason:  # It is copied and not moved, so that no crash leaves the place without a file.
+            kept = Path(f"{self._path}.kept-{time.time_ns()}")
+            write_atomically(kept, self._path.read_bytes(), 0o600)
             log.error("%s is kept as %s, since %s; see `lowmere restore`", self._path, kept, reason)
         save(self._path, backup)
-        if not _is_marked(mark, self._path):
+        if not _is_marked(mark := MemberDisk(member).outside_copy_mark, self._path):
             write_atomically(mark, bytes(self._path.absolute()))
 
 
-async def restore_if_rolled_back(config: ReplicaConfig, client: Client, clock: Clock) -> None:
-    """Puts back what a lone replica's store has lost. It waits until the store and the copy can be read."""
-    assert config.outside_copy
-    path, told = Path(config.outside_copy), ""
-    while True:
-        try:
-            if not (copy := await asyncio.to_thread(_read, path, config.member)):
-                return
-            (gap,) = (await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items
-            values = await read_store(client)
-            # A store with no settings was founded for the operator's restore, and answers nobody until then.
-            if (
-                layout.SETTINGS in values
-                and not marker_in(gap).is_restoring
-                and has_lost(values, copy.values)
-            ):
-                log.warning("this replica's disk is older than %s, which is being restored", path)
-                copy = copy.with_timetable_of(config.replica_list_cache().replicas)
-                await restore(client, copy, f"replica {config.member.name}", clock.now_s(), force=False)
-            return
-        except StoreUnavailable:
-            pass
-        except (OSError, UserError) as error:
-            if told != (told := f"{path} can't vouch for this replica's disk, so it waits: {error}"):
-                log.error("%s", told)
-        await asyncio.sleep(RETRY_S)
+def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
+    """The config, in which a lone replica always has an `outside_copy`. Raises BadConfig if it must be set.
+
+    On loopback all its clients share its machine, so the user's state folder is as far off as any can be.
+    """
+    member = config.member
+    if config.outside_copy or len(current_peers(member)) > 1:
+        return config
+    if config.needs_its_copy:
+        raise BadConfig(
+            "`outside_copy` is missing, and without it a lone replica can't tell that its disk is an old "
+            "one; make an empty file on storage that outlives this machine, and give its path"
+        )
+    folder = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "lowmere"
+    check_folder("outside_copy", folder)
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return replace(config, outside_copy=str(folder / f"{member.cluster_id}-{member.name}.backup"))
 
 
-def _read(path: Path, member: MemberConfig) -> Backup | None:
-    """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good."""
-    with contextlib.suppress(FileNotFoundError):
-        check_cluster(backup := unpack(path.read_bytes()), member.cluster_id)
-        return backup
-    path.parent.stat()
-    if _is_marked(mark := MemberDisk(member).outside_copy_mark, path):  # A bare mount point is a folder too.
-        raise OSError(f"it is gone. Mount its storage; or if it is lost for good, delete {mark}")
-    return None
+def read_copy(path: Path, member: MemberConfig, must_exist: bool) -> Backup | None:
+    """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
+
+    A bare mount point is a folder too. The disk's mark tells that from a new place, unless the disk is older
+    than the first copy. So where nothing else vouches for the disk, the file `must_exist`, and may be empty.
+    """
+    mark = MemberDisk(member).outside_copy_mark
+    try:
+        if not (data := path.read_bytes()) and not _is_marked(mark, path):
+            return None
+    except FileNotFoundError:
+        path.parent.stat()
+        if _is_marked(mark, path):
+            raise OSError(
+                f"it is gone. Mount its storage; or if it is lost for good, delete {mark}"
+            ) from None
+        if must_exist:
+            raise OSError(
+                "it is missing. Mount its storage; or if it is new, make it as an empty file"
+            ) from None
+        return None
+    check_cluster(backup := unpack(data), member.cluster_id)
+    return backup
 
 
 def _is_marked(mark: Path, path: Path) -> bool:

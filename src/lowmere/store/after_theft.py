@@ -9,7 +9,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.overrides import GoBack, Overrides
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -17,7 +17,16 @@ from lowmere.core.protocol.replica_list import ReplicaList, verify_list
 from lowmere.errors import UserError
 from lowmere.store import layout
 from lowmere.store.backup import Backup
-from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, KeyClaim, MeterEnrolment, Register
+from lowmere.store.credentials import (
+    NEW,
+    SHARE_RELEASE_S,
+    Enrolment,
+    KeyClaim,
+    MeterEnrolment,
+    Operator,
+    Register,
+    token_sha256,
+)
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import RecoveryMarker
 
@@ -73,19 +82,27 @@ def kept_gap(stored: RecoveryMarker, recovery_epoch: int, now_s: float) -> Recov
     )
 
 
-def check_not_unconfirmed(backup: Backup, ours: ReplicaList, cluster_key: bytes) -> None:
-    """Raises UserError if a theft was confirmed after the backup, which may bring back what that dropped.
+def for_review(backup: Backup, ours: ReplicaList, cluster_key: bytes, *, force: bool) -> Backup:
+    """The backup as it may be restored. One from before a theft's confirmation may hold what that dropped.
 
-    During a hold any backup will do, since the confirmation is still to come.
+    That raises UserError, unless forced. It then holds the rounds until it is confirmed again, and brings
+    back only the login that confirmed. During a hold any backup will do: the confirmation is still to come.
     """
     if not ours.charge_from_s or ours.holds_charging:
-        return
+        return backup
     with contextlib.suppress(Malformed):
         signed = decode(backup.values.get(layout.REPLICA_LIST, b""), SignedReplicaList)
         if verify_list(signed, cluster_key).charge_from_s == ours.charge_from_s:
-            return
-    raise UserError(
-        "the backup is from before `lowmere replicas confirm`, so it may hold what a thief wrote, or tokens "
-        "that it saw. If there is no later one, add --force, then replace any replica with --stolen and "
-        "confirm again. In an empty store it brings back the token in the co-op's operator.toml.before-NUMBER"
-    )
+            return backup
+    if not force:
+        raise UserError(
+            "the backup is from before `lowmere replicas confirm`, so it may hold what a thief wrote, or "
+            "tokens that it saw. If there is no later one, add --force, and then confirm again. In an empty "
+            "store it brings back the token in the co-op's operator.toml.before-NUMBER"
+        )
+    marks = {layout.UNREVIEWED: b""}
+    with contextlib.suppress(Malformed):
+        logins = decode(backup.values.get(layout.OPERATORS, b""), tuple[Operator, ...])
+        if own := [each for each in logins if token_sha256(each.token_sha256) == ours.confirmed_by]:
+            marks[layout.OPERATORS] = encode([replace(own[0], role="operator")])
+    return replace(backup, values=backup.values | marks)

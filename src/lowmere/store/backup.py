@@ -157,12 +157,17 @@ def _all_but(prefixes: Iterable[str]) -> list[Get]:
     return [Get(*span) for span in zip(firsts, [*(hole.key for hole in holes), whole.end], strict=True)]
 
 
-def _sizes(values: dict[str, bytes]) -> dict[str, int]:
+def backed_up_rounds(values: Mapping[str, bytes]) -> int:
+    """For how many of each feeder's last rounds a backup holds the evidence."""
+    return EVIDENCE_FARM_ROUNDS // max(sum(_sizes(values).values()), 1)
+
+
+def _sizes(values: Mapping[str, bytes]) -> dict[str, int]:
     return decode(values[layout.FEEDERS], dict[str, int]) if layout.FEEDERS in values else {}
 
 
 def _feeders_history(values: dict[str, bytes]) -> Iterable[Get]:
-    rounds = EVIDENCE_FARM_ROUNDS // max(sum(_sizes(values).values()), 1)
+    rounds = backed_up_rounds(values)
     for key in [key for key in values if key.startswith(layout.HEADS)]:
         keys, last = layout.FeederKeys(layout.feeder_of(key)), last_outcome(values[key]).round
         yield Get(keys.evidence(max(last - rounds, 0)), keys.evidence(layout.LAST))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY
@@ -91,15 +92,16 @@ async def read_feeder_config(
 ) -> FeederConfig:
     """What is needed to open a feeder's round at `interval`, all as of one revision."""
     keys = layout.FeederKeys(feeder_id)
-    gets = [Get(keys.roster), Get(keys.caps), Get(layout.GAP), *_book_reads(_round_days(interval))]
-    (roster,), caps, gap, (settings,), *tariffs = (await client.txn((), gets, deadline_s=deadline_s)).items
+    gets = [*map(Get, (keys.roster, keys.caps, layout.GAP, layout.UNREVIEWED))]
+    found = await client.txn((), gets + _book_reads(_round_days(interval)), deadline_s=deadline_s)
+    (roster,), caps, gap, unreviewed, (settings,), *tariffs = found.items
     return FeederConfig(
         (settings.revision, roster.revision),
         decode(settings.value, Settings),
         roster.value,
         _book_in([settings], *tariffs),
         value_of(caps, tuple[TemporaryCap, ...], ()),
-        marker_in(gap),
+        replace(marker_in(gap), first_round=layout.LAST) if unreviewed else marker_in(gap),
     )
 
 

@@ -20,6 +20,7 @@ notice                empty; its revision tells workers that something was chang
 notice/turn           names a change that was overtaken, which others wait for; can be lost
 gap                   RecoveryMarker: the first round after the last restore or recovery
 replica-list          the highest signed list of the replicas and their keys
+unreviewed            empty; a restore may have brought back what a thief wrote, so no round runs
 workers/W             a worker's latest heartbeat
 owners/F              the worker that runs the feeder; the key's revision is its fence
 progress/F            its round so far, and how many farms are missing; for show, and can be lost
@@ -60,6 +61,9 @@ NOTICE = ROOT + "notice"
 TURN = NOTICE + "/turn"
 GAP = ROOT + "gap"
 REPLICA_LIST = ROOT + "replica-list"
+UNREVIEWED = ROOT + "unreviewed"
+DISPUTES = ROOT + "disputes/"
+GIVEN_UP = ROOT + "given-up/"
 WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
@@ -136,7 +140,7 @@ class FeederKeys:
         self.head = HEADS + name
         self.digest = DIGESTS + name
         self.votes = f"{VOTES}{name}/"
-        self.given_up = f"{ROOT}given-up/{name}"
+        self.given_up = GIVEN_UP + name
         self.packs = VERSIONS + name + _PACKS
 
     def claim(self, site_id: str) -> str:

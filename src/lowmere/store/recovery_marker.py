@@ -4,6 +4,8 @@ Farms may hold versions and allowances from those. So no round is run until the 
 that can't have been used, and the first one after the gap makes the reserve cover what was lost.
 """
 
+import secrets
+
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import encode
@@ -19,7 +21,7 @@ RESTORE_UNFINISHED = "A restore is under way, or was interrupted. If so, run `lo
 
 
 class HalfRestored(Unavailable):
-    """A restore has begun to fill an empty store. What is not there yet must not be said not to exist."""
+    """A restore is filling an empty or old store. What is not there yet must not be said not to exist."""
 
 
 class RecoveryMarker(Struct, frozen=True):
@@ -38,6 +40,11 @@ class RecoveryMarker(Struct, frozen=True):
         return bool(self.restore_id)
 
     @property
+    def caught_up_by(self) -> str:
+        """The replica that is restoring its own outside copy; empty if none is."""
+        return self.restore_id.partition(" ")[2]
+
+    @property
     def end(self) -> int:
         """The first round after those that may have been lost; 0 if none ever was."""
         return self.first_round if self.first_round > 1 else 0
@@ -48,6 +55,11 @@ class RecoveryMarker(Struct, frozen=True):
         return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end)]
 
 
+def new_restore_id(caught_up_by: str) -> str:
+    """A `restore_id` that no other restore has."""
+    return f"{secrets.token_hex(8)} {caught_up_by}".strip()
+
+
 def marker_in(items: list[Item]) -> RecoveryMarker:
     """The marker that a read of its key found; one that forbids nothing, if there is none."""
     return value_of(items, RecoveryMarker, RecoveryMarker())
@@ -55,6 +67,11 @@ def marker_in(items: list[Item]) -> RecoveryMarker:
 
 def refuse_if_half_restored(settings: list[Item], gaps: list[Item]) -> None:
     """Raises HalfRestored, given what one read of the settings and the marker found."""
+    if name := marker_in(gaps).caught_up_by:
+        raise HalfRestored(
+            f"Replica {name} is restoring its outside copy. If it has stopped, start it again; "
+            "or run `lowmere restore FILE --replica replica.toml`."
+        )
     if not settings and marker_in(gaps).is_restoring:
         raise HalfRestored(RESTORE_UNFINISHED)
 

@@ -1,25 +1,31 @@
 """Putting a backup back, without forgetting anything that the store knows better.
 
+A store that has only lost changes *catches up*: its state becomes exactly the backup's, deletions included.
+One that has lost none is *turned back*, in its prices and caps alone. Neither deletes a round or any history.
+
 It takes many transactions, so rounds are held from the first to the last. Each can be repeated.
 """
 
 import asyncio
 import contextlib
-import secrets
 import zlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.price_book import PriceBook, TariffTerms
 from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, change
+from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store
 from lowmere.store.client import (
     Client,
@@ -33,18 +39,22 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.credentials import SHARE_RELEASE_S
+from lowmere.store.divergence import Values, changes_only_in, has_an_older_head, is_behind, is_only_behind
 from lowmere.store.feeder_log import evidence_in, last_outcome
-from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in
+from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
 from lowmere.store.versions import digests_in
 
-NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
 # promised and what has been stopped: none of that is safe to forget.
 TURNED_BACK = (layout.TARIFF, layout.TARIFF_TERMS, layout.CAPS)
+# What a store keeps even when it catches up: its rounds, and what a theft has left to be done.
+NEVER_DELETED = (
+    *HISTORY,
+    *(layout.HEADS, layout.TIPS, layout.VOTES, layout.GIVEN_UP),
+    *(layout.REPLICA_LIST, layout.DISPUTES, layout.UNREVIEWED),
+)
 BATCH_KEYS, BATCH_BYTES = 1000, 2 * 2**20
 TRIES = 10  # enough to outlast an election
-
-Values = Mapping[str, bytes]
 
 
 class Restored(Struct, frozen=True):
@@ -55,6 +65,7 @@ class Restored(Struct, frozen=True):
     keys_written: int
     first_round: int
     resumes: datetime  # when that round starts
+    awaits_review: bool = False  # None does before `lowmere replicas confirm`.
 
 
 class StoreChanged(UserError):
@@ -76,11 +87,13 @@ async def restore(
     force: bool,
     recovery_epoch: int = 0,
     conditions: Sequence[Condition] = (),
+    copy_of: str = "",
 ) -> Restored:
     """Puts a backup back. If it is interrupted, no round runs until it is run again.
 
     `now_s` is on the feeder's clock. `recovery_epoch` is that of a store that was founded for this.
-    It begins only if the `conditions` hold.
+    It begins only if the `conditions` hold. `copy_of` names a replica that is catching up with its own
+    outside copy, which turns nothing back.
     """
     (notices,) = await client.read(Get(layout.NOTICE))
     changes = await read_span(client, under(layout.CHANGES))
@@ -89,14 +102,14 @@ async def restore(
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
     last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
-    is_behind = not settings or _changes_only_in(backup.values, changes)
-    no_rises_until_s = lost_s + SHARE_RELEASE_S if is_behind else last.no_rises_until_s
+    lacks_changes = not settings or changes_only_in(backup.values, changes)
+    no_rises_until_s = lost_s + SHARE_RELEASE_S if lacks_changes else last.no_rises_until_s
     # An interrupted restore may have put back all that was lost. The operator must still hear of the loss.
-    is_whole = bool(is_behind) or last.is_whole
+    is_whole = bool(lacks_changes) or last.is_whole
     hold = RecoveryMarker(
         layout.LAST,
         max(recovery_epoch, last.recovery_epoch),
-        secrets.token_hex(8),
+        new_restore_id(copy_of),
         no_rises_until_s,
         is_whole,
     )
@@ -105,16 +118,20 @@ async def restore(
     what = f"restore of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
     try:
         # Once the hold is stored no change is taken, and one that slips in before it must not be undone.
-        quiet = [unchanged(layout.NOTICE, notices)] if is_behind and not force else []
-        begun = AuditEvent(f"{what}: begun", AuditKind.RESTORE_BEGUN)
+        quiet = [unchanged(layout.NOTICE, notices)] if lacks_changes and not force else []
+        begun = AuditEvent(f"{what}: begun", AuditKind.RESTORE_BEGUN, copy_of)
         if not await change(client, who, begun, [*quiet, *conditions], hold.writes()):
             raise StoreChanged("the store was changed just now, so nothing was restored; run it again")
         live = await read_store(client)
         first_round = first_unused_round(backup.settings, lost_s)
         saved = {**backup.values, **(orders := _to_shares(live, backup, first_round, now_s))}
         saved = dict.fromkeys(_left_unsigned(live, saved), layout.SIGNATURES_LOST) | saved
-        saved |= _with_later_prices(live, saved) | _with_later_caps(live, saved)
-        writes = plan(live, saved, first=orders)
+        if copy_of and not is_behind(live, saved):
+            saved = {key: value for key, value in saved.items() if not key.startswith(TURNED_BACK)}
+            saved |= {key: value for key, value in live.items() if key.startswith(TURNED_BACK)}
+        elif not is_only_behind(live, saved):
+            saved |= _with_later_prices(live, saved) | _with_later_caps(live, saved)
+        writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
         for batch in _batches(writes):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
         gap = RecoveryMarker(first_round, hold.recovery_epoch, "", no_rises_until_s)
@@ -125,23 +142,36 @@ async def restore(
             f"the restore was interrupted ({error}); no round runs until it is run again"
         ) from None
     resumes = datetime.fromtimestamp(int(backup.settings.start_of(gap.first_round)), UTC)
-    return Restored(taken, is_whole, len(writes), gap.first_round, resumes)
+    return Restored(taken, is_whole, len(writes), gap.first_round, resumes, layout.UNREVIEWED in live | saved)
 
 
 def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
-    """The backup's days of prices that differ from the store's, filled from the store's where blank."""
-    days = {}
-    for key in saved:
-        if key.startswith(layout.TARIFF) and live.get(key, saved[key]) != saved[key]:
-            with contextlib.suppress(Malformed, ValueError):  # What can't be read is put back whole.
-                days[key] = encode(decode(saved[key], Prices).over(decode(live[key], Prices)))
-    return days
+    """The store's prices for the times at which the backup has none: loaded, repeating or from a market."""
+    kept = {}
+    for key in (key for key in live if key.startswith(layout.TARIFF) and live[key] != saved.get(key)):
+        try:
+            later = _where_unpriced(decode(live[key], Prices).over(), saved)
+            if np.isfinite(later.rows).any():
+                kept[key] = encode(decode(saved[key], Prices).over(later) if key in saved else later)
+        except (Malformed, ValueError):  # What can't be read is put back whole.
+            kept[key] = saved.get(key, live[key])
+    return kept
+
+
+def _where_unpriced(day: Prices, saved: Values) -> Prices:
+    """A whole day's prices, without those that would override the backup's terms."""
+    if (key := layout.tariff_terms(day.tariff_id)) not in saved:
+        return day
+    terms = decode(saved[key], TariffTerms)
+    market = terms.day_ahead and saved.get(layout.tariff(day.first // DAY, terms.day_ahead.market))
+    book = PriceBook([decode(market, Prices)] if market else [], {day.tariff_id: terms})
+    is_priced = np.isfinite(book.prices(day.tariff_id, day.first, DAY, known_at=layout.LAST))
+    bought, sold = np.where(is_priced, np.nan, day.rows)
+    return replace(day, import_price=pack(bought), export_price=pack(sold))
 
 
 def _with_later_caps(live: Values, saved: Values) -> dict[str, bytes]:
     """Each feeder's caps from both the backup and the store. A restore lifts none: the grid may need it."""
-    if _is_behind(live, saved) and not _changes_only_in(live, saved):
-        return {}  # The store's caps are the earlier ones, so any that the backup lacks was cancelled.
     merged = {}
     for key in (key for key in live if key.startswith(layout.CAPS)):
         caps = _caps_in(saved.get(key, b""))
@@ -156,10 +186,11 @@ def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> 
     A store that has lost changes can't tell which those are.
     """
     saved, orders = backup.values, {}
-    whole, checked_s = _is_behind(live, saved), backup.settings.timetable.checked_by(first_round)
+    whole, checked_s = is_behind(live, saved), backup.settings.timetable.checked_by(first_round)
     for keys in map(layout.FeederKeys, decode(saved[layout.FEEDERS], dict[str, int])):
         new = set(_caps_in(saved.get(keys.caps, b""))) - set(_caps_in(live.get(keys.caps, b"")))
-        if whole or any(cap.start * INTERVAL_S < checked_s and now_s < cap.end * INTERVAL_S for cap in new):
+        is_cut = any(cap.start * INTERVAL_S < checked_s and now_s < cap.end * INTERVAL_S for cap in new)
+        if whole or is_cut or layout.UNREVIEWED in saved:
             stored = saved.get(keys.orders) if whole and keys.orders in saved else live.get(keys.orders)
             before = decode(stored, Overrides) if stored else Overrides()
             orders[keys.orders] = encode(replace(before, share_through=first_round - 1))
@@ -192,7 +223,7 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
 
     The keys that are named `first` are put back before the others, whatever the store has lost.
     """
-    whole = _is_behind(live, saved)
+    whole = is_behind(live, saved)
     rounds = (layout.HEADS, layout.TIPS)
     keys = [
         key
@@ -201,23 +232,24 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
     ]
     for key in (key for key in saved if key.startswith(layout.HEADS)):
         feeder = layout.FeederKeys(layout.feeder_of(key))
-        if key not in live or _has_an_older_head(feeder, live, saved):
+        if has_an_older_head(feeder, live, saved):
             keys += [feeder.tip, key]
     # Workers start on a feeder once these two name it.
     keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
     keys += [key for key in saved if key.startswith(layout.EVIDENCE) and _hides(live.get(key), saved[key])]
     # The changes go last of all, since they are what shows that the store is no longer behind.
-    keys += [key for prefix in HISTORY for key in saved if key.startswith(prefix) and key not in live]
+    last = [key for prefix in HISTORY for key in saved if key.startswith(prefix) and key not in live]
     if layout.SETTINGS not in live:  # That shows it too, and until then the store answers nobody.
-        keys.sort(key=lambda key: key == layout.SETTINGS)
-    return [
-        *(Delete(key) for key in live if key.startswith(layout.CAPS) and key not in saved),
-        *(
-            Put(key, saved[key])
-            for key in dict.fromkeys([*first, *keys])
-            if key in saved and live.get(key) != saved[key]
-        ),
-    ]
+        keys, last = [key for key in keys if key != layout.SETTINGS], [*last, layout.SETTINGS]
+
+    def puts(keys: Iterable[str]) -> list[Put]:
+        differing = (key for key in dict.fromkeys(keys) if key in saved and live.get(key) != saved[key])
+        return [Put(key, saved[key]) for key in differing]
+
+    exact = layout.ROOT if is_only_behind(live, saved) else (layout.TARIFF, layout.CAPS)
+    gone = (key for key in live if key not in saved and key.startswith(exact))
+    deletions = [Delete(key) for key in gone if not key.startswith(NEVER_DELETED)]
+    return [*puts([*first, *keys]), *deletions, *puts(last)]
 
 
 def _hides(live: bytes | None, saved: bytes) -> bool:
@@ -229,38 +261,8 @@ def _hides(live: bytes | None, saved: bytes) -> bool:
     return False
 
 
-def _has_an_older_head(keys: layout.FeederKeys, live: Values, saved: Values) -> bool:
-    """By version, then by round; unless the store gave the backup's unsigned version up, and went on."""
-    ours, theirs = last_outcome(live[keys.head]), last_outcome(saved[keys.head])
-    has_gone_on = ours.round > theirs.round and keys.unsigned(theirs.version) in live
-    if has_gone_on and any(each.head == keys.head for each in awaiting_votes(saved)):
-        return False
-    return (ours.version, ours.round) < (theirs.version, theirs.round)
-
-
-def has_lost(live: Values, saved: Values) -> bool:
-    """Whether the store lacks a change or an outcome that the backup has."""
-    feeders = (layout.FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS))
-    return _is_behind(live, saved) or any(
-        keys.head not in live or _has_an_older_head(keys, live, saved) for keys in feeders
-    )
-
-
-def _is_behind(live: Values, saved: Values) -> bool:
-    return layout.SETTINGS not in live or bool(_changes_only_in(saved, live))
-
-
-def _changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
-    only = [
-        decode(these[key], AuditEntry)
-        for key in these
-        if key.startswith(layout.CHANGES) and key not in others
-    ]
-    return [each for each in only if each.kind not in NOT_CHANGES]
-
-
 def _check_nothing_is_undone(live: Values, saved: Values) -> None:
-    if _changes_only_in(saved, live) and (undone := _changes_only_in(live, saved)):
+    if changes_only_in(saved, live) and (undone := changes_only_in(live, saved)):
         raise UserError(
             "the store and the backup each have changes that the other lacks; `--force` may undo "
             f"{len(undone)} of the store's, the last being `{undone[-1].what}` (see `lowmere changes`)"

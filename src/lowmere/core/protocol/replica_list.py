@@ -60,6 +60,8 @@ class ReplicaList(Struct, frozen=True, array_like=True):
     lone_history: LoneHistory | None = None  # from growing a cluster of one, until a replica is revoked
     # Empty until `lowmere skip-rounds`. Then each timetable that there has been: its first round and epoch.
     epochs: tuple[tuple[Number, float], ...] = ()
+    # A hash of the login that last confirmed a theft, as it was then. Older backups bring back no other.
+    confirmed_by: str = ""
 
     def timetable(self, given: Timetable, round: float = math.inf) -> Timetable:
         """The timetable that is in force, or that this round ran by. `given` is any that there has been."""

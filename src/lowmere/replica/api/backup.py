@@ -7,7 +7,7 @@ from aiohttp import web
 from lowmere.replica.api.operators import store_revision
 from lowmere.replica.api.routes import Conflict, RequestContext, Routes, Stale
 from lowmere.store import layout
-from lowmere.store.after_theft import check_not_unconfirmed
+from lowmere.store.after_theft import for_review
 from lowmere.store.backup import Backup, pack, read_store, unpack
 from lowmere.store.client import Get, NoneNewer, under
 from lowmere.store.recovery_marker import marker_in
@@ -40,8 +40,7 @@ async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
     backup = await asyncio.to_thread(unpack, await call.request.read())
     check_cluster(backup, call.config.member.cluster_id)
     backup = backup.with_timetable_of(listed := call.config.replica_list_cache().replicas)
-    if not force:
-        check_not_unconfirmed(backup, listed, bytes.fromhex(call.config.cluster_key))
+    backup = for_review(backup, listed, bytes.fromhex(call.config.cluster_key), force=force)
     # Nothing that it could undo may be stored once its caller may have given up.
     since = call.caller.since if call.caller else None
     since = await store_revision(call) if since is None else since

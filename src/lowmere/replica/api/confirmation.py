@@ -33,7 +33,7 @@ from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap,
 from lowmere.store.audit import AuditEvent
 from lowmere.store.backup import read_span
 from lowmere.store.catalogue import terms_in
-from lowmere.store.client import Client, Get, Put, under, value_of
+from lowmere.store.client import Client, Delete, Get, Put, under, value_of
 from lowmere.store.credentials import (
     NEW,
     KeyClaim,
@@ -139,7 +139,7 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     writes += [Put(layout.OPERATORS, encode([login])), Put(layout.REPLICA_LIST, encode(signed))]
     farms = sum(len(each.roster.sites) for each in found.feeders)
     what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
-    await call.commit(AuditEvent(what), *writes)
+    await call.commit(AuditEvent(what), *writes, Delete(layout.UNREVIEWED))
     kept.offer(signed)
     return Done(
         f"Confirmed. Farms charge again with the first version from round {round} on. "
@@ -170,7 +170,8 @@ async def _review(call: RequestContext) -> tuple[RosterReview, list[Put]]:
     terms = terms_in(*await call.client.read(under(layout.TARIFF_TERMS)))
     shown = settings, reviews, tariff, terms, [each.name for each in logins if each.token_sha256 != own]
     digest = hashlib.sha256(encode(shown)).hexdigest()[:32]
-    is_due = call.config.replica_list_cache().replicas.holds_charging
+    (unreviewed,) = await call.read(layout.UNREVIEWED)
+    is_due = call.config.replica_list_cache().replicas.holds_charging or bool(unreviewed)
     return RosterReview(is_due, digest, *shown, settings.start_of(first_round)), writes
 
 

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 from aiohttp import hdrs, web
@@ -43,6 +44,7 @@ from lowmere.replica.coordinator.heartbeat import WrongClock, check_clock
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
 from lowmere.replica.monitoring.notes import keep_notes
 from lowmere.replica.outside_copy import OutsideCopy
+from lowmere.replica.start_gate import until_all_have_compared
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.pki.authority import load_key
 from lowmere.store import layout
@@ -96,9 +98,8 @@ class Api:
         self._monitor = Monitor(config, clock)
         self._logins = Logins(self._client, self._monitor, Path(config.member.data_dir) / "operators")
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
-        self._copy = None
-        if config.outside_copy:
-            self._copy = OutsideCopy(Path(config.outside_copy), member, self._client, clock)
+        self._copy = OutsideCopy(config, self._client, clock) if config.outside_copy else None
+        self._is_gate_open = not self._copy
 
     async def run(self, *chores: Chore) -> None:
         """Serve until cancelled, and do the chores meanwhile."""
@@ -125,6 +126,9 @@ class Api:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._connections.serve(api.listen_host, api.port))
+                if not self._is_gate_open:
+                    await until_all_have_compared(self._config.member)
+                    self._is_gate_open = True
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
@@ -156,9 +160,19 @@ class Api:
         if not settings:
             raise StoreUnavailable("the cluster is still being founded")
 
+    async def _refuse_at_the_gate(self) -> NoReturn:
+        """The store may be an old one, so not even a login is checked against it."""
+        await self._monitor.voter()  # An outage is told as one.
+        raise StoreUnavailable(
+            "the store has yet to be compared with the outside copy; see `lowmere status replica.toml`"
+        )
+
     async def _answer(self, route: Route, request: web.Request, caller: Caller) -> object:
         """The handler's result. The login is checked again after whatever may have taken long."""
-        if route.role == "meter" or route.handler in (enrolment.join, meters.join_meter):
+        is_join = route.handler in (enrolment.join, meters.join_meter)
+        if not self._is_gate_open and (route.role or is_join):
+            await self._refuse_at_the_gate()
+        if route.role == "meter" or is_join:
             await self._check_store_is_filled()
         who = await self._who(route, request)
         if who:  # A cookie is counted apart, so that a copy of one can't close its token's connections.

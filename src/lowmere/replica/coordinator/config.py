@@ -15,6 +15,7 @@ from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.etcd.config import MemberConfig
+from lowmere.store.etcd.member_list import current_peers
 
 
 class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -112,10 +113,17 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
     # A backup file on storage that outlives this machine's disk. With it, a change that this replica confirms
-    # survives the loss of every replica's disk, and a lone replica notices a rollback. Off by default, since
-    # only the operator knows such a place; set it on every real replica. See journal/an-outside-copy.md.
+    # survives the loss or rollback of every replica's disk. A lone replica can't start without it, except on
+    # loopback. Among several it is off by default, since only the operator knows such a place; set it on
+    # every real replica. See journal/an-outside-copy.md.
     outside_copy: str | None = None
     openadr: OpenAdrConfig | None = None  # only if the network operator sends caps that way
+
+    @property
+    def needs_its_copy(self) -> bool:
+        """Whether it is alone and serves other machines, so that only `outside_copy` can vouch for it."""
+        is_on_loopback = self.host == "localhost" or self.host.startswith("127.")
+        return not is_on_loopback and len(current_peers(self.member)) == 1
 
     def replica_list_cache(self) -> ReplicaListCache:
         """The highest replica list that this replica has seen, kept in its folder."""

@@ -25,6 +25,10 @@ MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
 MANY_FAULTY = 0.1  # of a feeder's farms: the cap then rests on batteries that may not answer
 RESTORING = Alarm(AlarmKind.RESTORE_UNFINISHED, RESTORE_UNFINISHED)
+UNCOMPARED = Alarm(
+    AlarmKind.RESTORE_UNFINISHED,
+    "No round runs until the store has been compared with the outside copy. See what each replica says.",
+)
 NO_QUORUM = Alarm(
     AlarmKind.NO_QUORUM,
     "The store has no quorum, so no rounds run and farms fall back. See what each replica says.",

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.config import ReplicaConfig
@@ -17,6 +18,7 @@ from lowmere.replica.coordinator.heartbeat import FailureDetector, timings_for
 from lowmere.replica.monitoring.diagnosis import (
     NO_QUORUM,
     RESTORING,
+    UNCOMPARED,
     find_alarms,
     with_alarms,
 )
@@ -121,7 +123,10 @@ class Monitor:
         peers = current_peers(member)
         statuses = await self._supervisors.survey(peers, member.cluster_id)
         replicas = tuple(_replica(peer.name, statuses.get(peer.name)) for peer in peers)
-        voters = {each.name for each in replicas if each.state == "voting"} or {member.name}
+        voters = {each.name for each in replicas if each.state == "voting"}
+        if voters and all(statuses[name].copy_doubt for name in voters):  # All their disks may be old.
+            return self._while_restoring(replicas, UNCOMPARED)
+        voters = voters or {member.name}
         urls = [member.local_client_url] if member.name in voters else []
         for url in urls + [peer.client_url for peer in peers if peer.name in voters - {member.name}]:
             with contextlib.suppress(StoreUnavailable):
@@ -133,8 +138,7 @@ class Monitor:
         try:
             settings, sizes, gap, notice = await _read_settings(client)
         except HalfRestored:
-            health = Health(False, True, self._member.name, self._clock.now_s(), tuple(replicas))
-            return with_alarms(health, [RESTORING])
+            return self._while_restoring(replicas, RESTORING)
         await self._listings.refresh(client, sizes, notice)
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
@@ -155,7 +159,9 @@ class Monitor:
                 client, settings, sizes, live, replicas, gap, patient_until_s
             )
         )
-        notes = await client.read(under(layout.OPENADR_LINKS), under(layout.PAGES), Get(layout.ALARMS_SINCE))
+        notes = await client.read(
+            under(layout.OPENADR_LINKS), under(layout.PAGES), Get(layout.ALARMS_SINCE), Get(layout.UNREVIEWED)
+        )
         links, pages = by_feeder(notes[0], OpenAdrLink), by_feeder(notes[1], str)
         now_s = self._clock.now_s()
         tariffs = await self._listings.tariffs(client, sizes, int(now_s // INTERVAL_S), notice)
@@ -172,11 +178,15 @@ class Monitor:
             timezone=settings.timezone,
             since_s=value_of(notes[2], dict[str, float], {}),
             pages={each.name: url for each in replicas if PAGE.fullmatch(url := pages.get(each.name, ""))},
-            is_charging_held=listed.holds_charging,
+            is_charging_held=listed.holds_charging or bool(notes[3]),
             tariff_until_s=priced_until_s(tariffs),
             tariffs=tariffs,
         )
         return with_alarms(health, find_alarms(health, gap))
+
+    def _while_restoring(self, replicas: Sequence[ReplicaHealth], alarm: Alarm) -> Health:
+        health = Health(False, True, self._member.name, self._clock.now_s(), tuple(replicas))
+        return with_alarms(health, [alarm])
 
     def _client(self, url: str) -> Client:
         if url not in self._clients:
@@ -216,7 +226,7 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
     return ReplicaHealth(
         name,
         status.state,
-        status.sentence,
+        f"{status.sentence} {status.copy_doubt}".strip(),
         is_leader=status.is_leader,
         software=status.software,
         size_bytes=status.size_bytes,

@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Iterable
 from functools import cache
-from typing import Literal, Self, cast
+from typing import ClassVar, Literal, Self, cast
 
 import aiohttp
 from msgspec import Struct
@@ -29,6 +29,8 @@ MemberState = Literal["waiting", "catching_up", "no_quorum", "voting"]
 class Status(Struct, frozen=True):
     """One supervisor's report on its replica's etcd member and disk."""
 
+    FORMAT: ClassVar[int] = 2  # It is sent as JSON, in which an earlier release passes over new fields.
+
     name: str
     cluster_id: str
     state: MemberState
@@ -48,6 +50,7 @@ class Status(Struct, frozen=True):
     list_number: int = 0  # of the replica list that its etcd goes by
     checked_revision: int = 0  # up to which its database last passed a check while etcd ran
     is_full: bool = False  # The store is over its quota, and takes no writes.
+    copy_doubt: str = ""  # why the store may lack something that this replica's outside copy holds
 
 
 @cache  # It is asked ten times a second.

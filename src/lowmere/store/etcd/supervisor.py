@@ -45,9 +45,10 @@ LISTEN_ALONE_S = 3.0  # for replicas that were added after this one's folder was
 class Supervisor:
     """Runs one replica's etcd member, and lets it vote only with a log that is known to be current."""
 
-    def __init__(self, config: MemberConfig) -> None:
+    def __init__(self, config: MemberConfig, copy_doubt: str = "") -> None:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config, self._own = config, OwnMember(config)
+        self._copy_doubt = copy_doubt
         self._turn_lock = asyncio.Lock()
         self._proofs = HeldProofs()
         self._swept = 0  # the last member list found to have no member of a removed replica
@@ -59,7 +60,11 @@ class Supervisor:
     @property
     def status(self) -> Status:
         """What this replica tells the others and the operator."""
-        return self._own.status
+        return replace(self._own.status, copy_doubt=self._copy_doubt)
+
+    def set_copy_doubt(self, doubt: str) -> None:
+        """Sets the status's `copy_doubt`."""
+        self._copy_doubt = doubt
 
     async def run(self) -> None:
         """Supervises until it is cancelled. etcd stops with it, and dies with this process."""
@@ -72,7 +77,7 @@ class Supervisor:
             stack.push_async_callback(own.stop)
             await self._resume_if_proved()
             await own.look()  # Others must never take "not read yet" for "empty".
-            server = await serve(config, own.keys, lambda: own.status, self._take_order)
+            server = await serve(config, own.keys, lambda: self.status, self._take_order)
             stack.push_async_callback(server.cleanup)
             stack.push_async_callback(own.stop_and_leave_proof)
             stack.callback((upkeep := asyncio.create_task(own.upkeep.run(link))).cancel)

@@ -1,0 +1,124 @@
+"""The gate that a replica with an outside copy passes before it answers anyone or runs a round.
+
+A quorum puts one old disk right, but not a lone replica's, nor every replica's at once. So each replica
+compares the store with its copy, and restores what the store has lost. A change may be only in the copy of
+the replica that confirmed it, so each also waits for the others that are still comparing.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.replica_list import SignedReplicaList
+from lowmere.errors import Unavailable, UserError
+from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.outside_copy import read_copy
+from lowmere.runtime.clock import Clock
+from lowmere.store import layout
+from lowmere.store.after_theft import for_review
+from lowmere.store.audit import AuditKind
+from lowmere.store.backup import DEADLINE_S, Backup, read_store
+from lowmere.store.client import Client, Get, StoreUnavailable
+from lowmere.store.divergence import entries_only_in, has_lost, is_behind, may_repeat_a_round
+from lowmere.store.etcd.config import MemberConfig
+from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.recovery_marker import marker_in
+from lowmere.store.restore import restore
+
+log = logging.getLogger(__name__)
+
+COMPARING = "It answers nobody until it has compared the store with its outside copy."
+LOOK_S = 0.1  # between surveys of the replicas
+RETRY_S = 1.0
+
+
+async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str], None]) -> None:
+    """Returns once the store holds all that the copies do. `report` is told why it waits, and "" when not."""
+    member = config.member
+    async with SupervisorClient.of(member, member.deadline_s) as link:
+        told = COMPARING
+        while doubt := await _try_once(config, clock, link):
+            if doubt not in (told, COMPARING):
+                log.error("%s", told := doubt)
+            report(doubt)
+            await asyncio.sleep(LOOK_S if doubt == COMPARING else RETRY_S)
+    report("")
+    await until_all_have_compared(member)
+
+
+async def until_all_have_compared(member: MemberConfig) -> None:
+    """Returns once this replica, and every other that answers, has compared the store with its copy."""
+    async with SupervisorClient.of(member, member.deadline_s) as link:
+        while True:
+            found = await link.survey(current_peers(member), member.cluster_id)
+            if member.name in found and not any(each.copy_doubt for each in found.values()):
+                return
+            await asyncio.sleep(LOOK_S)
+
+
+async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int) -> None:
+    """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
+    assert config.outside_copy
+    name, path = config.member.name, Path(config.outside_copy)
+    if not (copy := await asyncio.to_thread(read_copy, path, config.member, config.needs_its_copy)):
+        return
+    gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
+    live, saved = await read_store(client), copy.values
+    if gap.caught_up_by != name:
+        # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
+        awaits_restore = layout.SETTINGS not in live and recovery_epoch > 0
+        restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
+        if awaits_restore or any(not each.target for each in restores):
+            return
+        if not (has_lost(live, saved) or may_repeat_a_round(live, saved, gap.first_round)):
+            return
+    if is_behind(live, saved):
+        _take_replica_list(config, copy)
+    log.warning("the store is older than %s, which is being restored", path)
+    listed = config.replica_list_cache().replicas
+    copy = for_review(copy.with_timetable_of(listed), listed, bytes.fromhex(config.cluster_key), force=True)
+    await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name)
+
+
+async def _try_once(config: ReplicaConfig, clock: Clock, link: SupervisorClient) -> str:
+    """Why the store may still lack something that this replica's copy holds; empty if it can't."""
+    member, peers = config.member, current_peers(config.member)
+    found = await link.survey(peers, member.cluster_id)
+    is_our_turn = not any(each.copy_doubt and each.name < member.name for each in found.values())
+    if not is_our_turn or not (voter := _voter(found, member.name)):
+        return COMPARING
+    urls = {peer.name: peer.client_url for peer in peers} | {member.name: member.local_client_url}
+    client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
+    try:
+        await catch_up(config, client, clock, voter.recovery_epoch)
+    except (StoreUnavailable, Unavailable):
+        return COMPARING
+    except (OSError, UserError, Malformed, ValueError) as error:
+        doubt = f"{config.outside_copy} can't vouch for the store"
+        if len(peers) == 1:
+            return f"{doubt}, so this replica waits: {error}."
+        log.error("%s, so only the other replicas do: %s", doubt, error)
+    finally:
+        await client.close()
+    return ""
+
+
+def _voter(found: dict[str, Status], own_name: str) -> Status | None:
+    """Our own member, if it votes. Any other will do, so that a slow rejoin holds up no other replica."""
+    voters = (each for each in found.values() if each.state == "voting")
+    return max(voters, key=lambda each: each.name == own_name, default=None)
+
+
+def _take_replica_list(config: ReplicaConfig, copy: Backup) -> None:
+    """Raises UserError if this disk is from before the cluster grew from one replica."""
+    kept = config.replica_list_cache()
+    with contextlib.suppress(Malformed):
+        kept.offer(decode(copy.values.get(layout.REPLICA_LIST, b""), SignedReplicaList))
+    if len(current_peers(config.member)) == 1 < len(kept.replicas.replicas):
+        raise UserError(
+            "it shows that the cluster has grown since this disk was copied. Reconnect the other replicas"
+        )

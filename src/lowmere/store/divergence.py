@@ -1,0 +1,104 @@
+"""What a store lacks that a backup holds: changes, outcomes, and the history of rounds and draws."""
+
+from collections.abc import Mapping
+
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.records import Head
+from lowmere.core.protocol.settings import Settings
+from lowmere.store import layout
+from lowmere.store.audit import AuditEntry, AuditKind
+from lowmere.store.backup import awaiting_votes, backed_up_rounds
+from lowmere.store.draws import KEPT_DAYS, Draws
+from lowmere.store.feeder_log import Tip, last_outcome
+from lowmere.store.layout import FeederKeys
+from lowmere.store.versions import digests_in
+
+NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
+
+Values = Mapping[str, bytes]
+
+
+def entries_only_in(these: Values, others: Values) -> list[AuditEntry]:
+    """The entries of one audit log that the other lacks."""
+    only = (key for key in these if key.startswith(layout.CHANGES) and key not in others)
+    return [decode(these[key], AuditEntry) for key in only]
+
+
+def changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
+    """The same, without restores and recoveries."""
+    return [each for each in entries_only_in(these, others) if each.kind not in NOT_CHANGES]
+
+
+def is_behind(live: Values, saved: Values) -> bool:
+    """Whether the store is empty, or lacks a change that the backup has."""
+    return layout.SETTINGS not in live or bool(changes_only_in(saved, live))
+
+
+def is_only_behind(live: Values, saved: Values) -> bool:
+    """Whether it is behind, and has no change of its own. All its state is then older than the backup's."""
+    return is_behind(live, saved) and not changes_only_in(live, saved)
+
+
+def has_an_older_head(keys: FeederKeys, live: Values, saved: Values) -> bool:
+    """By version, then by round; unless the store gave the backup's unsigned version up, and went on."""
+    if keys.head not in live:
+        return True
+    ours, theirs = last_outcome(live[keys.head]), last_outcome(saved[keys.head])
+    has_gone_on = ours.round > theirs.round and keys.unsigned(theirs.version) in live
+    if has_gone_on and any(each.head == keys.head for each in awaiting_votes(saved)):
+        return False
+    return (ours.version, ours.round) < (theirs.version, theirs.round)
+
+
+def has_lost(live: Values, saved: Values) -> bool:
+    """Whether the backup has anything that the store lacks, and has not let expire."""
+    missing = {key: saved[key] for key in saved.keys() - live.keys()}
+    return is_behind(live, saved) or any(
+        has_an_older_head(keys, live, saved)
+        or _lacks_digests(keys, live, missing)
+        or _lacks_evidence(keys, live, missing)
+        or _lacks_draws(keys, live, missing)
+        for keys in (FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS))
+    )
+
+
+def may_repeat_a_round(live: Values, saved: Values, first_round: int) -> bool:
+    """Whether the backup's log got further than the store's, in a round that the store may still run."""
+
+    def place(values: Values, key: str) -> tuple[int, int]:
+        tip = decode(values[key], Tip) if key in values else Tip()
+        return tip.round, tip.number
+
+    tips = (key for key in saved if key.startswith(layout.TIPS))
+    return any(place(saved, key) > max(place(live, key), (first_round, -1)) for key in tips)
+
+
+def _between(values: Values, first: str, end: str) -> dict[str, bytes]:
+    return {key: value for key, value in values.items() if first <= key < end}
+
+
+def _lacks_digests(keys: FeederKeys, live: Values, missing: Values) -> bool:
+    span = keys.version(0), keys.version(layout.LAST)
+    versions = digests_in(_between(missing, *span)).keys()
+    return bool(versions and versions - digests_in(_between(live, *span)).keys())  # They may be in a pack.
+
+
+def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values) -> bool:
+    kept = min(decode(live[layout.SETTINGS], Settings).evidence_rounds, backed_up_rounds(live))
+    first = max(last_outcome(live[keys.head]).round - kept + 1, 0)
+    end = decode(live[keys.head], Head).withdrawn_from or layout.LAST
+    return bool(_between(missing, keys.evidence(first), keys.evidence(end)))
+
+
+def _lacks_draws(keys: FeederKeys, live: Values, missing: Values) -> bool:
+    def recorded(values: Values, day: int) -> set[tuple[int, str]]:
+        found = _between(values, keys.draws(day), keys.draws(day + 1)).values()
+        return {at for value in found for at in decode(value, Draws)}
+
+    span = keys.draws(0), keys.draws(layout.LAST)
+    if not (theirs := _between(missing, *span)):
+        return False
+    ours = _between(live, *span)
+    days = sorted({layout.day_of(key) for key in (*ours, *theirs)})[-KEPT_DAYS:]
+    unexpired = {layout.day_of(key) for key in theirs}.intersection(days)
+    return any(recorded(theirs, day) - recorded(ours, day) for day in unexpired)

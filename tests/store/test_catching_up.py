@@ -1,0 +1,227 @@
+"""Whatever was changed, whichever image comes back and wherever its catching up is killed, each answer is a
+refusal or the last confirmed state. The store is a model; the copies, the gate and the changes are real."""
+
+import contextlib
+import copy
+import itertools
+import random
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.price_book import TariffTerms
+from lowmere.errors import Unavailable, UserError
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.provision.folders import Server, write_coop
+from lowmere.provision.replicas import CoopFolder
+from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
+from lowmere.replica.api.enrolment import revoke_farm
+from lowmere.replica.api.routes import RequestContext
+from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
+from lowmere.replica.start_gate import catch_up
+from lowmere.runtime.config import BadConfig
+from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, change
+from lowmere.store.backup import read_store
+from lowmere.store.client import Delete, Get, Put, StoreUnavailable
+from lowmere.store.feeder_log import Tip
+from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
+from lowmere.store.restore import restore
+from tests.coordinator.test_proof import draw
+from tests.deployment.coop import FEEDER
+from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
+from tests.hostile.api import Member
+from tests.protocol.world import SETTINGS, World
+from tests.schedules.etcd import Etcd
+from tests.store.test_restored_prices import day_of
+
+CLOCK = SimulatedClock(NOW_S)
+
+
+def configs_from_init(folder: Path, count: int = 1, host: str = "127.0.0.1") -> list[ReplicaConfig]:
+    servers = [Server(name, host, 7400 + 10 * number, 1) for number, name in enumerate("abc"[:count])]
+    write_coop(folder / "coop", SETTINGS, (FEEDER,), servers, "engineer")
+    return [read_replica_config(folder / f"coop/replicas/{each.name}/replica.toml") for each in servers]
+
+
+def with_copies(folder: Path, count: int = 1, host: str = "127.0.0.1") -> list[ReplicaConfig]:
+    configs = configs_from_init(folder, count, host)
+    return [replace(each, outside_copy=str(folder / each.member.name)) for each in configs]
+
+
+async def random_change(store: Etcd, chance: random.Random) -> None:
+    call, day = RequestContext("me", store, None, CLOCK, None), chance.randrange(3)
+    match chance.randrange(5):
+        case 0:
+            await add_cap(call, "feeder", NewTemporaryCap(chance.randrange(350, 590)))
+        case 1 if caps := await list_caps(call, "feeder"):
+            await cancel_cap(call, "feeder", chance.choice(caps).id)
+        case 2:
+            await revoke_farm(call, chance.choice(FEEDER.sites).site_id)
+        case _:
+            key, value = chance.choice(
+                [
+                    (layout.tariff(day), replace(day_of(chance.random()), first=day * DAY)),
+                    (layout.tariff_terms("night"), TariffTerms("UTC", chance.random(), 0.0)),
+                ]
+            )
+            await call.commit(
+                AuditEvent("priced"), Delete(key) if key in store.items else Put(key, encode(value))
+            )
+
+
+async def state_of(store: Etcd) -> dict[str, bytes]:
+    """Without what a restore adds: its own entries, and its order to keep to shares."""
+    values = await read_store(store)
+    return {key: value for key, value in values.items() if key != KEYS.orders and b"restore of" not in value}
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+@pytest.mark.parametrize("seed", range(12))
+async def test_any_image_that_is_killed_anywhere_ends_at_the_last_confirmed_state(
+    tmp_path, monkeypatch, seed, replicas
+):
+    monkeypatch.setattr("lowmere.store.restore.BATCH_KEYS", 1)
+    configs = with_copies(tmp_path, 3) if replicas > 1 else [with_a_witness(*configs_from_init(tmp_path))]
+    chance, store = random.Random(seed), (await founded()).client
+    copies, images = [OutsideCopy(each, store, CLOCK) for each in configs], [Etcd()]
+    for _ in range(chance.randrange(4, 14)):
+        images.append(copy.deepcopy(store))
+        await random_change(store, chance)
+        await chance.choice(copies).catch_up()  # Only the replica that confirms it need hold it.
+    confirmed, image = await state_of(store), images[0] if seed == 0 else chance.choice(images)
+
+    for last in itertools.count():
+        dying, count = Member(old := copy.deepcopy(image)), itertools.count()
+
+        async def die(operations, count=count, last=last):
+            if not all(isinstance(each, Get) for each in operations) and next(count) == last:
+                raise InterruptedError
+
+        dying.before, is_killed = die, False
+        for config in configs:
+            before = await read_store(old)
+            try:
+                await catch_up(config, dying, CLOCK, 0)
+            except InterruptedError:
+                is_killed = True
+                with (
+                    pytest.raises(HalfRestored)
+                    if await read_store(old) != before
+                    else contextlib.nullcontext()
+                ):
+                    refuse_if_half_restored(*await old.read(Get(layout.SETTINGS), Get(layout.GAP)))
+                break
+        for config in chance.sample(configs, len(configs)):
+            await catch_up(config, old, CLOCK, 0)
+        assert await state_of(old) == confirmed, last
+        assert not marker_in(*await old.read(Get(layout.GAP))).is_restoring, last
+        if not is_killed:
+            break
+    assert last > 2
+
+
+async def test_a_store_that_is_ahead_of_its_copy_is_left_alone(tmp_path):
+    (config,), call = with_copies(tmp_path), await founded()
+    await OutsideCopy(config, call.client, CLOCK).catch_up()
+    await revoke_farm(call, "farm-0")
+    before = dict(call.client.items)
+    await catch_up(config, call.client, CLOCK, 0)
+    assert call.client.items == before
+
+
+async def test_the_operators_choice_of_an_earlier_backup_stands(tmp_path):
+    (config,), call = with_copies(tmp_path), await founded()
+    earlier = await backup_of(call)
+    await revoke_farm(call, "farm-0")
+    await OutsideCopy(config, call.client, CLOCK).catch_up()
+    await catch_up(config, empty := Etcd(), CLOCK, recovery_epoch=7)
+    assert not empty.items
+    await restore(empty, earlier, "me", NOW_S, force=False, recovery_epoch=7)
+    before = dict(empty.items)
+    await catch_up(config, empty, CLOCK, recovery_epoch=7)
+    assert empty.items == before
+
+
+async def test_a_round_that_the_copy_saw_open_is_not_run_again(tmp_path):
+    (config,), store = with_copies(tmp_path), (await founded()).client
+    image = copy.deepcopy(store)
+    store.put(KEYS.tip, encode(Tip(round=9)))
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    await catch_up(config, image, CLOCK, 0)
+    assert marker_in(*await image.read(Get(layout.GAP))).first_round == 10
+
+
+@pytest.fixture(scope="module")
+def head() -> bytes:
+    world = World()
+    return encode(world.play(1) and world.play(2) and world.play(3) and world.head)
+
+
+def day_of_draws(name: str, *intervals: int) -> dict[str, bytes]:
+    return {KEYS.draws(0) + name: encode({(each, "import"): draw() for each in intervals})}
+
+
+@pytest.mark.parametrize(
+    ("copied", "stored", "is_kept"),
+    [
+        ({KEYS.evidence(1): b"why"}, {}, True),
+        ({KEYS.version(1): b"digest"}, {}, True),
+        ({KEYS.version(1): b"digest"}, {KEYS.packs + "a": encode({1: b"digest"})}, False),
+        (day_of_draws("a", 1, 2), day_of_draws("b", 1, 3), True),
+        (day_of_draws("a", 1, 2), day_of_draws("b", 1, 2, 3), False),
+        ({KEYS.evidence(1): b"why"}, {layout.SETTINGS: encode(replace(SETTINGS, evidence_rounds=2))}, False),
+    ],
+    ids=["evidence", "a digest", "a packed digest", "a quarter-hour", "a longer day", "expired evidence"],
+)
+async def test_a_copy_is_kept_if_it_alone_holds_some_history(tmp_path, head, copied, stored, is_kept):
+    (config,) = with_copies(tmp_path)
+    for values in copied, stored:
+        store = (await founded()).client
+        store.apply((), [Put(*pair) for pair in (values | {KEYS.head: head}).items()], ())
+        await OutsideCopy(config, store, CLOCK).catch_up()
+    assert len(list(tmp_path.glob("a.kept-*"))) == is_kept
+
+
+async def test_a_change_is_confirmed_though_the_store_restarts_just_after_it(tmp_path):
+    (config,), member, count = with_copies(tmp_path), Member((await founded()).client), itertools.count()
+
+    async def restart(_):
+        if next(count) == 0:
+            raise StoreUnavailable("etcd can't be reached")
+
+    member.before = restart
+    await OutsideCopy(config, member, CLOCK).catch_up()
+    assert (tmp_path / "a").exists()
+
+
+def test_a_lone_replica_that_serves_other_machines_does_not_start_without_a_copy(tmp_path):
+    with pytest.raises(BadConfig, match="`outside_copy` is missing"):
+        with_a_witness(*configs_from_init(tmp_path, host="a.example"))
+
+
+async def test_its_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path):
+    (config,), store = with_copies(tmp_path, host="a.example"), (await founded()).client
+    with pytest.raises(OSError, match="Mount its storage"):
+        await catch_up(config, Etcd(), CLOCK, 0)
+    with pytest.raises(Unavailable, match="Mount its storage"):
+        await OutsideCopy(config, store, CLOCK).catch_up()
+    (tmp_path / "a").touch()
+    await catch_up(config, Etcd(), CLOCK, 0)
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    assert [each.name for each in tmp_path.glob("a*")] == ["a"]
+
+
+async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_path):
+    (config,), store = with_copies(tmp_path), (await founded()).client
+    image, lists = copy.deepcopy(store), CoopFolder(tmp_path / "coop/operator.toml").lists
+    lists.list_cache.offer(config.replica_list_cache().signed)
+    grown = lists.draft("b", lists.take_number())
+    await change(store, "me", AuditEvent("added b"), [], [Put(layout.REPLICA_LIST, encode(grown))])
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    with pytest.raises(UserError, match="the cluster has grown"):
+        await catch_up(config, image, CLOCK, 0)
