@@ -5,11 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.cli.status import _draw_lines, _feeder_lines
+from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.live.means import MeasuredInterval
-from lowmere.core.live.status import LiveStatus
+from lowmere.core.live.record import DrawRecord, Handover
+from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
 from lowmere.replica.coordinator.status_records.counts import ReportCounts
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.monitoring.diagnosis import find_alarms, for_viewers
 from lowmere.replica.monitoring.draw_records import live_draw
 from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce
@@ -39,10 +40,15 @@ STATUS = LiveStatus(
 
 def feeder(last_mean_kw: float = 1000.0, **changes) -> FeederHealth:
     status = replace(STATUS, **changes)
-    means = {NOW - 1: MeasuredInterval(900, last_mean_kw, CAP_KW), NOW: MeasuredInterval(60, 1111, CAP_KW)}
-    live = live_draw(
-        DrawRecord(1, 25, 0.0, 900 * NOW + 60, status, means, ()), 1, 0.0, 900 * NOW + 60, CAP_KW
-    )
+    verdict = verdict_of(Bounded(status.draw_kw, status.draw_kw), CAP_KW)
+    own = ConstraintStatus(IMPORT, "", CAP_KW, status.draw_kw, False, sum(status.reserves_kw.values()))
+    own = replace(own, verdict=verdict, over_cap_s=status.over_cap_s, source=status.source)
+    means = {
+        interval: MeasuredInterval(seconds, kw, CAP_KW, kw, kw, -2 * CAP_KW, 2 * CAP_KW)
+        for interval, seconds, kw in [(NOW - 1, 900, last_mean_kw), (NOW, 60, 1111)]
+    }
+    loop, now_s = Handover(replace(status, constraints=(own,)), {IMPORT: means}), 900 * NOW + 60
+    live = live_draw(DrawRecord(1, 25, 0.0, now_s, loop, ()), 1, 0.0, now_s, CAP_KW)
     orders = OrdersInForce(False, False, None)
     counts = dict.fromkeys(("refusals", "late", "silent", "in_fallback", "other_software"), 0)
     quiet = {"overdue": False, "last": None, "progress": None, "reports": ReportCounts(), **counts}
@@ -59,7 +65,7 @@ def alarms_of(shown: FeederHealth) -> dict[str, str]:
 
 def test_a_draw_with_no_meter_is_marked_as_the_farms_sum_and_each_reserve_is_named():
     lines = list(_draw_lines(feeder().live, False))
-    assert lines[0].startswith("draw: 1234 of 1500 kW, 266 kW unused, measured 2 s ago as the farms' sum")
+    assert lines[0].startswith("draw: 1234 of 1500 kW, 173 kW unused, measured 2 s ago as the farms' sum")
     assert "signal: cut 0%, increment 77 kW" in lines
     assert "guard against one false draw 60 kW" in lines[2] and "absent" not in lines[2]
     metrics = exposition(health_of(feeder())).decode()

@@ -14,10 +14,11 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.live.interface import RoundChecked
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.secagg.live.values import PlainSum
 from lowmere.replica.api.rounds import _round
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecord, DrawRecorder
+from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.store import layout
 from lowmere.store.client import Delete
@@ -111,8 +112,8 @@ def test_a_record_of_the_last_release_opens_with_its_breach():
     record = decode(
         b"\x01" + msgpack.encode(old | {"intervals": {7: [900.0, 1100.0, 1000.0, 0.0]}}), DrawRecord
     )
-    assert record.status.draw_kw == 1200 and record.status.source == "meters"
-    assert record.intervals[7].is_breach(is_metered=True)
+    assert record.loop.status.draw_kw == 1200 and record.loop.status.source == "meters"
+    assert record.loop.intervals["import"][7].is_breach
 
 
 async def test_the_higher_reading_is_shown_with_its_age_until_it_is_old(station):
@@ -288,6 +289,7 @@ async def test_a_breach_that_only_the_higher_of_two_meters_shows_is_told_as_doub
     await station.change_owner()
     await station.run(100, one=0.9, other=1.2)
     (breach,) = (await station.live()).breaches
-    assert (breach.mean_kw, breach.disputed_kw) == pytest.approx((1.2 * CAP_KW, 0.3 * CAP_KW), rel=0.03)
+    disputed = 0.3 + (0.9 + 2) * 5 / 900  # Its last 5 s fell between the two owners.
+    assert (breach.mean_kw, breach.disputed_kw) == pytest.approx((1.2 * CAP_KW, disputed * CAP_KW), rel=0.01)
     assert await station.problems("may have been breached") and not await station.problems("was breached")
-    assert await station.problems("by the higher of meters that differ")
+    assert await station.problems("not certain, since the meters differ")

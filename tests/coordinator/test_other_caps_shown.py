@@ -33,7 +33,7 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(statio
             for meter_id in "one", "other":
                 live.read(now_s, meter_id, now_s, -0.3 * roster.cap_kw + 0.01 * tick)
             if not roster.metered:
-                live.read_sum(now_s, live_sum.tick(tick, now_s, 50.0 * everyone))
+                live.read_sum(now_s, live_sum.tick(tick, now_s, 70.0 * everyone))
             live.decisions(now_s, everyone)
             await station.record()
             clock._now_s += 10

@@ -5,15 +5,19 @@ from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
 from lowmere.core.grid.site import DAY
+from lowmere.core.live.means import MeasuredInterval
+from lowmere.core.live.status import IMPORT
+from lowmere.core.protocol.codec import decode
 from lowmere.core.secagg.live.values import PlainSum
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.proof import get_proof, proof_table
 from lowmere.replica.api.routes import NotFound, RequestContext
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, RevisionIs
-from lowmere.store.draws import IMPORT, KEPT_DAYS, RecordedDraw, add_draws, read_draws
+from lowmere.store.draws import KEPT_DAYS, RecordedDraw, add_draws, read_draws
 from lowmere.store.layout import LAST, FeederKeys
 from lowmere.store.restore import plan
 from tests.coordinator.test_live_draw import CAP_KW, roster, station  # noqa: F401
@@ -24,7 +28,8 @@ FEEDER = ROSTER.feeder_id
 
 
 def draw(mean_kw=90, covered_s=900, disputed_kw=0, unseen_kw=0):
-    return RecordedDraw(True, covered_s, 1000 * mean_kw, 100_000, 1000 * disputed_kw, 1000 * unseen_kw)
+    bounds_kw = mean_kw - disputed_kw, mean_kw + unseen_kw
+    return RecordedDraw.of(MeasuredInterval(covered_s, mean_kw, 100, *bounds_kw, -200, 200), True)
 
 
 async def recorded(store):
@@ -72,13 +77,38 @@ async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been
         (draw(101, disputed_kw=2), "possibly"),
         (draw(99, unseen_kw=2), "possibly"),
         (draw(101, covered_s=700), "possibly"),
-        (draw(50, covered_s=700), "unknown"),
+        (draw(97, covered_s=850), "possibly"),
+        (draw(101, covered_s=880), "possibly"),
+        (draw(75, covered_s=700), "possibly"),
+        (draw(50, covered_s=700), "no"),
         (None, "unknown"),
     ],
 )
 def test_a_row_is_within_the_cap_only_if_it_surely_was(record, verdict):
     (row,) = csv.DictReader(proof_table("=cmd()", range(1), {(0, IMPORT): record}, UTC).splitlines())
     assert (row["feeder_id"], row["over_cap"]) == ("'=cmd()", verdict)
+
+
+@pytest.mark.parametrize(
+    ("figures", "verdict"),
+    [
+        ((True, 897, 870_000, 900_000, 0, 0), "no"),
+        ((True, 900, 1_100_000, 900_000, 0, 0), "yes"),
+        ((True, 749, 870_000, 900_000, 0, 0), "possibly"),  # A surge may have fallen in the gap.
+        ((True, 900, 906_000, 900_000, 0, 0), "possibly"),  # The other meter may have read 894 kW.
+        ((False, 900, 857_000, 900_000, 0, 0), "possibly"),  # One farm may have hidden its load.
+        ((False, 900, 986_000, 900_000, 0, 0), "possibly"),  # Idle farms may have added guesses.
+    ],
+)
+def test_an_earlier_releases_record_keeps_its_figures_and_gets_no_certainty_that_it_lacks(figures, verdict):
+    record = decode(b"\x01" + msgpack.encode(figures), RecordedDraw)
+    (row,) = csv.DictReader(proof_table("f", range(1), {(0, IMPORT): record}, UTC).splitlines())
+    assert (row["over_cap"], int(row["measured_s"]), float(row["draw_kw"])) == (
+        verdict,
+        figures[1],
+        figures[2] / 1000,
+    )
+    assert ("earlier release" in row["doubt"]) == (verdict == "possibly")
 
 
 async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene):

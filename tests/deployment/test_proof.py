@@ -17,7 +17,9 @@ NOON = 1_773_144_000 // 900  # 10 March 2026
 async def record_an_excess(path):
     member = read_replica_config(path).member
     client = Client(member.local_client_url, member.tls.client(), 10.0, member.replica_list_cache())
-    await add_draws(client, "feeder", {(NOON, "import"): RecordedDraw(True, 900, 612_000, 600_000, 0, 0)}, ())
+    await add_draws(
+        client, "feeder", {(NOON, "import"): RecordedDraw(True, 900, 612_000, 600_000, 0, 0, True)}, ()
+    )
     await client.close()
 
 

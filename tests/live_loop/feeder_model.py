@@ -20,8 +20,11 @@ from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, dump_state
+from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.interface import CapsInForce, RoundChecked
+from lowmere.core.live.record import Handover
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
@@ -88,7 +91,7 @@ class FeederModel:
         self.decide()
         self.live.begin(self.now_s)
         if last and inherits:
-            self.live.inherit(self.now_s, last.intervals, last.status(self.now_s).meters)
+            self.live.inherit(self.now_s, decode(encode(last.handover(self.now_s)), Handover))
         return self
 
     def set_cap(self, cap_kw):
@@ -118,7 +121,7 @@ class FeederModel:
     def boot(self, farms):
         """These farms' computers start, remembering nothing."""
         self.is_off[farms], self._heard[farms] = False, NO_SIGNAL
-        self._states[farms] = new_states(1)[0]
+        self._states[farms], self._sampled[farms] = new_states(1)[0], np.nan
 
     def long_unsignalled(self):
         long_lapsed(self._states)
@@ -146,7 +149,7 @@ class FeederModel:
         self.caps_kw.append(self.cap_kw[second // 900 % DAY])
         for name, spoil in self.meters.items() if second % self.meter_period_s == 0 else ():
             if (kw := spoil(self.draws_kw[-1] * self.rng.normal(self.meter_gain, self.noise))) is not None:
-                self._readings.append((name, now_s, kw))
+                self._readings.append((name, now_s, float(kw)))
         has_reading = False
         while self._readings and self._readings[0][1] + self.meter_late_s <= now_s:
             reading, has_reading = self._readings.popleft(), True
@@ -179,7 +182,7 @@ class FeederModel:
             self._signal()
             for spoil in self.meters.values():  # A lone meter's program keeps its reading to itself.
                 if (kw := spoil(self.draws_kw[-1])) is not None:
-                    self.live.read_excess(self.now_s, max(kw - reading.total_kw, 0.0))
+                    self.live.read_excess(self.now_s, Answer(max(kw - reading.total_kw, 0.0)))
 
     def _signal(self):
         if decision := self.live.tick(self.now_s, ~(self.is_cut_off | self.is_off)):

@@ -149,7 +149,7 @@ def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ende
     last, live = FeederModel().live, FeederModel().live
     now_s = measure(last, FIRST * 900.0, measured_s, 1.02)
     now_s = measure(live, now_s - 110, 5, 0.5)
-    live.inherit(now_s, last.intervals, BOTH)
+    live.inherit(now_s, last.handover(now_s))
     measure(live, now_s, 200, 0.5)
     assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
 

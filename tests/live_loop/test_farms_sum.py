@@ -68,7 +68,7 @@ def decisions_for(draws_kw, export_kw):
     live.follow(CapsInForce(replace(feeder.feeder, sites=sites), outlook))
     summing, decisions = PlainSum(live.ranges, 0.0, feeder.rng), []
     for tick in range(90):
-        now_s = feeder.now_s + 10 * tick
+        now_s, summing.ranges = feeder.now_s + 10 * tick, live.ranges
         live.read_sum(now_s, summing.tick(tick, now_s, np.array(draws_kw)))
         decisions.append(live.tick(now_s))
     return decisions, live.measured(FIRST + 4).alarms

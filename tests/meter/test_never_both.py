@@ -107,7 +107,7 @@ def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum
 
     def reserved_kw():
         rig.live_sum.on_reading(summing.tick(next(ticks), NOW_S, np.r_[np.nan, np.full(11, 150.0)]))
-        return rig.feedback.status(NOW_S).constraints[0].reserved_kw
+        return rig.feedback.status(NOW_S).constraints[1].reserved_kw
 
     guarded_kw, asked = reserved_kw(), rig.told[-1]
     assert not rig.live_sum.wants_readings and (asked.branch_id, asked.cap_kw) == ("mill", 2000)

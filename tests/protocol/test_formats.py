@@ -16,6 +16,7 @@ from msgspec import inspect
 
 from lowmere.core.grid.repeating_tariff import Rate, RepeatingTariff
 from lowmere.core.grid.site import Feeder
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
@@ -33,7 +34,6 @@ from lowmere.core.protocol.signer import Digest, Vote
 from lowmere.farm.keys import NewKeys
 from lowmere.replica.coordinator.heartbeat import Heartbeat
 from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.follower import Turn

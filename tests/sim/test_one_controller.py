@@ -63,12 +63,11 @@ def test_planning_once_for_a_steady_load_gives_the_setpoints_and_reports_of_a_tu
 
 
 @pytest.mark.parametrize("is_compiled", [True, False])
-def test_a_farm_whose_meter_seems_dead_idles_and_reports_the_weeks_highest_demand_at_that_time(is_compiled):
+def test_a_farm_whose_meter_seems_dead_idles_and_is_absent_from_the_sum_rather_than_guess(is_compiled):
     world = after_a_round()
-    highest_kw = world.farms[ONE].battery.history.week_before(FIRST).demand_kw[:, 0].max()
     battery_kw, reports_kw = steps_of(world, [-0.1], is_compiled)
     assert not battery_kw.any()
-    assert reports_kw == pytest.approx(highest_kw)
+    assert np.isnan(reports_kw).all()
 
 
 @pytest.mark.parametrize("is_compiled", [True, False])

@@ -13,6 +13,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
 
 if TYPE_CHECKING:
+    from lowmere.core.live.status import ConstraintStatus
     from lowmere.replica.monitoring.draw import DrawNow, LiveDraw
     from lowmere.replica.monitoring.health import FeederDetail, FeederHealth, Health
 
@@ -32,7 +33,7 @@ def status(
     """Say whether rounds are running, and if not, why and what to do.
 
     Alarms begin with `!`, and notices can wait. The list of alarms explains each kind, given in brackets.
-    Exits with 0 if all is well, 1 for an alarm or a draw over the cap, and 3 if rounds don't run.
+    Exits with 0 if all is well, 1 for an alarm or a flow over its cap, and 3 if rounds don't run.
     With --feeder, it also exits with 1 while any of its farms runs other software than the replicas.
     """
     from lowmere.replica.monitoring.health import FeederDetail
@@ -103,7 +104,7 @@ def _reasons(health: "Health") -> Iterator[str]:
     if not health.running:
         yield "Rounds are NOT running."
     yield from _alarm_lines(health)
-    yield from (f"  ! {each.feeder_id} draws over its cap" for each in health.feeders if each.is_over_cap)
+    yield from (f"  ! {each.feeder_id} is over a cap" for each in health.feeders if each.is_over_cap)
 
 
 def _alarm_lines(health: "Health") -> Iterator[str]:
@@ -164,10 +165,14 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
     yield f"draw: {_draw_in_words(now)}"
     yield f"signal: {_signal_in_words(now)}"
     for each in now.constraints:
-        name = f"branch {each.branch_id}" if each.kind == "branch" else "export"
         figure = "a cap" if each.kw is None else f"{max(each.kw, 0):.0f}"
+        words = [
+            f"{figure} of {each.cap_kw:.0f} kW",
+            "which BINDS" * each.binds,
+            _verdict_in_words(each, now),
+        ]
         reserved = f"; {each.reserved_kw:.0f} kW is reserved" * bool(each.reserved_kw)
-        yield f"{name}: {figure} of {each.cap_kw:.0f} kW" + ", which BINDS" * each.binds + reserved
+        yield f"{each.name}: {', '.join(filter(None, words))}{reserved}"
     if reserves := [f"{each.label.lower()} {each.kw:.0f} kW" for each in now.reserves if each.kw >= 0.5]:
         yield f"reserved now: {'; '.join(reserves)} (with losses)"
     if is_charging_held:
@@ -190,14 +195,30 @@ def _draw_in_words(now: "DrawNow") -> str:
         return f"NOT KNOWN, since {cause}; the cap is {now.cap_kw:.0f} kW"
     if now.draw_kw is None:
         return f"measured, but viewers see only whole quarter-hours' means; the cap is {now.cap_kw:.0f} kW"
-    room = f"{now.unused_kw:.0f} kW unused" if now.draw_kw <= now.cap_kw else "OVER the cap"
+    own = now.caps[0]
+    room = (
+        _verdict_in_words(own, now) or f"{max(now.cap_kw - now.draw_kw - own.reserved_kw, 0):.0f} kW unused"
+    )
     text = f"{now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}"
     if now.draw_kw < 0:
         text = f"EXPORTING {-now.draw_kw:.0f} kW, where the cap is {now.cap_kw:.0f} kW"
     text += ", as the last quarter-hour's mean" if now.is_mean else f", measured {now.age_s:.0f} s ago"
-    text += " as the farms' sum" * is_summed + " by a meter IN DOUBT" * now.is_doubted
+    is_raised = is_summed and not now.is_mean and own.source == "meters"
+    text += " by meters that tell only that it is at least so much" * is_raised
+    text += " as the farms' sum" * (is_summed and not is_raised) + " by a meter IN DOUBT" * now.is_doubted
     text += f", with {now.absent_farms} absent" * bool(now.absent_farms)
     return text if now.mean_kw is None else f"{text}; this quarter-hour's mean is {now.mean_kw:.0f} kW"
+
+
+def _verdict_in_words(cap: "ConstraintStatus", now: "DrawNow") -> str:
+    """Empty if the flow is surely under the cap."""
+    if cap.verdict == "may_be_over":
+        words = (
+            "MAY BE OVER the cap" if cap.over_cap_s or (cap.kw or 0) > cap.cap_kw else "may be over the cap"
+        )
+        return f"{words} ({cap.doubt})" if cap.doubt else words
+    unmeasured = "not known to be under the cap" if now.is_mean else "NOT MEASURED"
+    return {"under": "", "over": "OVER the cap", "not_measured": unmeasured}[cap.verdict]
 
 
 def _signal_in_words(now: "DrawNow") -> str:

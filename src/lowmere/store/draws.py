@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import DAY
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.protocol.codec import decode, encode
@@ -17,7 +18,6 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Condition, Delete, Get, Item, Put
 from lowmere.store.layout import FeederKeys
 
-IMPORT = "import"  # the constraint that is the feeder's own cap
 KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
 
 
@@ -28,14 +28,27 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
     covered_s: int
     mean_w: int
     cap_w: int
-    disputed_w: int
-    unseen_w: int
+    below_w: int  # how far the true mean of the whole quarter-hour may be below `mean_w`
+    above_w: int
+    is_bounded: bool = False  # In an earlier release's records, those two hold only some of the doubts.
 
     @classmethod
     def of(cls, measured: MeasuredInterval, is_metered: bool) -> "RecordedDraw":
         """The record of an interval that has ended."""
-        figures_kw = measured.mean_kw, measured.cap_kw, measured.disputed_kw, measured.unseen_kw
-        return cls(is_metered, round(measured.covered_s), *(round(1000 * kw) for kw in figures_kw))
+        figures_kw = measured.mean_kw, measured.cap_kw, *measured.bounds
+        mean_w, cap_w, least_w, most_w = (round(1000 * kw) for kw in figures_kw)
+        return cls(
+            is_metered, round(measured.covered_s), mean_w, cap_w, mean_w - least_w, most_w - mean_w, True
+        )
+
+    @property
+    def bounds(self) -> Bounded:
+        """Of the true mean over the whole quarter-hour, in kW."""
+        if self.is_bounded:
+            return Bounded((self.mean_w - self.below_w) / 1000, (self.mean_w + self.above_w) / 1000)
+        doubts_kw = self.below_w / 1000, self.above_w / 1000
+        figures = self.covered_s, self.mean_w / 1000, self.cap_w / 1000, doubts_kw
+        return MeasuredInterval.of_earlier_release(self.is_metered, *figures).bounds
 
 
 Draws = dict[tuple[int, str], RecordedDraw]  # by interval and constraint

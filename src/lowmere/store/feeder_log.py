@@ -10,6 +10,7 @@ from typing import TypeVar, cast
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import SignedReplicaList
@@ -109,6 +110,13 @@ class FeederLog:
         with contextlib.suppress(Malformed):
             return value_of(items, Absences, Absences())
         return Absences()
+
+    async def draw_record(self) -> DrawRecord | None:
+        """What the last owner's live loop had measured and found."""
+        (items,) = await self.read(Get(self._keys.live))
+        with contextlib.suppress(Malformed):
+            return value_of(items, DrawRecord, None)
+        return None
 
     async def put_absences(self, encoded: bytes) -> None:
         """Store them for the next owner, unless that has already taken over."""

@@ -93,16 +93,11 @@ class MeterHistory:
             (np.nan, np.nan) if _hides_load(self._intervals, self._kw, interval) else self.as_read(interval)
         )
 
-    def hidden_kw(self, interval: int) -> float:
-        """What a meter that `at` doubts may be hiding: the rest of the week's highest demand at this time.
-
-        It is 0 for a reading that is believed, and NaN for a missing one. A quiet site reads like a dead
-        meter, so counting each as absent would waste room: see journal/tuning-the-closed-loop.md.
-        """
+    def may_hide_load(self, interval: int) -> bool:
+        """Whether the reading is missing, or `at` doubts it and the week had more demand at this time."""
         if not np.isnan(self.at(interval)[0]):
-            return 0.0
-        highest_kw = self.week_before(interval).demand_kw[:, 0].max()
-        return float(np.maximum(highest_kw - self.as_read(interval)[0], 0.0))
+            return False
+        return not self.as_read(interval)[0] >= self.week_before(interval).demand_kw[:, 0].max()
 
     def as_read(self, interval: int) -> tuple[float, float]:
         """Demand and solar; both NaN if either is missing."""

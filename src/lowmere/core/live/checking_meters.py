@@ -1,7 +1,8 @@
 """Meters that check a live sum of draws: a feeder's lone one, and all those of a feeder with branches.
 
 A reading less the sum would show a farm that is missing from it, so they keep their readings (P5). Each says
-only by how much it reads more than the sum with all its reserves. That excess is reserved too.
+only by how much it reads more than the sum with all its reserves. That excess is reserved too. It also says
+whether it reads over a cap, which a sum can miss while the load is in its reserves.
 
 Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
 objects, no farm is hiding load, and most of the guard is freed. journal/branch-meters.md has the trials.
@@ -11,10 +12,14 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.means import Flow
+from lowmere.core.live.meters import METERS_NEEDED
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
+JUST_OVER_KW = 1.0  # by which a flow is taken to pass its cap, when a meter says only that it does
 DOUBTED_S = 900.0  # after an objection, nobody is asked to vouch: more answers would trace the hidden load
 TOLERANCE, TOLERATED_NOISE = 0.02, 3.0  # of the cap, and times the sum's noise: a sound meter's difference
 
@@ -25,34 +30,52 @@ class Question(NamedTuple):
     allowed_kw: float
     cap_kw: float
     unguarded_kw: float | None
+    branch_id: str
+    caps_kw: tuple[float, float | None]
 
 
-class _Answer(NamedTuple):
-    at_s: float
-    over_sum_kw: float
-    vouches: bool | None
+class Answer(NamedTuple):
+    """What a meter says to a question."""
+
+    over_sum_kw: float  # by how much it reads more than the sum, if that is beyond the reserves; or 0
+    vouches: bool | None = None  # None if that was not asked
+    over_cap: int = 0  # 1 if it reads over the import cap, and -1 if over the export cap
 
 
 class CheckingMeters:
     """The last answer of each meter of one feeder or branch."""
 
     def __init__(self) -> None:
-        self._answers: dict[str, _Answer] = {}
-        self._objected_s = -math.inf
+        self._answers: dict[str, tuple[float, Answer]] = {}  # with its time
+        self.objected_s: float | None = None
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
         """Forget what any other meter said."""
         self._answers = {each: answer for each, answer in self._answers.items() if each in meter_ids}
 
-    def read(self, now_s: float, meter_id: str, over_sum_kw: float, vouches: bool | None) -> None:
-        """Take an answer. `vouches` is None if that was not asked."""
-        self._answers[meter_id] = _Answer(now_s, over_sum_kw, vouches)
-        if vouches is False:
-            self._objected_s = now_s
+    def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
+        """Take an answer."""
+        self._answers[meter_id] = now_s, answer
+        if answer.vouches is False:
+            self.objected_s = now_s
 
     def answered_s(self, meter_id: str) -> float:
         """When a meter last answered."""
-        return self._answers[meter_id].at_s if meter_id in self._answers else -math.inf
+        return self._answers[meter_id][0] if meter_id in self._answers else -math.inf
+
+    def over_cap(self, now_s: float, side: int) -> int:
+        """How many meters read over the cap: on import if `side` is 1, and on export if it is -1."""
+        return sum(each.over_cap == side for each in self._fresh(now_s)) if self._answers else 0
+
+    def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
+        """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
+        if not (meters := self.over_cap(now_s, side)):
+            return summed
+        over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
+        bounds = Bounded(
+            max(least_kw, over_kw) if meters >= METERS_NEEDED else least_kw, max(most_kw, over_kw)
+        )
+        return Flow(max(summed.kw, over_kw), bounds, "only one meter shows it")
 
     def over_sum_kw(self, now_s: float) -> float:
         """The most by which a meter reads more than the sum, if that is beyond the reserves; or 0."""
@@ -60,7 +83,7 @@ class CheckingMeters:
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""
-        return 0 <= now_s - self._objected_s < DOUBTED_S
+        return self.objected_s is not None and 0 <= now_s - self.objected_s < DOUBTED_S
 
     def freed_kw(self, now_s: float, guard_kw: float, tolerated_kw: float, response_s: float) -> float:
         """The part of the guard that need not be reserved now.
@@ -73,8 +96,8 @@ class CheckingMeters:
         is_vouched_for = sum(bool(each.vouches) for each in self._fresh(now_s)) >= 2
         return is_vouched_for * max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
 
-    def _fresh(self, now_s: float) -> list[_Answer]:
-        return [each for each in self._answers.values() if abs(now_s - each.at_s) <= ANSWER_LIFE_S]
+    def _fresh(self, now_s: float) -> list[Answer]:
+        return [each for at_s, each in self._answers.values() if abs(now_s - at_s) <= ANSWER_LIFE_S]
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:

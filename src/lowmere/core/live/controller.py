@@ -3,31 +3,35 @@
 With two meters it steers by the higher. With fewer it steers by the live sum of the farms' own meters, plus a
 reserve. It never takes both, since their difference would show the draw of a farm that the sum lacks.
 
-A pure machine, and all in memory: a new owner needs nothing from the last. Times are on the feeder's clock.
+A pure machine. A new owner goes on from the last one's `Handover`. Times are on the feeder's clock.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools, pack
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
-from lowmere.core.live.checking_meters import CheckingMeters, Question, tolerated_kw
+from lowmere.core.live.checking_meters import Answer, CheckingMeters, Question, tolerated_kw
+from lowmere.core.live.constraint import ConstraintLog, breach_alarms, possible_draw, slot_at
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
-from lowmere.core.live.means import HOLD_S, IntervalMeans, MeasuredInterval, breach_alarm
+from lowmere.core.live.means import Flow, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterReading
-from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterFindings, MeterReading
+from lowmere.core.live.record import Handover
+from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
 from lowmere.core.live.response_time import ResponseTimes
-from lowmere.core.live.status import LiveStatus
+from lowmere.core.live.status import IMPORT, LiveStatus, Source
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges, SumReading
 
 LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
@@ -35,6 +39,10 @@ PAUSE_S = 2 * 3600.0  # after a lapse, if the allowances don't fit; a cut-off fa
 FULL = 0.95  # of the cap: above this the signal may be what holds batteries back, even from their own surplus
 FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
 ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
+BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
+SIGNAL_SHOWN_S = 2 * PERIOD_S
+WHOLE_RANGES_S = 3600.0  # at least: each change of ranges takes new pads, and shows as a step in the sum
+NEW_RANGES_S = 3 * TICK_S  # over the cap, for which discharge waits for a sum with no floors
 SUM_LIFE_S = 1.2 * TICK_S
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 
@@ -52,24 +60,28 @@ class _Sent(NamedTuple):
 class FeederController:
     """Measures one feeder's draw, keeps its interval means, and decides its signal."""
 
-    def __init__(self) -> None:
+    def __init__(self, branch: Branch | None = None) -> None:
         self.responses = ResponseTimes()
         self.site_ids: tuple[str, ...] = ()  # the installed sites, in the order of every array by farm
         self.recipients: Bools = np.zeros(0, bool)  # Only these farms may be sent the last decision.
-        self.branch: Branch | None = None  # if it steers only that part of its feeder
+        self.branch = branch  # if it steers only that part of its feeder
+        self.log = ConstraintLog("branch", branch.branch_id) if branch else ConstraintLog(IMPORT)
+        self._possible = Bounded(0.0, 0.0)  # what the draw can be at all
         self._feeder: Feeder | None = None
         self._merge_state = b""
         self._cap_kw = self._sold_kw = self._allowance_kw = [0.0] * DAY  # by slot
         self._battery_kw, self._connection_kw = np.zeros(0), 0.0  # by farm; and the largest
         self._ranges: dict[Quantity, Ranges] = {}
-        self._meters, self._means, self._regulator = FeederMeters(), IntervalMeans(), Regulator()
+        self._meters, self._regulator = FeederMeters(), Regulator()
         self._sums: FarmsSum | None = None
         self._ledger: Ledger | None = None  # from the first tick with this roster
         self._sum: SumReading | None = None  # the last, of either quantity
+        self._summed_flows: tuple[Flow, Flow] | None = None  # the import and export by the last sum of draws
         self._checking = CheckingMeters()
         self._sent: _Sent | None = None
         self._has_new_reading = False
-        self._began_s = self._over_since_s = math.inf
+        self._whole_since_s: float | None = None  # when floors could last have put the sum over the cap
+        self._began_s = math.inf
         self._known_s = -math.inf  # at the last tick
 
     # What it is told.
@@ -87,7 +99,9 @@ class FeederController:
             if tuple(bounds.site_ids) != self.site_ids or (bounds.battery_kw != self._battery_kw).any():
                 self.site_ids, self._battery_kw = tuple(bounds.site_ids), bounds.battery_kw
                 self._ledger = self._sum = None
-            self._sums, self._connection_kw = FarmsSum(feeder, bounds), float(bounds.import_kw.max(initial=0))
+            part = feeder.on_branch(self.branch) if self.branch else feeder
+            self._possible = possible_draw(part)
+            self._sums, self._connection_kw = FarmsSum(part, bounds), float(bounds.import_kw.max(initial=0))
             self._sold_kw, self._allowance_kw = sold_kw.tolist(), allowance_kw.tolist()
             self._ranges = {
                 Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw),
@@ -105,21 +119,20 @@ class FeederController:
         self._meters.enrol(meter_ids)
         self._checking.keep_only(meter_ids)
 
-    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
-        """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
-        for interval, measured in sorted(intervals.items()):
-            self._means.add(interval, measured)
-        if so_far := intervals.get(now := int(now_s // INTERVAL_S)):
-            over_kw = so_far.mean_kw - so_far.disputed_kw - aim_kw(so_far.cap_kw, 0.0, 0.0)
-            self._regulator.inherit(now, max(over_kw, 0.0) * so_far.covered_s)
-        self._meters.expect(now_s, meter_ids)
+    def inherit(self, now_s: float, last: Handover) -> None:
+        """Take over what the last owner measured and found. Call it once, after `follow` and `enrol`."""
+        self.log.inherit(now_s, last)
+        self._regulator.inherit(now_s, last.intervals.get(self.log.name, {}))
+        found = last.findings.get(self.log.name, MeterFindings())
+        self._meters.inherit(now_s, last.status.meters, found)
+        self._checking.objected_s = self._checking.objected_s or found.objected_s
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
         if self._feeder and self.is_metered and meter_id in self._meters.enrolled:
             self._meters.read(now_s, meter_id, measured_s, kw, self._feeder.cap_kw)
             if reading := self._meters.reading:
-                self._note_draw(now_s, reading.kw, reading.disputed_kw)
+                self._note(now_s, *self._meters.flows(reading, self._connection_kw, self._possible))
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
@@ -127,24 +140,55 @@ class FeederController:
             return
         self._sum = reading
         if not self.is_metered:
-            self._note_draw(now_s, *self._sums.draw_kw(reading))
+            seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
+            self._summed_flows = self._sums.flows(reading, seen, reserves_kw)
+            self._note(now_s, *self._summed_flows)
+            self._choose_ranges(now_s, self._sums, seen.draw_kw)
         else:
-            check, cap_kw = self._meters.gain_check, self._cap_kw[_slot(now_s)]
-            was_kw = check.corrected_kw(cap_kw, self._connection_kw)
+            check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
+            was_kw, was_gain = self._corrected_kw(cap_kw), check.gain
             self._meters.compare(now_s, reading, self._battery_kw, cap_kw)
-            self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
+            self._regulator.make_up(now_s, max(self._corrected_kw(cap_kw) - was_kw, 0.0))
+            for log in self._logs if check.gain < was_gain == 1 else ():  # Nobody knows when that began.
+                log.means.doubt_gain(check.gain)
 
-    def read_excess(self, now_s: float, kw: float, meter_id: str = "", vouches: bool | None = None) -> None:
-        """Take the answer of a meter, by default the only one: it reads so much more than the last sum."""
-        self._checking.read(now_s, meter_id or min(self._meters.enrolled, default=""), kw, vouches)
+    def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
+        """Take what a meter, by default the only one, says of the last sum."""
+        self._checking.read(now_s, meter_id or min(self._meters.enrolled, default=""), answer)
 
-    def _note_draw(self, now_s: float, draw_kw: float, disputed_kw: float) -> None:
-        cap_kw, self._has_new_reading = self._cap_kw[_slot(now_s)], True
-        reserves_kw = self._sent.reserves_kw if self._sent else {}
-        unseen_kw = max(sum(reserves_kw.values()) - reserves_kw.get("guard_kw", 0.0), 0.0)
-        self._means.note(now_s, draw_kw, cap_kw, disputed_kw, unseen_kw)
-        is_over = draw_kw - (0.0 if self.is_metered else disputed_kw) > cap_kw
-        self._over_since_s = min(self._over_since_s, now_s) if is_over else math.inf
+    def _note(self, now_s: float, draw: Flow, export: Flow) -> None:
+        cap_kw, self._has_new_reading = self._cap_kw[slot_at(now_s)], True
+        self.log.note(now_s, self._checking.checked(now_s, draw, cap_kw, 1), cap_kw, self._possible)
+
+    def _choose_ranges(self, now_s: float, sums: FarmsSum, draw_kw: float) -> None:
+        """Go to whole ranges if the sum stays over the cap, and back once floors can't put it there."""
+        cap_kw, since_s = self._cap_kw[slot_at(now_s)], self._whole_since_s
+        is_near = since_s is not None and draw_kw + sums.floors_kw > cap_kw
+        if is_near or (draw_kw > cap_kw and self.log.over_cap_s(now_s)):
+            self._whole_since_s = now_s
+        elif since_s is not None and abs(now_s - since_s) >= WHOLE_RANGES_S:
+            self._whole_since_s = None
+
+    def _measure(
+        self, now_s: float, sums: FarmsSum, summed: SumReading
+    ) -> tuple[Measurement, dict[str, float], float]:
+        """What a sum of draws says, its reserves by name, and what two meters have freed of the guard."""
+        slot, response_s = slot_at(now_s), self.responses.allowed_s
+        ledger = self._ledger or Ledger(now_s, self._battery_kw)
+        counted_s = response_s + rounding_s(now_s, summed.taken_s)
+        seen, reserves_kw = sums.measure(summed, slot, ledger, counted_s, self._checking.over_sum_kw(now_s))
+        figures_kw = reserves_kw["guard_kw"], tolerated_kw(self._cap_kw[slot], seen.noise_kw)
+        if freed_kw := self._checking.freed_kw(now_s, *figures_kw, response_s):
+            reserves_kw["guard_kw"] -= freed_kw
+            seen = seen._replace(reserve_kw=seen.reserve_kw - freed_kw)
+        if self.log.over_cap_s(now_s) < NEW_RANGES_S:
+            seen = seen._replace(unsure_kw=seen.unsure_kw + sums.lifted_kw(summed))
+        return seen, reserves_kw, freed_kw
+
+    def _corrected_kw(self, meter_kw: float) -> float:
+        """The draw that the signal takes a meter's reading to stand for."""
+        check = self._meters.gain_check
+        return meter_kw if check.takes_their_word else check.most_kw(meter_kw, self._connection_kw)
 
     # What it decides.
 
@@ -165,7 +209,15 @@ class FeederController:
     @property
     def ranges(self) -> Ranges | None:
         """The ranges of that sum, in the order of `site_ids`; None until the roster is known."""
-        return self._ranges.get(self.quantity)
+        ranges = self._ranges.get(self.quantity)
+        if ranges and self._sums and not self.is_metered and self.wants_whole_ranges:
+            return ranges._replace(low_kw=self._sums.whole_ranges.low_kw)
+        return ranges
+
+    @property
+    def wants_whole_ranges(self) -> bool:
+        """Whether its sum of draws must have no floors, to tell an overload from those."""
+        return self._whole_since_s is not None
 
     def is_due(self, now_s: float) -> bool:
         """Whether it is time for a signal: every PERIOD_S, and sooner while the meters read over the cap.
@@ -184,7 +236,7 @@ class FeederController:
             return False
         is_news = not sent.decision.cut or reading.kw > sent.seen.draw_kw + 2 * sent.seen.noise_kw
         is_shown = reading.oldest_s >= sent.at_s + sent.decision.response_s
-        return self._over_since_s <= now_s and (is_shown or (is_news and sent.decision.discharge <= 0))
+        return self.log.is_over and (is_shown or (is_news and sent.decision.discharge <= 0))
 
     def tick(self, now_s: float, connected: Bools | None = None) -> Decision | None:
         """The next signal, for `recipients`; None with no new reading, which lets grants lapse in the end.
@@ -201,8 +253,8 @@ class FeederController:
         response_s = self.responses.allowed_s
         reached = self._battery_kw > 0 if connected is None else connected & (self._battery_kw > 0)
         # A cap that is about to fall is met in time.
-        cap_kw = min(self._cap_kw[_slot(now_s)], self._cap_kw[_slot(now_s + response_s + PERIOD_S)])
-        slot, summed, freed_kw = _slot(now_s), self._fresh_sum(now_s), 0.0
+        cap_kw = min(self._cap_kw[slot_at(now_s)], self._cap_kw[slot_at(now_s + response_s + PERIOD_S)])
+        slot, summed, freed_kw = slot_at(now_s), self._fresh_sum(now_s), 0.0
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
             reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.hidden_s)
@@ -210,13 +262,7 @@ class FeederController:
             seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
-            excess_kw = self._checking.over_sum_kw(now_s)
-            counted_s = response_s + rounding_s(now_s, summed.taken_s)
-            seen, reserves_kw = self._sums.measure(summed, slot, ledger, counted_s, excess_kw)
-            figures_kw = reserves_kw["guard_kw"], tolerated_kw(self._cap_kw[slot], seen.noise_kw)
-            if freed_kw := self._checking.freed_kw(now_s, *figures_kw, response_s):
-                reserves_kw["guard_kw"] -= freed_kw
-                seen = seen._replace(reserve_kw=seen.reserve_kw - freed_kw)
+            seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
@@ -234,12 +280,13 @@ class FeederController:
         cap_kw: float,
         unseen_kw: float,
     ) -> tuple[Measurement, Decision]:
-        check, slot, response_s = self._meters.gain_check, _slot(now_s), self.responses.allowed_s
+        check, slot, response_s = self._meters.gain_check, slot_at(now_s), self.responses.allowed_s
         # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
         sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
         is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
         sure_kw += is_alone * ALONE_MARGIN * cap_kw
-        draw_kw = check.corrected_kw(sure_kw, self._connection_kw)
+        draw_kw = self._corrected_kw(sure_kw)
+        sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw)
         battery_kw = float(self._battery_kw @ self.recipients)
         figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
         seen = Measurement(reading.oldest_s, *figures)
@@ -266,43 +313,56 @@ class FeederController:
     # What it reports.
 
     @property
-    def intervals(self) -> dict[int, MeasuredInterval]:
+    def intervals(self) -> Intervals:
         """The draw in each recent interval."""
-        return self._means.intervals
+        return self.log.means.intervals
+
+    @property
+    def _logs(self) -> list[ConstraintLog]:
+        return [self.log]
+
+    def findings(self) -> dict[str, MeterFindings]:
+        """What has been found against the meters, by the name of the constraint that they measure."""
+        return {self.log.name: replace(self._meters.findings, objected_s=self._checking.objected_s)}
+
+    def handover(self, now_s: float) -> Handover:
+        """All that the operator is shown, and that the next owner must go on from."""
+        intervals = {log.name: log.means.intervals for log in self._logs}
+        return Handover(self.status(now_s), intervals, self.findings())
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of the round that began in interval `now`."""
-        hour = self._means.last_hour(now)
         breaches = tuple(
-            breach_alarm(interval * INTERVAL_S, *each[1:4])
-            for interval, each in hour.items()
-            if each.is_breach(self.is_metered)
+            each for log in self._logs for each in breach_alarms(log.name, log.means.intervals, now)
         )
-        means = [hour.get(each) for each in range(now - INTERVALS_PER_HOUR, now)]
-        draw_kw, cap_kw = np.transpose([each[1:3] if each else (np.nan, np.nan) for each in means])
+        means = map(self.intervals.get, range(now - INTERVALS_PER_HOUR, now))
+        draw_kw, cap_kw = np.transpose(
+            [each[1:3] if each and each.is_covered else (np.nan, np.nan) for each in means]
+        )
         alarms = self._alarms(max(self._known_s, now * INTERVAL_S))
         return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, its last signal and its meters' faults, as of `now_s`."""
-        draw_kw = measured_s = None
-        if self.is_metered and (reading := self._meters.look(now_s)):
-            draw_kw, measured_s = reading.kw, reading.newest_s
-        elif not self.is_metered and self._sums and (summed := self._fresh_sum(now_s)):
-            draw_kw, measured_s = self._sums.draw_kw(summed)[0], summed.taken_s
-        sent = self._sent if self._sent and 0 <= now_s - self._sent.at_s <= HOLD_S else None
+        fresh, cap_kw = self._fresh_flows(now_s), self._cap_kw[slot_at(now_s)]
+        sent = self._sent if self._sent and 0 <= now_s - self._sent.at_s <= SIGNAL_SHOWN_S else None
         why = "no meter has a usable reading" if self.is_metered else "the farms' live sum gives no reading"
         so_far = self.intervals.get(int(now_s // INTERVAL_S))
+        draw = self._checking.checked(now_s, fresh[1], cap_kw, 1) if fresh else None
+        reserved_kw = sum(sent.reserves_kw.values()) if sent else 0.0
+        is_full = bool(draw and draw.kw + reserved_kw > (1 - BINDS_UNDER) * cap_kw)
+        steering = bool(sent and (sent.decision.cut or is_full)), reserved_kw
+        own = self.log.status(now_s, draw, cap_kw, self._source(now_s, 1), steering)
         return LiveStatus(
-            draw_kw=draw_kw,
-            measured_s=measured_s,
-            mean_kw=so_far.mean_kw if so_far else draw_kw,
-            cap_kw=self._cap_kw[_slot(now_s)],
+            draw_kw=own.kw,
+            measured_s=fresh[0] if fresh else None,
+            mean_kw=so_far.mean_kw if so_far else own.kw,
+            cap_kw=cap_kw,
             why_no_signal="" if sent else why,
             meters=self._meters.faults(now_s) if self.is_metered else {},
             alarms=self._alarms(now_s),
             is_doubted=self._meters.gain_check.gain < 1,
-            over_cap_s=0.0 if draw_kw is None else max(now_s - self._over_since_s, 0.0),
+            over_cap_s=own.over_cap_s,
             response_s=self.responses.allowed_s,
             notices=self.responses.notices() + self._notices(now_s),
             source="meters" if self.is_metered else "farms",
@@ -311,11 +371,23 @@ class FeederController:
             discharge_kw=max(sent.decision.discharge, 0.0) * sent.seen.battery_kw if sent else 0.0,
             discharge=max(sent.decision.discharge, 0.0) if sent else 0.0,
             releases_awards=bool(sent and sent.decision.releases_awards),
-            sold_kw=self._sold_kw[_slot(now_s)],
-            allowance_kw=self._allowance_kw[_slot(now_s)],
+            sold_kw=self._sold_kw[slot_at(now_s)],
+            allowance_kw=self._allowance_kw[slot_at(now_s)],
             reserves_kw=sent.reserves_kw if sent else {},
             absent_farms=int(np.count_nonzero(self._sum.absent)) if self._sum and not self.is_metered else 0,
+            constraints=(own,),
         )
+
+    def _fresh_flows(self, now_s: float) -> tuple[float, Flow, Flow] | None:
+        """When the latest reading was taken, and its import and export; None if it is too old."""
+        if self.is_metered and (reading := self._meters.look(now_s)):
+            return reading.newest_s, *self._meters.flows(reading, self._connection_kw, self._possible)
+        if not self.is_metered and self._summed_flows and (summed := self._fresh_sum(now_s)):
+            return summed.taken_s, *self._summed_flows
+        return None
+
+    def _source(self, now_s: float, side: int) -> Source:
+        return "meters" if self.is_metered or self._checking.over_cap(now_s, side) else "farms"
 
     def question(self, now_s: float) -> Question | None:
         """What to ask the meters that check its sum; None if there are none, or no signal was just sent."""
@@ -325,9 +397,11 @@ class FeederController:
         reserve_kw = sum(sent.reserves_kw.values()) - sent.reserves_kw.get("meter_excess_kw", 0.0)
         counted_kw, unguarded_kw = float(sent.seen.draw_kw + reserve_kw), None
         if len(self._meters.enrolled) >= METERS_NEEDED and not self._checking.is_doubted(now_s):
-            slack_kw = tolerated_kw(self._cap_kw[_slot(now_s)], sent.seen.noise_kw)
+            slack_kw = tolerated_kw(self._cap_kw[slot_at(now_s)], sent.seen.noise_kw)
             unguarded_kw = float(counted_kw - sent.reserves_kw.get("guard_kw", 0.0) + slack_kw)
-        return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw)
+        branch_id, export_kw = (own.branch_id, None) if isinstance(own, Branch) else ("", own.export_cap_kw)
+        caps = self._cap_kw[slot_at(now_s)], export_kw
+        return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw, branch_id, caps)
 
     @property
     def _is_checked(self) -> bool:
@@ -354,7 +428,3 @@ class FeederController:
             return ()
         text = "the live sum gives no reading, so farms keep to their fallback allowances"
         return (Alarm(AlarmKind.NO_LIVE_SUM, text),)
-
-
-def _slot(now_s: float) -> int:
-    return int(now_s // INTERVAL_S) % DAY

@@ -8,17 +8,16 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
-from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import hidden_export_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.interface import Decision
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
-from lowmere.core.live.means import IntervalMeans, MeasuredInterval
+from lowmere.core.live.means import Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.narrowing import Narrowing, narrowed
-from lowmere.core.live.regulator import Measurement, Regulator, aim_kw
+from lowmere.core.live.regulator import Measurement, Regulator
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
@@ -30,7 +29,7 @@ class ExportController:
     """Decides the export part of one feeder's signal."""
 
     def __init__(self) -> None:
-        self.cap_kw, self.means, self._regulator = 0.0, IntervalMeans(), Regulator()
+        self.cap_kw, self._regulator = 0.0, Regulator()
         self._steered_kw = np.zeros(0)  # by farm: its export connection, if it curtails
         self._ledger: Ledger | None = None
         self.narrowing = Narrowing()
@@ -49,13 +48,9 @@ class ExportController:
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
             self._steered_kw, self._ledger = steered_kw, None
 
-    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval]) -> None:
-        """Take over what the last owner measured."""
-        for interval, measured in sorted(intervals.items()):
-            self.means.add(interval, measured)
-        if so_far := intervals.get(now := int(now_s // INTERVAL_S)):
-            over_kw = so_far.mean_kw - aim_kw(so_far.cap_kw, 0.0, 0.0)
-            self._regulator.inherit(now, max(over_kw, 0.0) * so_far.covered_s)
+    def inherit(self, now_s: float, intervals: Intervals) -> None:
+        """Make up for any excess so far in what the last owner measured."""
+        self._regulator.inherit(now_s, intervals)
 
     def by_meters(self, now_s: float, reading: MeterReading, gain: float, response_s: float) -> Measurement:
         """The export by two meters that agree. Their own error, and any low `gain`, are reserved for."""
@@ -97,7 +92,6 @@ class ExportController:
         self, now_s: float, seen: Measurement, response_s: float, recipients: Bools
     ) -> tuple[float, float]:
         """The cut and the increment of export."""
-        self.means.note(now_s, seen.draw_kw, self.cap_kw, 0.0, seen.reserve_kw)
         cut, increment, _ = self._regulator.decide(now_s, seen, self.cap_kw, GROSS * self.cap_kw, response_s)
         self._ledger_at(now_s).note(now_s, increment, recipients)
         return float(cut), float(increment)

@@ -1,27 +1,72 @@
-"""What a live sum of draws says of its feeder: the draw, and the reserve for all that the sum can't see."""
+"""What a live sum of draws says of its feeder: the draw, and the reserve for all that the sum can't see.
+
+A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
+under its floor lifts the sum, so a sum over the cap may be no overload. The owner then takes it over whole
+ranges, until the load has fallen. Each reading says which ranges it was taken over, and its reserve and
+bounds go by those. journal/an-overload-hidden-by-floors.md has the trials.
+"""
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
+from lowmere.core.live.means import Flow
 from lowmere.core.live.regulator import Measurement
-from lowmere.core.secagg.live.values import SumReading
+from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
+
+_ABSENT = "some farms are absent from the sum"
+_DOUBTS = {  # by reserve
+    "guard_kw": "one farm's figure may be wrong",
+    "uninstalled_kw": "sites with no controller are not in the sum",
+    "beyond_listings_kw": "a farm draws more than its listed connection",
+    "meter_excess_kw": "a meter reads more than the farms' sum",
+}
 
 
 class FarmsSum:
     """Reads sums over one table of farms' bounds."""
 
     def __init__(self, feeder: Feeder, bounds: FarmBounds) -> None:
-        self._bounds, self._lifted_kw = bounds, float(bounds.lifted_kw.sum())
+        self._bounds = bounds
+        self._covers_lies = feeder.guard == "connection"  # and not only a meter that reads nothing
+        self.floors_kw = float(bounds.floor_kw.clip(0).sum())  # the most that they lift a sum with no export
+        self.whole_ranges = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
+        self._lowest_kw = self.whole_ranges.low_kw.astype(float)
+        self._uninstalled_export_kw = sum(
+            site.connection_kw[1] for site in feeder.sites if not site.installed
+        )
         self._is_believed = np.array([each not in feeder.overruled for each in bounds.site_ids], float)
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
 
-    def draw_kw(self, reading: SumReading) -> tuple[float, float]:
-        """The feeder's draw with its losses, and the part of that which ranges' floors may have added."""
-        return reading.total_kw + self._bounds.losses * abs(reading.total_kw), self._lifted_kw
+    def lifted_kw(self, reading: SumReading) -> float:
+        """The most that floors have added to a sum."""
+        return float((reading.least_kw - self._lowest_kw).clip(0) @ (reading.age != NOT_COUNTED))
+
+    def flows(
+        self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float]
+    ) -> tuple[Flow, Flow]:
+        """The import and the export that a sum stands for, given what `measure` made of it.
+
+        The least counts no losses, since those are assumed. Each farm may export all that its range can't
+        show. One report may be false, and any that is carried for an absent farm says nothing.
+        """
+        is_counted, absent = reading.age != NOT_COUNTED, reading.absent
+        import_kw, low_kw = self._bounds.import_kw, reading.least_kw
+        false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
+        unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
+        least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
+        doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
+        draw = Flow(
+            seen.draw_kw,
+            Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw)),
+            doubt,
+            seen.noise_kw,
+        )
+        return draw, draw.as_export(-reading.total_kw)
 
     def measure(
         self, reading: SumReading, slot: int, ledger: Ledger, response_s: float, excess_kw: float
@@ -36,7 +81,11 @@ class FarmsSum:
         unseen_kw, present_kw, granted_kw, least_kw, carried_kw = ledger.account(
             reading, response_s, self._room_kw[slot]
         )
-        (draw_kw, lifted_kw), reserves_kw = self.draw_kw(reading), dict(self._reserved[1])
+        draw_kw = reading.total_kw + self._bounds.losses * abs(reading.total_kw)
+        reserves_kw = dict(self._reserved[1])
+        if self._covers_lies:
+            widest_kw = (self._bounds.import_kw - reading.least_kw).max(initial=0, where=~absent)
+            reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = self._beyond_kw(reading, absent)
@@ -46,7 +95,7 @@ class FarmsSum:
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)
         reserve_kw += reserves_kw["meter_excess_kw"]
-        seen = draw_kw, lifted_kw + carried_kw, reserve_kw, reading.noise_kw
+        seen = draw_kw, carried_kw, reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw
 

@@ -4,6 +4,7 @@ Each branch is steered like a small feeder, by its own total in the live sum. Th
 farms the tightest of the decisions that bind it, so a farm needs only one grant for its charging.
 """
 
+from collections import ChainMap
 from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
@@ -15,15 +16,16 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
-from lowmere.core.live.checking_meters import Question
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.checking_meters import Answer, Question
+from lowmere.core.live.constraint import ConstraintLog
+from lowmere.core.live.controller import BINDS_UNDER, FeederController
 from lowmere.core.live.export import ExportController
-from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, Measured, RoundChecked, RoundNews
-from lowmere.core.live.means import EXPORT, MeasuredInterval, other_breaches
-from lowmere.core.live.status import ConstraintStatus, LiveStatus
+from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, RoundChecked, RoundNews
+from lowmere.core.live.means import Flow
+from lowmere.core.live.meters import MeterFindings
+from lowmere.core.live.record import Handover
+from lowmere.core.live.status import EXPORT, LiveStatus
 from lowmere.core.secagg.live.values import Quantity, Ranges, SumReading
-
-BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
 
 
 class FeederLoop(FeederController):
@@ -33,7 +35,8 @@ class FeederLoop(FeederController):
         super().__init__()
         self._branches: dict[str, FeederController] = {}  # in the order of their sections
         self._export: ExportController | None = None
-        self._export_status = ConstraintStatus("export", "", 0.0)
+        self._export_log = ConstraintLog(EXPORT)
+        self._export_steering = False, 0.0  # at the last signal: whether that cap bound, and its reserve
         self._caps: CapsInForce | None = None
         self._sections = np.zeros(0, np.int64)
         self.meters_branch: Mapping[str, str] = {}  # by meter; empty for one at the feeder's head
@@ -54,7 +57,7 @@ class FeederLoop(FeederController):
         self._branches, self._sections = {}, np.array(feeder.sections if feeder.branches else (), np.int64)
         self._ranges[Quantity.DRAW] = self._ranges[Quantity.DRAW]._replace(sections=self._sections)
         for branch in feeder.branches:
-            own = self._branches[branch.branch_id] = were.get(branch.branch_id) or FeederController()
+            own = self._branches[branch.branch_id] = were.get(branch.branch_id) or FeederController(branch)
             own.branch, own.responses = branch, self.responses
             outlook = caps.outlook.on_branch(branch.branch_id, branch.cap_kw)
             own.follow(CapsInForce(feeder, outlook), RoundChecked(self._merge_state))
@@ -70,32 +73,42 @@ class FeederLoop(FeederController):
     def _meters_of(self, branch_id: str) -> list[str]:
         return [meter_id for meter_id, place in self.meters_branch.items() if place == branch_id]
 
-    def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[str, Question, float]]:
-        """For the head and each branch with meters: its id, their question, and its total in this sum."""
+    def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[Question, float]]:
+        """For the head and each branch with meters: their question, and its total in this sum."""
         if reading is not self._sum:
             return
-        for section, (branch_id, own) in enumerate([("", self), *self._branches.items()]):
+        for section, own in enumerate([self, *self._branches.values()]):
             if question := own.question(now_s):
-                yield branch_id, question, reading.sections_kw[section][0] if section else reading.total_kw
+                yield question, reading.sections_kw[section][0] if section else reading.total_kw
 
-    def read_excess(self, now_s: float, kw: float, meter_id: str = "", vouches: bool | None = None) -> None:
+    def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
         """Give a meter's answer to the controller of what it measures."""
         if not (branch_id := self.meters_branch.get(meter_id)):
-            super().read_excess(now_s, kw, meter_id, vouches)
+            super().read_excess(now_s, answer, meter_id)
         elif own := self._branches.get(branch_id):
-            own.read_excess(now_s, kw, meter_id, vouches)
+            own.read_excess(now_s, answer, meter_id)
 
     def _follow_export(self, feeder: Feeder) -> None:
         self._export = None if feeder.export_cap_kw is None else self._export or ExportController()
         if self._export:
             self._export.follow(feeder, load_state(self._merge_state))
-            self._export_status = replace(self._export_status, cap_kw=self._export.cap_kw)
+
+    def _note(self, now_s: float, draw: Flow, export: Flow) -> None:
+        super()._note(now_s, draw, export)
+        if self._export:
+            checked = self._checking.checked(now_s, export, self._export.cap_kw, -1)
+            self._export_log.note(now_s, checked, self._export.cap_kw, self._possible.mirrored())
 
     @property
     def ranges(self) -> Ranges | None:
         """The ranges of the live sum, which are narrower while an export cap is near."""
         narrow = self._export.narrowing.ranges if self._export and not self.is_metered else None
         return narrow or super().ranges
+
+    @property
+    def wants_whole_ranges(self) -> bool:
+        """Whether the feeder's own cap or any branch's needs a sum with no floors."""
+        return super().wants_whole_ranges or any(own.wants_whole_ranges for own in self._branches.values())
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum, and give each branch its total. One over other sections is dropped."""
@@ -147,13 +160,11 @@ class FeederLoop(FeederController):
             reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
             seen = export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s)
         else:
-            self._export_status = ConstraintStatus("export", "", export.cap_kw)
+            self._export_steering = False, 0.0
             return self.recipients, decision
         cut, increment = export.decide(now_s, seen, decision.response_s, reached)
-        binds = seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
-        self._export_status = ConstraintStatus(
-            "export", "", export.cap_kw, float(seen.draw_kw), bool(binds or cut), float(seen.reserve_kw)
-        )
+        is_full = cut or seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
+        self._export_steering = bool(is_full and seen.draw_kw > 0), seen.reserve_kw
         return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
 
     def _imported_kw(self, now_s: float) -> tuple[float, float]:
@@ -163,45 +174,44 @@ class FeederLoop(FeederController):
         return seen.draw_kw + seen.reserve_kw - above_kw, self._cap_kw[int(now_s // INTERVAL_S) % DAY]
 
     @property
-    def other_intervals(self) -> dict[str, dict[int, MeasuredInterval]]:
-        """The recent intervals of each branch and of the export, by the constraint's name."""
-        found = {f"branch {branch_id}": own.intervals for branch_id, own in self._branches.items()}
-        return found | {EXPORT: self._export.means.intervals} if self._export else found
+    def _logs(self) -> list[ConstraintLog]:
+        branches = [own.log for own in self._branches.values()]
+        return [self.log, *branches, *[self._export_log] * bool(self._export)]
 
-    def inherit_others(self, now_s: float, others: dict[str, dict[int, MeasuredInterval]]) -> None:
-        """Take over the last owner's `other_intervals`, so that an excess so far is still made up for."""
-        for branch_id, own in self._branches.items():
-            own.inherit(now_s, others.get(f"branch {branch_id}", {}), ())
+    def findings(self) -> dict[str, MeterFindings]:
+        """What has been found against the meters at the head and on each branch."""
+        return dict(ChainMap(super().findings(), *(own.findings() for own in self._branches.values())))
+
+    def inherit(self, now_s: float, last: Handover) -> None:
+        """Take over what the last owner measured and found, under every cap."""
+        super().inherit(now_s, last)
+        for own in self._branches.values():
+            own.inherit(now_s, last)
         if self._export:
-            self._export.inherit(now_s, others.get(EXPORT, {}))
-
-    def measured(self, now: int) -> Measured:
-        """What goes into the evidence of a round, with any breach of a branch's cap or of the export cap."""
-        found = super().measured(now)
-        return found._replace(alarms=found.alarms + other_breaches(self.other_intervals, now))
+            self._export_log.inherit(now_s, last)
+            self._export.inherit(now_s, last.intervals.get(EXPORT, {}))
 
     def status(self, now_s: float) -> LiveStatus:
-        """The feeder's status, with that of its other constraints."""
+        """The feeder's status, with that of all its constraints."""
         status = super().status(now_s)
         if not (self._branches or self._export):
             return status
-        others, notices, alarms = [], list(status.notices), list(status.alarms)
+        constraints, notices, alarms = list(status.constraints), list(status.notices), list(status.alarms)
         for name, own in self._branches.items():
             own.begin(now_s)
             found = own.status(now_s)
-            reserved_kw = float(sum(found.reserves_kw.values()))
-            taken_kw = (found.draw_kw or 0.0) + reserved_kw
-            binds = bool(found.cut or taken_kw > (1 - BINDS_UNDER) * found.cap_kw)
-            others.append(ConstraintStatus("branch", name, found.cap_kw, found.draw_kw, binds, reserved_kw))
+            constraints += found.constraints
             alarms += [on_branch(name, each) for each in found.alarms]
             lacks_sum = (each for each in found.notices if each.kind == AlarmKind.NO_LIVE_SUM)
             notices += [on_branch(name, each) for each in lacks_sum if each not in status.notices]
         if self._export:
-            is_sent = status.cut is not None
-            others.append(
-                self._export_status if is_sent else ConstraintStatus("export", "", self._export.cap_kw)
+            fresh, cap_kw = self._fresh_flows(now_s), self._export.cap_kw
+            export = self._checking.checked(now_s, fresh[2], cap_kw, -1) if fresh else None
+            steering = (False, 0.0) if status.cut is None else self._export_steering
+            constraints.append(
+                self._export_log.status(now_s, export, cap_kw, self._source(now_s, -1), steering)
             )
-        return replace(status, constraints=tuple(others), notices=tuple(notices), alarms=tuple(alarms))
+        return replace(status, constraints=tuple(constraints), notices=tuple(notices), alarms=tuple(alarms))
 
 
 def _tighter_of(feeders: Decision, branchs: Decision) -> Decision:

@@ -80,6 +80,16 @@ class _Estimate(NamedTuple):
         return (gain - self.gain) / self.error
 
 
+class GainFinding(NamedTuple):
+    """The probes that showed meters to read low, as one; and what was concluded from them."""
+
+    gain: float
+    error: float
+    dip_kw: float
+    sure_gain: float
+    tested_s: float
+
+
 class _Test:
     """The probes of one test, and the one that is under way."""
 
@@ -122,13 +132,35 @@ class GainCheck:
         """A test needs charging to cut, so it takes even such meters at their word."""
         return self.is_gross and not self._test
 
-    def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
-        """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
-        if not self._found or meter_kw < 0 or (self.is_gross and self._test):
+    @property
+    def is_unbounded(self) -> bool:
+        """Whether the meters show so little, or so wrong a sign, that no correction bounds the draw."""
+        return self.gain <= LEAST_GAIN
+
+    @property
+    def finding(self) -> GainFinding | None:
+        """What the next owner must know; None unless the meters read low."""
+        found = self._found
+        return GainFinding(*found, float(self.sure_gain), max(self._tested_s, 0.0)) if found else None
+
+    def inherit(self, finding: GainFinding) -> None:
+        """Go on from the last owner's finding, which only new probes can undo."""
+        gain, error, dip_kw, self.sure_gain, self._tested_s = finding
+        self._found, sigma_kw = _Estimate(gain, error, dip_kw), error * dip_kw
+        self._probes.appendleft(_Probe(gain * dip_kw, dip_kw, sigma_kw, dip_kw / sigma_kw**2))
+
+    def most_kw(self, meter_kw: float, connection_kw: float) -> float:
+        """The most flow that a reading stands for. `connection_kw` is the largest of any farm."""
+        if not self._found or meter_kw < 0:
             return meter_kw
         return min(
             meter_kw / self.gain, math.inf if self.is_gross else meter_kw / self.sure_gain + connection_kw
         )
+
+    @property
+    def takes_their_word(self) -> bool:
+        """Whether the signal goes by readings as they are, though those are far too low, for a test."""
+        return self.is_gross and bool(self._test)
 
     def wants_a_cut(self, now_s: float, response_s: float) -> bool:
         """Whether this signal must cut all charging, for a probe."""

@@ -1,35 +1,85 @@
-"""A feeder's measured mean draw in each recent quarter-hour, and the alarm for one that was over the cap."""
+"""The flow under a cap in each recent quarter-hour: its measured mean, and bounds on its true mean."""
 
 import math
 from typing import NamedTuple
 
-from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH, MOST_DRAW
 
-COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
-HOLD_S = 20.0  # the longest that a reading stands for
-EXPORT = "export"  # the name of that constraint. A branch's is "branch ID".
+COVERED = 0.8  # of an interval: the mean of fewer readings is not shown as the interval's
+LONGEST_STEP_S = 15.0  # between two readings. The time between any that are further apart is not measured.
+NOISE_SIGMAS = 4.0
 KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
 
 
+class Flow(NamedTuple):
+    """One reading of the power under a cap."""
+
+    kw: float  # as measured
+    bounds: Bounded  # of the truth, but for noise
+    doubt: str = ""  # the chief reason why those are apart
+    noise_kw: float = 0.0  # its standard deviation
+
+    @property
+    def bounds_alone(self) -> Bounded:
+        """The bounds by this one reading, whose noise no others even out."""
+        return self.bounds.widened(NOISE_SIGMAS * self.noise_kw, NOISE_SIGMAS * self.noise_kw)
+
+    def as_export(self, kw: float) -> "Flow":
+        """The export that this draw stands for, if that is measured as `kw`."""
+        return Flow(kw, self.bounds.mirrored(), self.doubt, self.noise_kw)
+
+
 class MeasuredInterval(NamedTuple):
-    """The readings of one interval, so far."""
+    """The readings of one interval so far. Each figure is a mean over the time that they cover."""
 
     covered_s: float
     mean_kw: float
-    cap_kw: float  # its mean over the same time, since a cap may be set or cancelled at any moment
-    disputed_kw: float = 0.0  # of `mean_kw`: what a lower meter did not show, or a sum may overstate
-    unseen_kw: float = 0.0  # on top of `mean_kw`: what was reserved for load that a sum lacks
+    cap_kw: float  # A cap may be set or cancelled at any moment.
+    least_kw: float
+    most_kw: float
+    # What the flow can be at all, and so in the time with no reading.
+    lowest_kw: float
+    highest_kw: float
+
+    @classmethod
+    def of_earlier_release(
+        cls, is_metered: bool, covered_s: float, mean_kw: float, cap_kw: float, doubts_kw: tuple[float, float]
+    ) -> "MeasuredInterval":
+        """An interval that was recorded with no bounds, but with some doubts below and above its mean.
+
+        A lower meter was ignored until it was far off. A sum held guesses, and lacked what a farm can hide.
+        """
+        highest_kw = MOST_DRAW * max(cap_kw, abs(mean_kw)) + max(doubts_kw)
+        ignored_kw = METER_MISMATCH * abs(mean_kw) + METER_ERROR * cap_kw
+        by_meters = Bounded(mean_kw - ignored_kw, mean_kw).widened(*doubts_kw)
+        least_kw, most_kw = by_meters if is_metered else (-highest_kw, highest_kw)
+        return cls(covered_s, mean_kw, cap_kw, least_kw, most_kw, -highest_kw, highest_kw)
 
     @property
     def is_covered(self) -> bool:
-        """Whether there were enough for its mean to count as known."""
+        """Whether there were enough readings for their mean to be shown."""
         return self.covered_s >= COVERED * INTERVAL_S
 
-    def is_breach(self, is_metered: bool) -> bool:
-        """Whether its mean was over the cap: by the higher meter, or by the least that a sum stands for."""
-        return self.mean_kw - (0.0 if is_metered else self.disputed_kw) > self.cap_kw
+    @property
+    def bounds(self) -> Bounded:
+        """Of the true mean over the whole interval."""
+        gap = max(1 - self.covered_s / INTERVAL_S, 0.0)
+        return Bounded(self.least_kw, self.most_kw).widened(
+            gap * max(self.least_kw - self.lowest_kw, 0.0), gap * max(self.highest_kw - self.most_kw, 0.0)
+        )
+
+    @property
+    def verdict(self) -> Verdict:
+        """On the whole interval."""
+        return verdict_of(self.bounds, self.cap_kw)
+
+    @property
+    def is_breach(self) -> bool:
+        """Whether its mean was over the cap: surely, or as measured. A doubt alone is no breach."""
+        return self.mean_kw > self.cap_kw and (self.is_covered or self.verdict == "over")
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """These readings and more of the same interval, together."""
@@ -40,22 +90,31 @@ class MeasuredInterval(NamedTuple):
         )
 
 
+Intervals = dict[int, MeasuredInterval]
+
+
 class IntervalMeans:
-    """Integrates the draw. Each reading stands until the next, or to the end of its interval."""
+    """Integrates a flow. Between two readings it may have been anywhere within the bounds of either.
+
+    Taking the worse of each two also widens a mean by five times what is left of the noise in it.
+    """
 
     def __init__(self) -> None:
-        self.intervals: dict[int, MeasuredInterval] = {}
-        self._held_s, self._held = -math.inf, (0.0, 0.0, 0.0, 0.0)
+        self.intervals: Intervals = {}
+        self._last_s, self._last, self._last_cap_kw = -math.inf, Flow(0.0, Bounded(0.0, 0.0)), 0.0
 
-    def note(
-        self, now_s: float, draw_kw: float, cap_kw: float, disputed_kw: float, unseen_kw: float = 0.0
-    ) -> None:
-        """Take the draw as it is known from now on."""
-        if now_s > self._held_s > -math.inf:
-            interval, into_s = divmod(self._held_s, INTERVAL_S)
-            seconds = min(now_s - self._held_s, HOLD_S, INTERVAL_S - into_s)
-            self.add(int(interval), MeasuredInterval(seconds, *self._held))
-        self._held_s, self._held = now_s, (draw_kw, cap_kw, disputed_kw, unseen_kw)
+    def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+        """Take a reading. `possible` is what the flow can be at all."""
+        from_s, last = self._last_s, self._last
+        if 0 < now_s - from_s <= LONGEST_STEP_S:
+            between = min(last.bounds.least, flow.bounds.least), max(last.bounds.most, flow.bounds.most)
+            interval = int(from_s // INTERVAL_S)
+            turn_s = min((interval + 1) * INTERVAL_S, now_s)
+            first = MeasuredInterval(turn_s - from_s, last.kw, self._last_cap_kw, *between, *possible)
+            self.add(interval, first)
+            if turn_s < now_s:
+                self.add(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw))
+        self._last_s, self._last, self._last_cap_kw = now_s, flow, cap_kw
 
     def add(self, interval: int, more: MeasuredInterval) -> None:
         """Add to an interval, unless it is full or has ended, as under a last owner whose clock was ahead."""
@@ -66,36 +125,15 @@ class IntervalMeans:
         elif so_far.covered_s < INTERVAL_S and not (so_far.is_covered and interval + 1 in self.intervals):
             self.intervals[interval] = so_far.plus(more)
 
-    def last_hour(self, now: int) -> dict[int, MeasuredInterval]:
-        """The four intervals before `now`, oldest first, but for those with too few readings."""
-        return _last_hour(self.intervals, now)
+    def doubt_gain(self, gain: float) -> None:
+        """Allow for the readings of every kept interval having shown only this part of the flow."""
+        for interval, each in self.intervals.items():
+            true_kw = each.mean_kw / gain
+            self.intervals[interval] = each._replace(
+                least_kw=min(each.least_kw, true_kw), most_kw=max(each.most_kw, true_kw)
+            )
 
 
-def breach_alarm(start_s: float, mean_kw: float, cap_kw: float, disputed_kw: float) -> Alarm:
-    """The alarm for an interval whose mean was over the cap, if only by the higher of two figures."""
-    hours, minutes = divmod(int(start_s) // 60 % (24 * 60), 60)
-    start, lower_kw = f"from {hours:02}:{minutes:02} the measured mean was", mean_kw - disputed_kw
-    if lower_kw > cap_kw:
-        text = f"was breached: {start} {mean_kw:.0f} kW"
-    else:
-        text = f"may have been breached: {start} between {lower_kw:.0f} and {mean_kw:.0f} kW"
-    return Alarm(AlarmKind.CAP_BREACHED, f"the cap of {cap_kw:.0f} kW {text}")
-
-
-def other_breaches(others: dict[str, dict[int, MeasuredInterval]], now: int) -> tuple[Alarm, ...]:
-    """The alarms for the hour before interval `now`, given the intervals of branches and export by name."""
-    found = []
-    for name, intervals in others.items():
-        for interval, each in _last_hour(intervals, now).items():
-            if each.is_breach(is_metered=False):
-                kind, where = (
-                    (AlarmKind.EXPORT_OVER_CAP, "in") if name == EXPORT else (AlarmKind.CAP_BREACHED, "on")
-                )
-                text = breach_alarm(interval * INTERVAL_S, *each[1:4]).text
-                found.append(Alarm(kind, f"{where} {name}, {text}"))
-    return tuple(found)
-
-
-def _last_hour(intervals: dict[int, MeasuredInterval], now: int) -> dict[int, MeasuredInterval]:
-    found = {each: intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now)}
-    return {interval: each for interval, each in found.items() if each and each.is_covered}
+def last_hour(intervals: Intervals, now: int) -> Intervals:
+    """Those of the four intervals before `now` that have any reading, oldest first."""
+    return {each: intervals[each] for each in range(now - INTERVALS_PER_HOUR, now) if each in intervals}

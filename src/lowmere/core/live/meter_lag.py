@@ -32,6 +32,11 @@ class MeterLag:
         """By how much the meters' readings are older than they say."""
         return self._ticks * TICK_S
 
+    def inherit(self, hidden_s: float) -> None:
+        """Go on from the delay that the last owner had found."""
+        if ticks := min(round(hidden_s / TICK_S), MOST_TICKS):
+            self._ticks, self._scores[ticks] = ticks, LEAST_SCORE
+
     def match(self, reading: SumReading, meter_kw: float, cap_kw: float) -> SumReading | None:
         """Take a tick's sum and the meters' reading. Returns the sum of the moment that the meters show."""
         sums, moved, self._meter_kw = self._sums, (meter_kw - self._meter_kw) / cap_kw, meter_kw

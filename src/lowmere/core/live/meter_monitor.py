@@ -7,8 +7,6 @@ steers by the highest of the meters that report, and releases awards only while 
     frozen                             it holds still while another moves      nor does this one
     higher                             far over the cap, while another is not  nor this
     lower                              it is mostly under another              it counts, but raises an alarm
-
-Everything here is found again within a minute or two, so a new owner needs none of it from the last.
 """
 
 import math
@@ -33,20 +31,22 @@ MOST_DRAW = 2.0  # of the cap, or of another meter's reading: more than any feed
 class FeederMeterMonitor:
     """Judges one meter. Times are on the feeder's clock."""
 
-    def __init__(self) -> None:
+    def __init__(self, found: MeterFault | None = None) -> None:
+        """`found` is its fault under the last owner. What a comparison showed, only one can clear."""
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self.arrived_s = self._changed_s = -math.inf
         self._unusable_s = -math.inf  # when a reading last arrived that counts as none
         self._unusable_as: MeterFault = "silent"
         self._recent: deque[tuple[float, float]] = deque(maxlen=TRIMMED_READINGS)  # time and kW
         self._period_s = math.inf  # between its last two readings
-        self._under = 0.0  # the part of the time lately that it was under another
+        self._under = float(found == "lower")  # the part of the time lately that it was under another
         self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
-        self._left_behind_s = math.inf  # when one of those first spanned METER_MISMATCH
-        self._is_higher = False
+        # when one of those first spanned METER_MISMATCH
+        self._left_behind_s = -math.inf if found == "frozen" else math.inf
+        self._is_higher = found == "higher"
 
     def note_impossible(self, now_s: float) -> None:
         """Note a reading that no feeder of this size can draw. It counts as no reading."""
@@ -62,7 +62,9 @@ class FeederMeterMonitor:
         self._period_s = measured_s - self.measured_s
         if kw != self.kw:
             self._changed_s = measured_s
-        if abs(kw - self._still_kw) > STILL * scale_kw:
+        if self._still_kw == math.inf:
+            self._still_s, self._still_kw = measured_s, kw
+        elif abs(kw - self._still_kw) > STILL * scale_kw:
             self._still_s, self._still_kw = measured_s, kw
             self._spans_kw, self._left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
@@ -79,7 +81,7 @@ class FeederMeterMonitor:
         if not credible:
             # Those that left it behind have failed since, so it may have been right. But if it reads less
             # than they last did, going by it would release what they had withheld.
-            if all(each._is_higher or each.kw <= self.kw for each in self._spans_kw):
+            if self._spans_kw and all(each._is_higher or each.kw <= self.kw for each in self._spans_kw):
                 self._spans_kw, self._left_behind_s = {}, math.inf
             return
         other_kw = max(each.kw for each in credible)

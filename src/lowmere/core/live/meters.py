@@ -1,12 +1,17 @@
 """A feeder's meters together: which reading to steer by, whether awards may be released, and the alarms."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.live.gain_check import GainCheck, Pair
+from lowmere.core.grid.bounded import Bounded
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.gain_check import GainCheck, GainFinding, Pair
+from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
     BY_COMPARISON,
@@ -19,6 +24,7 @@ from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
 ALARM_AFTER_S = 60.0  # of a fault, so that a change of owner raises none
+RELEARN_S = ALARM_AFTER_S + 2 * SILENT_S  # that a new owner may need to raise such an alarm for itself
 _FAULTS: dict[MeterFault, str] = {
     "silent": "has sent no reading, and is not used",
     "late": "sends its readings too late, and is not used",
@@ -40,6 +46,16 @@ class MeterReading(NamedTuple):
     meters: int  # how many
     frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
     lowest_kw: float  # the one that shows the most export
+    span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
+
+
+class MeterFindings(Struct, frozen=True, omit_defaults=True):
+    """What an owner has found against the meters of a feeder or a branch, beyond each one's own fault."""
+
+    gain: GainFinding | None = None
+    hidden_s: float = 0.0
+    about: frozenset[str] = frozenset()  # the meters of which those two were found
+    objected_s: float | None = None  # when one that checks the live sum last refused to vouch for it
 
 
 class FeederMeters:
@@ -51,21 +67,37 @@ class FeederMeters:
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
         self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
         self._sound_s: dict[str, float] = {}  # when each last had no fault
+        self._suspects: frozenset[str] = frozenset()  # those whose gain or delay has been found wrong
 
     def enrol(self, meter_ids: Collection[str]) -> None:
-        """Go by these meters. What any other has read, or shown about these, is forgotten."""
+        """Go by these meters. What any other has read, or shown about these, is forgotten.
+
+        A wrong gain or a delay was found of all the meters together, so it holds while any of them is left.
+        """
         self.enrolled = frozenset(meter_ids)
         if revoked := self._monitors.keys() - self.enrolled:
-            self.gain_check, self.lag, self.reading = GainCheck(), MeterLag(), None
+            self.reading, self._suspects = None, self._suspects & self.enrolled
+            if not self._suspects:
+                self.gain_check, self.lag = GainCheck(), MeterLag()
             for meter_id in revoked:
                 del self._monitors[meter_id], self._sound_s[meter_id]
             for monitor in self._monitors.values():
                 monitor.forget_comparisons()
 
-    def expect(self, now_s: float, meter_ids: Iterable[str]) -> None:
-        """Note meters that have been heard before, so that their silence is a fault."""
-        for meter_id in self.enrolled.intersection(meter_ids) - self._monitors.keys():
-            self._monitors[meter_id], self._sound_s[meter_id] = FeederMeterMonitor(), now_s
+    @property
+    def findings(self) -> MeterFindings:
+        """What the next owner must know, besides `faults`."""
+        return MeterFindings(self.gain_check.finding, self.lag.hidden_s, self._suspects)
+
+    def inherit(self, now_s: float, faults: Mapping[str, MeterFault | None], found: MeterFindings) -> None:
+        """Take over the last owner's findings, and the meters that it heard, whose silence is a fault."""
+        for meter_id in self.enrolled.intersection(faults) - self._monitors.keys():
+            self._monitors[meter_id], self._sound_s[meter_id] = FeederMeterMonitor(faults[meter_id]), now_s
+        if suspects := found.about & self.enrolled:
+            self._suspects = suspects
+            self.lag.inherit(found.hidden_s)
+            if found.gain:
+                self.gain_check.inherit(found.gain)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float, usual_cap_kw: float) -> None:
         """Take an enrolled meter's reading. One from the future counts as taken now."""
@@ -95,10 +127,13 @@ class FeederMeters:
         if matched and len(matched.age) == len(battery_kw):
             pair = Pair(matched, reading.kw, min(reading.oldest_s, charging.taken_s))
             self.gain_check.note(now_s, pair, battery_kw, cap_kw)
+        is_wrong = self.gain_check.gain < 1 or self.lag.hidden_s
+        self._suspects = (self._suspects or frozenset(self._monitors)) if is_wrong else frozenset()
 
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
         times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
+        unused_kw = []
         for meter_id, monitor in self._monitors.items():
             if (fault := monitor.fault(now_s)) is None:
                 self._sound_s[meter_id] = now_s
@@ -106,6 +141,7 @@ class FeederMeters:
                 lower_kw = min(lower_kw, monitor.kw)
             else:
                 frozen_kw = max(frozen_kw, monitor.kw) if fault == "frozen" else frozen_kw
+                unused_kw += [monitor.kw] * (fault in BY_COMPARISON)
                 continue
             times_s.append(monitor.measured_s)
             figures_kw.append(monitor.kw)
@@ -120,8 +156,24 @@ class FeederMeters:
                 len(times_s),
                 frozen_kw,
                 min(figures_kw),
+                Bounded(min(figures_kw + unused_kw), max(figures_kw + unused_kw)),
             )
         return self.reading
+
+    def flows(self, reading: MeterReading, connection_kw: float, possible: Bounded) -> tuple[Flow, Flow]:
+        """The import and the export that a reading stands for. `connection_kw` is the largest of any farm."""
+        check, (least_kw, most_kw), doubt = self.gain_check, reading.span, "the meters differ"
+        if check.gain < 1:
+            least_kw, most_kw = -check.most_kw(-least_kw, math.inf), check.most_kw(most_kw, connection_kw)
+            doubt = "the meters read low"
+        bounds = Bounded(least_kw, most_kw)
+        # Late readings show all of an interval but its last seconds.
+        if unseen := 1.0 if check.is_unbounded else self.lag.hidden_s / INTERVAL_S:
+            below_kw, above_kw = max(least_kw - possible.least, 0.0), max(possible.most - most_kw, 0.0)
+            bounds = bounds.widened(unseen * below_kw, unseen * above_kw)
+            doubt = doubt if check.gain < 1 else "the meters' readings are older than they say"
+        draw = Flow(reading.kw / check.sure_gain, bounds, doubt)
+        return draw, draw.as_export(-reading.lowest_kw / check.sure_gain)
 
     def faults(self, now_s: float) -> dict[str, MeterFault | None]:
         """Every meter that has been heard, and its fault."""

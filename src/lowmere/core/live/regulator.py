@@ -17,6 +17,7 @@ import math
 from typing import NamedTuple
 
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.means import Intervals
 
 PERIOD_S = 10.0  # between signals
 MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the very end of an interval
@@ -70,12 +71,14 @@ class Regulator:
         self._stopped_s = math.inf  # since when all charging has been cut
         self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
 
-    def inherit(self, interval: int, ahead_kws: float) -> None:
-        """Take over by how much an interval's draw had passed the aim under the last owner, in kW s."""
-        if interval > self._interval:
+    def inherit(self, now_s: float, intervals: Intervals) -> None:
+        """Take over by how much this interval's flow had passed the aim under the last owner."""
+        if (interval := int(now_s // INTERVAL_S)) > self._interval:
             self._interval, self._ahead, self._surely_ahead = interval, 0.0, 0.0
-        if interval == self._interval:
-            self._ahead, self._surely_ahead = self._ahead + ahead_kws, self._surely_ahead + ahead_kws
+        if interval == self._interval and (so_far := intervals.get(interval)):
+            aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
+            self._ahead += max(so_far.most_kw - aimed_kw, 0.0) * so_far.covered_s
+            self._surely_ahead += max(so_far.mean_kw - aimed_kw, 0.0) * so_far.covered_s
 
     def make_up(self, now_s: float, missed_kw: float) -> None:
         """Allow for this interval's readings having been too low by so much. It asks for no discharge."""

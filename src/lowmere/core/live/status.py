@@ -1,13 +1,17 @@
-"""What the live loop tells the operator. It is stored, so it holds nothing of any one farm."""
+"""What the live loop tells the operator. It is stored, so it holds no one farm's figures."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec import Struct
 
 from lowmere.alarms import Alarm
+from lowmere.core.grid.bounded import Verdict
 from lowmere.core.live.meter_monitor import MeterFault
 
 Source = Literal["meters", "farms"]  # of the draw: the higher feeder meter, or the farms' live sum
+ConstraintKind = Literal["import", "branch", "export"]
+IMPORT: Final = "import"
+EXPORT: Final = "export"
 
 # The reserves that only the live loop knows of, as `limits.reserve.RESERVE_WORDS` has the others.
 LIVE_RESERVE_WORDS = {
@@ -19,14 +23,26 @@ LIVE_RESERVE_WORDS = {
 
 
 class ConstraintStatus(Struct, frozen=True):
-    """A branch's cap or the export cap, at this moment."""
+    """One cap at this moment: on the feeder's import, on a branch's, or on the feeder's export."""
 
-    kind: Literal["branch", "export"]
+    kind: ConstraintKind
     branch_id: str
     cap_kw: float
-    kw: float | None = None  # the branch's draw, or the export; None with no fresh reading
+    kw: float | None = None  # the flow that it caps, as measured; None with no fresh reading
     binds: bool = False  # It has no room left, so it is what holds farms back.
     reserved_kw: float = 0.0  # of the cap, for what the reading can't show
+    least_kw: float | None = None  # that the flow can truly be
+    most_kw: float | None = None
+    verdict: Verdict = "not_measured"
+    last_verdict: Verdict = "not_measured"  # on the mean of the interval that ended last
+    doubt: str = ""  # the chief reason why the least and the most are apart
+    over_cap_s: float = 0.0  # for how long `kw` has been over the cap, without a break
+    source: Source = "meters"  # of `kw`
+
+    @property
+    def name(self) -> str:
+        """As in the month's proof: `import`, `export` or `branch ID`."""
+        return f"branch {self.branch_id}" if self.kind == "branch" else self.kind
 
 
 class LiveStatus(Struct, frozen=True):
@@ -53,4 +69,4 @@ class LiveStatus(Struct, frozen=True):
     reserves_kw: dict[str, float] = {}  # by name; none with two meters
     allowance_kw: float = 0.0  # the most that all batteries may charge in this interval with no grant
     absent_farms: int = 0  # from the live sum of draws
-    constraints: tuple[ConstraintStatus, ...] = ()  # besides the feeder's own cap
+    constraints: tuple[ConstraintStatus, ...] = ()  # its import cap, then its branches', then its export cap

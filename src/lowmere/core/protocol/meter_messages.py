@@ -11,6 +11,7 @@ from typing import Annotated, ClassVar, cast
 from msgspec import Meta
 
 from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.live.checking_meters import Answer
 from lowmere.core.protocol.codec import Message, decode
 from lowmere.core.protocol.messages import Address
 
@@ -35,6 +36,7 @@ class Excess(Message, frozen=True):
 
     steps: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)]
     vouches: bool | None = None  # whether it reads at most `unguarded_kw`; None if that was not asked
+    over_cap: Annotated[int, Meta(ge=-1, le=1)] = 0  # 1 if it reads over the import cap; -1, the export cap
 
 
 class MeterPing(Message, frozen=True):
@@ -65,6 +67,7 @@ class Compare(Message, frozen=True):
     cap_kw: Annotated[float, Meta(gt=0)]
     unguarded_kw: float | None = None  # the most that it should read if no farm hides load
     branch_id: str = ""  # whose meters are asked; empty for those at the feeder's head
+    caps_kw: tuple[float, float | None] | None = None  # in force now: on import, and any on export
 
     def __post_init__(self) -> None:
         if not math.isfinite(self.allowed_kw + self.cap_kw):
@@ -72,9 +75,10 @@ class Compare(Message, frozen=True):
                 f"`allowed_kw` is {self.allowed_kw} and `cap_kw` is {self.cap_kw}; both must be finite"
             )
 
-    def over_sum_kw(self, steps: int, sum_kw: float) -> float:
-        """By how much a meter that answers with so many steps may read more than the sum; 0 with none."""
-        return self.allowed_kw + steps * EXCESS_STEP * self.cap_kw - sum_kw if steps else 0.0
+    def meaning_of(self, excess: Excess, sum_kw: float) -> Answer:
+        """What a meter's answer says, given the sum that this question followed."""
+        over_sum_kw = self.allowed_kw + excess.steps * EXCESS_STEP * self.cap_kw - sum_kw
+        return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap)
 
 
 class MeterReceipt(Message, frozen=True):
@@ -109,7 +113,9 @@ def excess_steps(meter_kw: float, compare: Compare) -> int:
 def answer_to(compare: Compare, meter_kw: float) -> Excess:
     """All that a meter tells of a reading, while replicas hold a sum of draws."""
     vouches = None if compare.unguarded_kw is None else bool(meter_kw <= compare.unguarded_kw)
-    return Excess(excess_steps(meter_kw, compare), vouches)
+    import_kw, export_kw = compare.caps_kw or (math.inf, None)
+    over_cap = int(meter_kw > import_kw) - int(export_kw is not None and -meter_kw > export_kw)
+    return Excess(excess_steps(meter_kw, compare), vouches, over_cap)
 
 
 def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:

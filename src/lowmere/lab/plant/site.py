@@ -46,7 +46,7 @@ from lowmere.lab.plant.feeder_meter import extra_delay_s
     _LAG,
     _COMMANDS,
 ) = range(14)
-# Then the load that its history thinks the meter may be hiding, and the parts of the plan.
+# Then whether its history thinks that the meter may be hiding load, and the parts of the plan.
 _HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
     len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams, HeardSignal)
@@ -105,8 +105,8 @@ class SimulatedSite:
         """Begin an interval, and return its row."""
         machine.battery.observe(interval, reading := self.reading(interval))
         targets, bounds, battery = machine.battery.plan(moment, interval)
-        hidden_kw = machine.battery.history.hidden_kw(interval)
-        self.begin(reading, hidden_kw, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
+        may_hide = machine.battery.history.may_hide_load(interval)
+        self.begin(reading, may_hide, *SiteRatings.of(machine.site), *targets, *bounds, *battery)
         self.note_version(machine, moment)
         return self.row
 
@@ -181,8 +181,8 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         _curtail(row, state.solar_limit_kw)
         total_kw += row[POWER] + row[CURTAILED]
-        if is_linked[site] and verdict <= HUGE_IMPORT:
-            reports_kw[site] = figures[0] + row[_HIDDEN] if is_draw else state.shown_kw
+        if is_linked[site] and verdict <= HUGE_IMPORT and (verdict or not row[_HIDDEN]):
+            reports_kw[site] = figures[0] if is_draw else state.shown_kw
     return total_kw, reports_kw
 
 

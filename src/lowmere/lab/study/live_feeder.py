@@ -114,12 +114,11 @@ class LiveFeeder:
         draws_kw = rows[:, DEMAND] - rows[:, SOLAR] + rows[:, CURTAILED] + rows[:, POWER]
         for branch_id, (meters, farms) in self._on_branches.items():
             readings[branch_id] = meters.read(now_s, float(np.nansum(draws_kw[farms])))
-        for branch_id, question, total_kw in self.controller.questions(now_s, summed):
+        for question, total_kw in self.controller.questions(now_s, summed):
             compare = Compare(*question)
-            for meter_id, _, kw in readings.get(branch_id, ()):
-                answer = answer_to(compare, kw)
-                over_sum_kw = compare.over_sum_kw(answer.steps, total_kw)
-                self.controller.read_excess(now_s, over_sum_kw, meter_id, answer.vouches)
+            for meter_id, _, kw in readings.get(question.branch_id, ()):
+                answer = compare.meaning_of(answer_to(compare, kw), total_kw)
+                self.controller.read_excess(now_s, answer, meter_id)
 
     def _take_sum(self, now_s: float, reports_kw: Floats) -> SumReading | None:
         ranges = self.controller.ranges

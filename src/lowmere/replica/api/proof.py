@@ -4,28 +4,34 @@ import asyncio
 import csv
 import io
 import itertools
+from collections.abc import Iterable
 from datetime import datetime, tzinfo
 from typing import Annotated
 
 from msgspec import Meta
 
+from lowmere.core.grid.bounded import verdict_of
+from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.means import COVERED
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
 from lowmere.core.protocol.proof import SignedProof, sign_proof
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.coordinator.signing import read_credentials
 from lowmere.runtime.tables.times import zone_named
 from lowmere.runtime.tables.writing import as_text_cell
-from lowmere.store.draws import IMPORT, Draws, RecordedDraw, read_draws
+from lowmere.store.client import read_record
+from lowmere.store.draws import Draws, RecordedDraw, read_draws
+from lowmere.store.layout import FeederKeys
 
 routes = Routes()
 
 Month = Annotated[str, Meta(pattern=r"^2\d{3}-(0[1-9]|1[0-2])$")]
 COLUMNS = (
     *("feeder_id", "constraint", "start", "measured_by", "measured_s", "draw_kw", "least_kw", "most_kw"),
-    *("cap_kw", "over_cap", "excess_kw"),
+    *("cap_kw", "over_cap", "excess_kw", "doubt"),
 )
+OVER_CAP = {"under": "no", "may_be_over": "possibly", "over": "yes", "not_measured": "unknown"}  # by verdict
 RECORDED_WITHIN_S = 60  # of an interval's end
 
 
@@ -49,16 +55,27 @@ async def get_proof(
     draws = await read_draws(call.client, feeder_id, intervals.start, intervals.stop) if intervals else {}
     if not draws:
         raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
-    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone)
+    feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)
+    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder))
     signed = sign_proof(table.encode(), read_credentials(call.config))
     return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
 
 
-def proof_table(feeder_id: str, intervals: range, draws: Draws, zone: tzinfo | None) -> str:
-    """One row for each constraint and interval, those that nothing measured included."""
+def _caps_of(feeder: Feeder | None) -> list[str]:
+    """The names of the constraints that it has besides its import cap."""
+    if not feeder:
+        return []
+    branches = [ConstraintStatus("branch", each.branch_id, each.cap_kw).name for each in feeder.branches]
+    return branches + [EXPORT] * (feeder.export_cap_kw is not None)
+
+
+def proof_table(
+    feeder_id: str, intervals: range, draws: Draws, zone: tzinfo | None, caps: Iterable[str] = ()
+) -> str:
+    """One row for each interval and each constraint that has a record or is among `caps`, measured or not."""
     writer = csv.DictWriter(text := io.StringIO(), COLUMNS)
     writer.writeheader()
-    names = dict.fromkeys([IMPORT, *sorted({name for _, name in draws})])
+    names = dict.fromkeys([IMPORT, *sorted({name for _, name in draws}.union(caps))])
     for name, interval in itertools.product(names, intervals):
         start = datetime.fromtimestamp(interval * INTERVAL_S, zone).isoformat(timespec="minutes")
         writer.writerow(
@@ -70,15 +87,22 @@ def proof_table(feeder_id: str, intervals: range, draws: Draws, zone: tzinfo | N
 
 def _figures(draw: RecordedDraw | None) -> dict[str, str]:
     if not draw:
-        return {"measured_by": "nothing", "measured_s": "0", "over_cap": "unknown"}
-    least_w, most_w = draw.mean_w - draw.disputed_w, draw.mean_w + draw.unseen_w
-    verdict = "yes" if least_w > draw.cap_w else "possibly" if most_w > draw.cap_w else "no"
-    if draw.covered_s < COVERED * INTERVAL_S:
-        verdict = "unknown" if verdict == "no" else "possibly"
-    watts = {"draw_kw": draw.mean_w, "least_kw": least_w, "most_kw": most_w, "cap_kw": draw.cap_w}
-    watts["excess_kw"] = max(draw.mean_w - draw.cap_w, 0)
-    return {name: f"{w / 1000:.3f}" for name, w in watts.items()} | {
+        return {"measured_by": "nothing", "measured_s": "0", "over_cap": OVER_CAP["not_measured"]}
+    bounds, draw_kw, cap_kw = draw.bounds, draw.mean_w / 1000, draw.cap_w / 1000
+    verdict = verdict_of(bounds, cap_kw)
+    figures_kw = {"draw_kw": draw_kw, "least_kw": bounds.least, "most_kw": bounds.most, "cap_kw": cap_kw}
+    figures_kw["excess_kw"] = max(draw_kw - cap_kw, 0)
+    return {name: f"{kw:.3f}" for name, kw in figures_kw.items()} | {
         "measured_by": "feeder meters" if draw.is_metered else "sum of farms",
         "measured_s": str(draw.covered_s),
-        "over_cap": verdict,
+        "over_cap": OVER_CAP[verdict],
+        "doubt": _doubt(draw) if verdict == "may_be_over" else "",
     }
+
+
+def _doubt(draw: RecordedDraw) -> str:
+    if not draw.is_bounded:
+        return "an earlier release recorded it"
+    if draw.covered_s < INTERVAL_S:
+        return f"{INTERVAL_S - draw.covered_s:.0f} s were not measured"
+    return "the meters differed or were in doubt" if draw.is_metered else "a sum can't see all load"

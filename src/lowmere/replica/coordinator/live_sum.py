@@ -129,7 +129,7 @@ class LiveSum:
         if not (self.signals and compared):
             return False
         compare, total_kw = compared
-        self.signals.read_excess(compare.over_sum_kw(excess.steps, total_kw), meter_id, excess.vouches)
+        self.signals.read_excess(compare.meaning_of(excess, total_kw), meter_id)
         return True
 
     def left(self, site_id: str) -> None:
@@ -174,11 +174,11 @@ class LiveSum:
             return
         self.signals.read_sum(reading)
         plan, ranges = self.machine.plan, self._feedback.ranges
-        if plan and ranges and len(plan.ranges.above_kw) != len(ranges.above_kw):
-            self.follow()  # They have been narrowed, or are whole again.
+        if plan and ranges and not plan.ranges.equals(ranges):
+            self.follow()  # The reading has called for other ranges.
         if reading.quantity == Quantity.DRAW:
-            for branch_id, question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
-                self._compared[branch_id] = (compare := Compare(*question, branch_id)), total_kw
+            for question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
+                self._compared[question.branch_id] = (compare := Compare(*question)), total_kw
                 self._tell_meters(compare)
 
     def _flush(self) -> None:

@@ -131,6 +131,8 @@ class Owner:
             await self._begin(machine)
             await self._changes.take(machine)
             self.live_sum.absences = await self._log.absences()
+            if last := await self._log.draw_record():  # No signal may be sent without its findings.
+                self.feedback.inherit(self._clock.now_s(), last.loop)
             lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
             self.signals = signals = SignalSender(
                 self.feeder_id, self.fence, self._own.key, self.feedback, lease, self._clock, self.connections

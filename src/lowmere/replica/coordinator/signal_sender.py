@@ -13,6 +13,7 @@ from itertools import compress
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.protocol.signal import sign_signal, signal_of
@@ -103,9 +104,9 @@ class SignalSender:
         if not self._feedback.is_metered:
             self.tick()
 
-    def read_excess(self, kw: float, meter_id: str, vouches: bool | None) -> None:
-        """Take by how much a meter reads more than the last sum, and whether it vouches for that."""
-        self._feedback.read_excess(self._clock.now_s(), kw, meter_id, vouches)
+    def read_excess(self, answer: Answer, meter_id: str) -> None:
+        """Take what a meter says of the last sum."""
+        self._feedback.read_excess(self._clock.now_s(), answer, meter_id)
 
     def tick(self) -> None:
         """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.live.means import breach_alarm
+from lowmere.core.live.constraint import breach_alarm
+from lowmere.core.live.status import IMPORT
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.replica.coordinator.status_records.progress import FeederProgress
@@ -150,12 +151,15 @@ def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:
 
 
 def _overloads(feeder: FeederHealth) -> list[Alarm]:
-    return [feeder.live.overload] if feeder.live and feeder.live.overload else []
+    return list(feeder.live.overloads) if feeder.live else []
 
 
 def _breaches(feeder: FeederHealth) -> list[Alarm]:
     breaches = feeder.live.breaches if feeder.live else ()
-    own = [breach_alarm(each.start_s, each.mean_kw, each.cap_kw, each.disputed_kw) for each in breaches]
+    own = [
+        breach_alarm(IMPORT, each.start_s, each.mean_kw, each.cap_kw, each.verdict == "over")
+        for each in breaches
+    ]
     return [*own, *feeder.live.other_breaches] if feeder.live else []
 
 

@@ -2,7 +2,8 @@
 
 from msgspec import Struct
 
-from lowmere.alarms import Alarm
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.bounded import Verdict
 from lowmere.core.live.meter_monitor import MeterFault
 from lowmere.core.live.status import ConstraintStatus, Source
 
@@ -13,8 +14,9 @@ class MeasuredMean(Struct, frozen=True):
     start_s: float
     mean_kw: float
     cap_kw: float
-    disputed_kw: float = 0.0  # of `mean_kw`: what a lower meter did not show, or the farms' sum may overstate
+    disputed_kw: float = 0.0  # how far the true mean may be below `mean_kw`
     is_breach: bool = False
+    verdict: Verdict = "may_be_over"
 
 
 class Reserved(Struct, frozen=True):
@@ -51,6 +53,7 @@ class DrawNow(Struct, frozen=True):
     bold_room_kw: float | None  # by their awards
     is_mean: bool = False  # `draw_kw` is the last whole interval's mean, as viewers are shown it.
     constraints: tuple[ConstraintStatus, ...] = ()  # its branches and its export cap
+    caps: tuple[ConstraintStatus, ...] = ()  # its own import cap, and then those
 
 
 class LiveDraw(Struct, frozen=True):
@@ -60,7 +63,15 @@ class LiveDraw(Struct, frozen=True):
     breaches: tuple[MeasuredMean, ...]  # in the last hour
     alarms: tuple[Alarm, ...]  # which page someone
     notices: tuple[Alarm, ...]
-    overload: Alarm | None = None  # while the draw was last known to have been over the cap for long
+    overload: Alarm | None = None  # the first of `overloads`
     export_breaches: tuple[MeasuredMean, ...] = ()  # in the last hour, against the feeder's own cap
     last_mean_kw: float | None = None  # of the interval that ended last
     other_breaches: tuple[Alarm, ...] = ()  # of branches' caps and the export cap, in the last hour
+    overloads: tuple[Alarm, ...] = ()  # for each cap that its flow was last known to have been over for long
+
+    @property
+    def export_breach_count(self) -> int:
+        """Against its export cap, or with none, its own cap."""
+        return len(self.export_breaches) + sum(
+            each.kind == AlarmKind.EXPORT_OVER_CAP for each in self.other_breaches
+        )

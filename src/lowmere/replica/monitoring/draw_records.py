@@ -1,19 +1,20 @@
 """From the record that a feeder's owner stores to what is shown of its draw."""
 
+from itertools import chain
+
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
-from lowmere.core.live.means import EXPORT, other_breaches
-from lowmere.core.live.status import LIVE_RESERVE_WORDS, LiveStatus
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
+from lowmere.core.live.constraint import LONG_OVER_S, breach_alarms, overload_alarm
+from lowmere.core.live.record import DrawRecord
+from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus
 from lowmere.replica.monitoring.draw import DrawNow, LiveDraw, MeasuredMean, Reserved
 from lowmere.runtime.clock import INTERVAL_S
 
 STALE_S = 5.0  # after which a record says nothing of the present
 OVERDUE_S = 60.0  # after which its age is itself an alarm
-LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
 
 
 def live_draw(
@@ -28,17 +29,21 @@ def live_draw(
     if record.fence == fence and age_s > OVERDUE_S:
         text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
         alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
+    now, intervals = int(now_s // INTERVAL_S), record.loop.intervals
+    others = (breach_alarms(name, found, now) for name, found in intervals.items() if name != IMPORT)
+    overloads = tuple(filter(None, map(overload_alarm, record.loop.status.constraints)))
     return LiveDraw(
         now=_draw_now(record, max(age_s, 0.0)) if is_current else None,
         breaches=tuple(each for each in hour if each.is_breach),
         alarms=only_alarms(alarms),
-        notices=only_notices(alarms) + record.status.notices,
-        other_breaches=other_breaches(record.others, int(now_s // INTERVAL_S)),
-        overload=_overload(record.status),
+        notices=only_notices(alarms) + record.loop.status.notices,
+        other_breaches=tuple(chain.from_iterable(others)),
+        overload=overloads[0] if overloads else None,
+        overloads=overloads,
         export_breaches=tuple(
             replace(each, cap_kw=nominal_cap_kw)
             for each in hour
-            if -each.mean_kw > nominal_cap_kw and EXPORT not in record.others
+            if -each.mean_kw > nominal_cap_kw and EXPORT not in intervals
         ),
         last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
     )
@@ -46,13 +51,18 @@ def live_draw(
 
 def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
     """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
-    now, is_metered = int(now_s // INTERVAL_S), record.status.source == "meters"
+    now = int(now_s // INTERVAL_S)
     return [
         MeasuredMean(
-            interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.disputed_kw, each.is_breach(is_metered)
+            interval * INTERVAL_S,
+            each.mean_kw,
+            each.cap_kw,
+            each.mean_kw - each.bounds.least,
+            each.is_breach,
+            each.verdict,
         )
-        for interval, each in sorted(record.intervals.items())
-        if (interval < now and each.is_covered) or (interval == now and not ended)
+        for interval, each in sorted(record.loop.intervals.get(IMPORT, {}).items())
+        if (interval < now and (each.is_covered or each.is_breach)) or (interval == now and not ended)
     ]
 
 
@@ -64,21 +74,36 @@ def means_only(live: LiveDraw) -> LiveDraw:
     if not (now := live.now):
         return live
     mean_kw = None if now.draw_kw is None else live.last_mean_kw
+    caps = tuple(map(_by_last_mean, now.caps))
     shown = replace(
         now,
         is_mean=True,
         draw_kw=mean_kw,
         unused_kw=_unused_kw(mean_kw, now.cap_kw),
         mean_kw=None,
-        over_cap_s=LONG_OVER_S[now.source] if live.overload else 0.0,
+        over_cap_s=sum(each.over_cap_s for each in caps[:1]),
         cut=None,
         level=None,
         increment_kw=None,
         discharge_kw=None,
-        constraints=tuple(replace(each, kw=None, binds=False, reserved_kw=0.0) for each in now.constraints),
+        constraints=caps[1:],
+        caps=caps,
         reserves=tuple(each for each in now.reserves if each.name not in LIVE_RESERVE_WORDS),
     )
     return replace(live, now=shown)
+
+
+def _by_last_mean(status: ConstraintStatus) -> ConstraintStatus:
+    """A constraint with no figure of the moment. Short of an alarm, its verdict is the last interval's."""
+    is_alarm = bool(overload_alarm(status))
+    return ConstraintStatus(
+        status.kind,
+        status.branch_id,
+        status.cap_kw,
+        verdict=status.verdict if is_alarm or status.kw is None else status.last_verdict,
+        last_verdict=status.last_verdict,
+        over_cap_s=LONG_OVER_S[status.source] * is_alarm,
+    )
 
 
 def export_alarm(breach: MeasuredMean) -> Alarm:
@@ -88,19 +113,9 @@ def export_alarm(breach: MeasuredMean) -> Alarm:
     return Alarm(AlarmKind.EXPORT_OVER_CAP, f"{text}, more than its cap of {breach.cap_kw:.0f} kW")
 
 
-def _overload(status: LiveStatus) -> Alarm | None:
-    long_s = LONG_OVER_S[status.source]
-    if status.over_cap_s < long_s or (status.draw_kw is not None and status.draw_kw <= status.cap_kw):
-        return None
-    text = f"the draw has been over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
-    text += ", by the higher of meters that differ" * ("lower" in status.meters.values())
-    text += ", by the farms' sum" * (status.source == "farms")
-    return Alarm(AlarmKind.OVER_CAP, text)
-
-
 def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
     """The owner's status as it is `age_s` later."""
-    status, words = record.status, RESERVE_WORDS | LIVE_RESERVE_WORDS
+    status, words = record.loop.status, RESERVE_WORDS | LIVE_RESERVE_WORDS
     is_read, is_sent = status.draw_kw is not None, status.cut is not None
     return DrawNow(
         source=status.source,
@@ -123,7 +138,8 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         firm_only=not status.releases_awards,
         firm_room_kw=status.allowance_kw,
         bold_room_kw=status.sold_kw,
-        constraints=status.constraints,
+        constraints=status.constraints[1:],
+        caps=status.constraints,
     )
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
@@ -16,7 +17,6 @@ from lowmere.replica.coordinator.heartbeat import FailureDetector
 from lowmere.replica.coordinator.placement import WorkerId
 from lowmere.replica.coordinator.status_records.counts import ReportCounts
 from lowmere.replica.coordinator.status_records.farm_reports import read_reports
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecord
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.replica.monitoring.diagnosis import (
     clock_problem,

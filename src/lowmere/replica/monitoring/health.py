@@ -92,12 +92,9 @@ class FeederHealth(Struct, frozen=True):
 
     @property
     def is_over_cap(self) -> bool:
-        """Whether a fresh reading is over the cap in force."""
+        """Whether a fresh reading is surely over any of its caps."""
         now = self.live.now if self.live else None
-        if now is None or now.is_mean or now.draw_kw is None:
-            return False
-        # The farms' sum may overstate the draw. The owner times only what is surely over.
-        return now.draw_kw > now.cap_kw and (now.source == "meters" or now.over_cap_s > 0)
+        return bool(now and not now.is_mean and any(each.verdict == "over" for each in now.caps))
 
     @property
     def is_running(self) -> bool:

@@ -66,7 +66,7 @@ FEEDER: Gauges[FeederHealth] = {
     ),
     "measured_export_breaches": (
         "Intervals of the last hour whose measured mean export was over the cap.",
-        lambda feeder: len(feeder.live.export_breaches) if feeder.live else 0,
+        lambda feeder: feeder.live.export_breach_count if feeder.live else 0,
     ),
     "measured_breaches": (
         "Intervals of the last hour whose measured mean was over the cap.",

@@ -32,9 +32,9 @@ export function showLive(view, { now_s, is_charging_held }) {
 
 const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", value), h("span.note", words));
 
-function breachInWords({ start_s, mean_kw, cap_kw, disputed_kw }) {
+function breachInWords({ start_s, mean_kw, cap_kw, disputed_kw, verdict }) {
   const words = `the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}`;
-  if (mean_kw - disputed_kw > cap_kw) return h("p.bad", `Breach: ${words}.`);
+  if (verdict === "over") return h("p.bad", `Breach: ${words}.`);
   return h("p.bad", `Possible breach: ${words}. It may have been as low as ${kw(mean_kw - disputed_kw)}.`);
 }
 
@@ -52,16 +52,24 @@ function readings(now) {
       figure(now.is_doubted ? `${when}, by a meter in doubt` : when, flow(now.draw_kw), overIf(now.draw_kw)),
       !now.is_mean && figure("this quarter-hour's mean", now.mean_kw === null ? "–" : flow(now.mean_kw), overIf(now.mean_kw)),
       figure("cap", kw(now.cap_kw)),
-      figure("headroom unused", kw(now.unused_kw)),
+      figure("headroom unused", kw(Math.max(now.unused_kw - now.caps[0].reserved_kw, 0))),
     ),
     gauge(now.draw_kw, now.cap_kw, roomIn("live")),
   );
 }
 
-function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds }) {
+function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds, verdict }) {
   const figures = now_kw === null ? `cap ${kw(cap_kw)}` : `${whole(Math.max(now_kw, 0))} of ${kw(cap_kw)}`;
   const name = kind === "export" ? "Export" : `Branch ${branch_id}`;
-  return h("p.row", h("span", name, binds && h("b", " is holding farms back")), h(now_kw > cap_kw ? "b.warn" : "b", figures));
+  const level = verdict === "over" ? "b.bad" : now_kw > cap_kw ? "b.warn" : "b";
+  return h("p.row", h("span", name, binds && h("b", " is holding farms back")), h(level, figures));
+}
+
+/** Why a flow that the page shows is not known to be under its cap. */
+function doubtInWords({ kind, branch_id, verdict, least_kw, most_kw, doubt }) {
+  const name = { import: "The draw", export: "The export", branch: `The draw of branch ${branch_id}` }[kind];
+  if (verdict !== "may_be_over" || most_kw === null) return null;
+  return h("p.note", `${name} may be from ${whole(Math.max(least_kw, 0))} to ${kw(most_kw)}, since ${doubt}.`);
 }
 
 function noReading(now) {
@@ -84,7 +92,7 @@ function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_k
       now?.age_s != null && h("small", `${isSummed ? "the farms' sum, " : ""}measured ${ago(now.age_s)}`),
     ),
     now?.draw_kw != null ? readings(now) : noReading(now),
-    h("div", now?.constraints.map(constraintInWords)),
+    h("div", now?.constraints.map(constraintInWords), now?.caps.map(doubtInWords)),
     h("div", breaches.map(breachInWords), export_breaches.map(exportInWords)),
     slots.length > 0 && [
       h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),

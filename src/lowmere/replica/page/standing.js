@@ -8,54 +8,71 @@ const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
 
-const WELL_OVER = 1.05; // of the cap: more than a meter's noise about a draw that is steered close to it
-
 const ALARMS = {
   cap_breached: "Cap breached earlier",
   overload_forecast: "Overload forecast",
   temporary_cap_unchecked: "Temporary cap unchecked",
   beyond_connection: "Load beyond a connection",
   sum_implausible: "Implausible sum",
+  export_over_cap: "Export cap breached earlier",
+  draw_not_recorded: "Draw not recorded",
+  meter_missing: "Meter fault",
+  meter_fault: "Meter fault",
+  meters_differ: "Meter fault",
+  meter_reads_low: "Meter fault",
 };
 
 const is = (level, words) => ({ level, words });
 
-/** Only a fresh measurement is good news. A check is none. */
+const capOf = ({ kind, branch_id }) =>
+  ({ import: "the cap", export: "the export cap", branch: `the cap of branch ${branch_id}` })[kind];
+
+/** How much of its cap the feeder's flow takes, in whichever direction that is. */
+function partInWords(now) {
+  if (now.draw_kw === null) return "Being measured";
+  const cap = (now.draw_kw < 0 && now.caps.find(({ kind }) => kind === "export")) || now.caps[0];
+  const part = percent(Math.abs(now.draw_kw) / Math.max(cap.cap_kw, 1));
+  return `${now.draw_kw < 0 ? "Exporting" : "At"} ${part} of ${capOf(cap)}`;
+}
+
+/** Only a fresh measurement under every cap is good news. A check is none. The server gives each verdict. */
 function measured(now) {
   if (now?.age_s == null) return is("warn", "No live reading");
+  const over = now.caps.find(({ kw, cap_kw }) => kw > cap_kw);
+  if (over) return is("warn", `${over.verdict === "over" ? "Over" : "May be over"} ${capOf(over)}`);
   if (now.is_doubted) return is("unknown", "Meter in doubt");
-  if (now.draw_kw === null) return is("good", "Being measured");
-  const part = percent(Math.abs(now.draw_kw) / Math.max(now.cap_kw, 1));
-  return is("good", `${now.draw_kw < 0 ? "Exporting" : "At"} ${part} of the cap`);
+  const unsure = now.caps.find(({ verdict }) => verdict !== "under");
+  if (!unsure) return is("good", partInWords(now));
+  if (unsure.verdict === "may_be_over") return is("unknown", `${partInWords(now)}; may be over ${capOf(unsure)}`);
+  return now.draw_kw === null ? is("unknown", "Being measured") : is("warn", `No live reading for ${capOf(unsure)}`);
 }
 
 /** The draw in one sentence, for under a verdict that is about something else. */
 export function drawInWords({ live }) {
-  const { level, words } = measured(live?.now);
-  if (level !== "good" || live.now.draw_kw === null) return `${words}.`;
-  const when = live.now.is_mean ? " in the last quarter-hour" : " now";
-  return `${words}${when}${live.now.source === "farms" ? ", by the farms' sum" : ""}.`;
+  const now = live?.now;
+  if (now?.draw_kw == null || now.is_doubted) return `${measured(now).words}.`;
+  const when = now.is_mean ? " in the last quarter-hour" : " now";
+  return `${partInWords(now)}${when}${now.source === "farms" ? ", by the farms' sum" : ""}.`;
 }
 
-/** A mean is too old, and the farms' sum too coarse, to say so before the alarm does. */
-function isOver({ now, overload }) {
-  if (!now || now.is_mean || now.source === "farms") return Boolean(now && overload);
-  if (!(now.draw_kw > now.cap_kw)) return false;
-  return now.mean_kw > now.cap_kw || now.draw_kw > WELL_OVER * now.cap_kw || Boolean(overload);
+/** The cap that a flow is surely over, or that the alarm is about. */
+function overCap({ now, overload }) {
+  const longest = now?.caps.toSorted((one, other) => other.over_cap_s - one.over_cap_s)[0];
+  return now?.caps.find(({ verdict }) => verdict === "over") ?? (overload && longest);
 }
 
 export function standing(feeder) {
   const { last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms, live } = feeder;
-  const isSure = ({ mean_kw, disputed_kw, cap_kw }) => mean_kw - disputed_kw > cap_kw;
-  if (live?.breaches.some(isSure)) return is("bad", "Cap breached");
+  if (live?.breaches.some(({ verdict }) => verdict === "over")) return is("bad", "Cap breached");
   if (live?.breaches.length) return is("bad", "Cap may have been breached");
   if (live?.other_breaches.some(({ kind }) => kind === "cap_breached")) return is("bad", "A branch's cap breached");
   if (live?.other_breaches.length) return is("bad", "Export cap breached");
-  if (live && isOver(live)) return is("bad", "Over the cap now");
+  const over = live && overCap(live);
+  if (over) return is("bad", `${over.verdict === "over" ? "Over" : "May be over"} ${capOf(over)} now`);
   if (live?.export_breaches.length) return is("bad", "Exported more than the cap");
   if (clock_problem) return is("bad", "Stopped: check the clocks");
   if (feeder.lacks_signers) return is("bad", "Stopped: too few replicas sign");
-  if (live?.alarms.length) return is("bad", "Meter fault");
+  if (live?.alarms.length) return is("bad", ALARMS[live.alarms[0].kind] ?? "Alarm");
   const alarm = last?.alarms.find(({ kind }) => kind !== "farm_named");
   if (alarm) return is("bad", ALARMS[alarm.kind] ?? "Alarm");
   if (last?.alarms.length) return is("bad", `${count(last.named_farms, "farm")} named`);

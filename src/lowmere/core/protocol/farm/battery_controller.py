@@ -205,9 +205,9 @@ class BatteryController:
         state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
         # A verdict of 0 is SOUND.
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
-        hidden_kw = 0.0 if is_sound or verdict else self.history.hidden_kw(interval)
-        if verdict <= HUGE_IMPORT and not math.isnan(hidden_kw):  # Load beyond a listing must be told.
-            self._believed = moment.uptime_s, sample.grid_kw + hidden_kw, float(state["shown_kw"])
+        # Load beyond a listing must be told. A farm whose meter may hide load is absent, and so reserved for.
+        if is_sound or verdict == HUGE_IMPORT or not (verdict or self.history.may_hide_load(interval)):
+            self._believed = moment.uptime_s, sample.grid_kw, float(state["shown_kw"])
         if is_sound:
             granted = HeardSignal(float(state["signal_s"]))  # The receiver may have been replaced since.
             ends_s = granted.issued_s + COMMAND_LIFE_S if granted.is_fresh(moment.uptime_s) else math.inf

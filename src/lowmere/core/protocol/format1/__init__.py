@@ -8,7 +8,9 @@ would read it by other rules: they charge again with the first round that this r
 from collections.abc import Callable
 from typing import Any
 
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.farm.state import Saved
+from lowmere.core.protocol.format1.draw_record import converted_draw_record
 from lowmere.core.protocol.format1.evidence import converted_evidence
 from lowmere.core.protocol.format1.outcomes import converted_outcome, converted_policy
 from lowmere.core.protocol.format1.state import (
@@ -30,4 +32,5 @@ CONVERTERS: dict[Any, Callable[[bytes], Any]] = {
     Entry: converted_entry,
     Overrides: converted_orders,
     Saved: converted_saved,
+    DrawRecord: converted_draw_record,
 }

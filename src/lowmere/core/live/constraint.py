@@ -1,0 +1,120 @@
+"""What is recorded of each cap, and its alarms. A feeder's import, its branches and its export are alike.
+
+An alarm goes by the measured figure, so a reserve alone raises none. Its words go by the bounds.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.bounded import Bounded, verdict_of
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.alarms import slot_in_words
+from lowmere.core.live.means import Flow, IntervalMeans, Intervals, last_hour
+from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
+from lowmere.core.live.meters import RELEARN_S
+from lowmere.core.live.record import Handover
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, ConstraintStatus, Source
+
+LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
+
+
+class ConstraintLog:
+    """Takes every reading of the flow under one cap, whether or not that is being steered."""
+
+    def __init__(self, kind: ConstraintKind, branch_id: str = "") -> None:
+        self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
+        self.name = ConstraintStatus(kind, branch_id, 0.0).name
+        self._over_since_s, self._read_s = math.inf, -math.inf
+
+    def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+        """Take a reading. `possible` is what the flow can be at all."""
+        self.means.note(now_s, flow, cap_kw, possible)
+        self._over_since_s = now_s - self.over_cap_s(now_s) if flow.kw > cap_kw else math.inf
+        self._read_s = now_s
+
+    def inherit(self, now_s: float, last: Handover) -> None:
+        """Take over what the last owner measured."""
+        for interval, measured in sorted(last.intervals.get(self.name, {}).items()):
+            self.means.add(interval, measured)
+        over_cap_s = sum(each.over_cap_s for each in last.status.constraints if each.name == self.name)
+        if over_cap_s and self._read_s == -math.inf:
+            self._over_since_s, self._read_s = now_s - over_cap_s, now_s
+
+    @property
+    def is_over(self) -> bool:
+        """Whether the last reading was over the cap."""
+        return self._over_since_s < math.inf
+
+    def over_cap_s(self, now_s: float) -> float:
+        """For how long its readings have been over the cap. A short silence neither ends nor adds to that."""
+        until_s = min(now_s, self._read_s + SILENT_S)
+        return max(until_s - self._over_since_s, 0.0) if now_s - self._read_s < RELEARN_S else 0.0
+
+    def status(
+        self, now_s: float, flow: Flow | None, cap_kw: float, source: Source, steering: tuple[bool, float]
+    ) -> ConstraintStatus:
+        """With `flow` as its fresh reading. `steering` is whether it binds, and what is reserved of it."""
+        bounds = flow.bounds_alone if flow else None
+        last = self.means.intervals.get(int(max(self._read_s, 0.0) // INTERVAL_S) - 1)
+        return ConstraintStatus(
+            self._kind,
+            self._branch_id,
+            float(cap_kw),
+            float(flow.kw) if flow else None,
+            bool(steering[0]),
+            float(steering[1]),
+            least_kw=float(bounds.least) if bounds else None,
+            most_kw=float(bounds.most) if bounds else None,
+            verdict=verdict_of(bounds, cap_kw),
+            last_verdict=last.verdict if last else "not_measured",
+            doubt=flow.doubt if flow else "",
+            over_cap_s=self.over_cap_s(now_s),
+            source=source,
+        )
+
+
+def possible_draw(feeder: Feeder) -> Bounded:
+    """What a feeder can draw at all: its sites' connections, or if more, what any feeder can carry."""
+    sites_kw = np.reshape([site.connection_kw for site in feeder.sites], (-1, 2)).sum(0)
+    import_kw, export_kw = np.maximum((1 + feeder.losses) * sites_kw, MOST_DRAW * feeder.cap_kw).tolist()
+    return Bounded(-export_kw, import_kw)
+
+
+def overload_alarm(status: ConstraintStatus) -> Alarm | None:
+    """The alarm for a flow whose readings have been over the cap for long."""
+    long_s = LONG_OVER_S[status.source]
+    if status.over_cap_s < long_s or (status.kw is not None and status.kw <= status.cap_kw):
+        return None
+    text = f"the {'flow' if status.kind == EXPORT else 'draw'} "
+    text += "has been" if status.verdict == "over" else "may have been"
+    text += f" over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
+    text += ", by the farms' sum" * (status.source == "farms")
+    text += f". It is not certain, since {status.doubt}" * (status.verdict == "may_be_over")
+    return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
+
+
+def breach_alarms(name: str, intervals: Intervals, now: int) -> Iterator[Alarm]:
+    """The alarms for a constraint's breaches in the hour before interval `now`."""
+    for interval, each in last_hour(intervals, now).items():
+        if each.is_breach:
+            yield breach_alarm(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.verdict == "over")
+
+
+def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_sure: bool) -> Alarm:
+    """The alarm for an interval whose measured mean was over a constraint's cap."""
+    text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
+    text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
+    return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
+
+
+def slot_at(now_s: float) -> int:
+    """The time of day, in intervals."""
+    return int(now_s // INTERVAL_S) % DAY
+
+
+def _at(name: str) -> str:
+    return {IMPORT: "", EXPORT: "in export, "}.get(name, f"on {name}, ")

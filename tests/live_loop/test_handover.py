@@ -1,0 +1,75 @@
+"""A new owner keeps every restriction that the last one had found, until evidence ends it."""
+
+import numpy as np
+import pytest
+
+from lowmere.core.live.checking_meters import Answer
+from tests.live_loop.feeder_model import BOTH, FeederModel, sound
+from tests.live_loop.test_gain_check import reading_low
+from tests.live_loop.test_what_is_said import Overload
+
+
+def delayed(readings):
+    past = []
+    return lambda kw: past.append(kw) or past[max(len(past) - 1 - readings, 0)]
+
+
+def frozen(feeder):
+    held_kw = feeder.draws_kw[-1]
+    feeder.meters["main"] = lambda kw: held_kw + feeder.rng.normal(0, 0.1)
+
+
+FAULTS = {
+    "half": lambda feeder: reading_low(feeder, 0.5),
+    "a quarter low": lambda feeder: reading_low(feeder, 0.75),
+    "a seventh low": lambda feeder: reading_low(feeder, 0.85),
+    "late": lambda feeder: feeder.meters.update({name: delayed(12) for name in BOTH}),
+    "frozen": frozen,
+}
+
+
+def restrictions(feeder):
+    found = feeder.live.handover(feeder.now_s).findings["import"]
+    return found.gain and found.gain[:4], found.hidden_s, feeder.status.meters["main"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_no_change_of_owner_loosens_what_was_found_against_the_meters(fault, seed):
+    feeder = FeederModel(seed=seed)
+    feeder.run(300)
+    FAULTS[fault](feeder)
+    for turn in range(10):
+        feeder.want[:] = turn % 2
+        feeder.run(150)
+    assert any(restrictions(feeder))
+    for _ in range(6):
+        before = restrictions(feeder)
+        feeder.change_owner().run(10)
+        assert restrictions(feeder) == before
+        feeder.run(290)
+    assert np.reshape(feeder.draws_kw[1800:], (2, 900)).mean(1).max() < 1000
+
+
+def test_a_new_owner_clears_meters_that_have_been_mended():
+    feeder = reading_low(FeederModel(), 0.75)
+    feeder.run(600)
+    feeder.change_owner().meters = dict.fromkeys(BOTH, sound)
+    assert feeder.status.is_doubted
+    assert feeder.run(4200)[-60:].min() > 0.95 and not feeder.alarm_text
+
+
+def test_meters_that_read_low_are_doubted_until_the_last_of_them_is_revoked():
+    feeder = reading_low(FeederModel(), 0.75)
+    feeder.run(600)
+    feeder.live.enrol(["main", "third"])
+    assert feeder.status.is_doubted
+    feeder.live.enrol(["third", "fourth"])
+    assert not feeder.status.is_doubted
+
+
+def test_a_new_owner_frees_no_guard_soon_after_a_meter_refused_to_vouch():
+    case = Overload("branch", BOTH)
+    case.loop.read_excess(case.now_s, Answer(0.0, vouches=False), "main")
+    case.change_owner()
+    assert {case.tick(np.full(12, 50.0), [600, 600]).reserved_kw for _ in range(9)} == {300}
