@@ -36,6 +36,7 @@ from lowmere.store.client import (
     value_of,
 )
 from lowmere.store.layout import GAP, LAST, REPLICA_LIST, SIGNATURES_LOST, FeederKeys
+from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.recovery_marker import marker_in
 
 T = TypeVar("T")
@@ -68,7 +69,7 @@ class FeederLog:
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
-        self._orders_revision = 0
+        self._orders_revision, self._absences = 0, OrderedWriter(client)
         self._same_list: list[RevisionIs] = []
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
@@ -121,7 +122,7 @@ class FeederLog:
     async def put_absences(self, encoded: bytes) -> None:
         """Store them for the next owner, unless that has already taken over."""
         ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._keys.absences, encoded)]
-        await persist(partial(self._client.txn, ours, put, ()))
+        await persist(partial(self._absences.txn, ours, put, ()))
 
     async def keep_to_list(self, own: Credentials) -> None:
         """Store no outcome once this replica list has been replaced, since other replicas must then sign."""

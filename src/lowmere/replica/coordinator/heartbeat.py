@@ -25,7 +25,18 @@ from lowmere.replica.coordinator.reach import Stray
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
 from lowmere.store.audit import agreed_time_s
-from lowmere.store.client import Client, Get, Item, Operation, Put, RevisionIs, revision_of, under
+from lowmere.store.client import (
+    Client,
+    Get,
+    Item,
+    Operation,
+    Put,
+    RevisionIs,
+    StoreUnavailable,
+    revision_of,
+    under,
+)
+from lowmere.store.ordered_writes import OrderedWriter
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
@@ -172,7 +183,7 @@ class HeartbeatSender:
     """Stores one worker's heartbeats, and reads the state of the cluster with each."""
 
     def __init__(self, client: Client, worker: WorkerId) -> None:
-        self._client, self._worker = client, worker
+        self._writer, self._worker = OrderedWriter(client), worker
         self._detector, self._beats = FailureDetector(), 0
 
     async def beat(
@@ -192,7 +203,8 @@ class HeartbeatSender:
         put = Put(f"{layout.WORKERS}{me.replica}/{me.index}", encode(mine))
         gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
         operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
-        result = await self._client.txn((), operations, (), deadline_s)
+        if not (result := await self._writer.txn((), operations, (), deadline_s)).succeeded:
+            raise StoreUnavailable("another process has stored this worker's heartbeat")
         *_, lists, notices, settings, sizes, beats, stored_owners = result.items
         if not settings:
             return None

@@ -14,6 +14,7 @@ from lowmere.replica.monitoring.health import Health
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.store import layout
 from lowmere.store.client import Put, StoreUnavailable
+from lowmere.store.ordered_writes import OrderedWriter
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,7 @@ async def keep_notes(config: ReplicaConfig, monitor: Monitor) -> NoReturn:
         try:
             if (health := await monitor.health()).quorum:
                 if writes := notes_due(health, url):
-                    await monitor.source.txn((), writes)
+                    await OrderedWriter(monitor.source).txn((), writes)
                 wait_s = EVERY_S
         except StoreUnavailable:
             pass

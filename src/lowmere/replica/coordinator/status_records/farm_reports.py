@@ -15,6 +15,7 @@ from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.status_records.counts import ReportCounts
 from lowmere.store.client import Client, Put, RevisionIs, read_record
 from lowmere.store.layout import FeederKeys
+from lowmere.store.ordered_writes import OrderedWriter
 
 # A farm may change its report as often as it likes, and name any version.
 WRITE_EVERY_S = 5.0  # at most, for a feeder
@@ -64,7 +65,7 @@ class ReportRecorder:
         self._reports: dict[str, Report] | None = None
         self._stored: dict[str, Report] | None = None  # None while that is in doubt
         self._revisions: tuple[int, int] | None = None  # of the register, when all was last stored
-        self._written_s = -math.inf
+        self._writer, self._written_s = OrderedWriter(client), -math.inf
 
     async def record(self) -> None:
         """Store the reports if they have changed, at most every WRITE_EVERY_S."""
@@ -90,7 +91,7 @@ class ReportRecorder:
         }
         if self._reports != self._stored:
             self._stored, self._written_s = None, time.monotonic()
-            await self._client.txn([RevisionIs(self._keys.owner, owner.fence)], self._puts(self._reports))
+            await self._writer.txn([RevisionIs(self._keys.owner, owner.fence)], self._puts(self._reports))
         self._stored, self._revisions = self._reports, register.revisions
 
     def _puts(self, reports: dict[str, Report]) -> list[Put]:
