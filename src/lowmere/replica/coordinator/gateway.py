@@ -40,6 +40,9 @@ MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say, beyond
 MAX_UNPROVEN_BYTES = 128 * 2**10  # received, until the register has accepted the key
 MAX_ANSWERED_BYTES = 256 * 2**10  # A longer message closes the connection.
 WORKERS_PATH = "/link"
+# A line that is cut closes nothing. These count a relay's looks, one a second, so its pause names no farm.
+PING_AFTER_LOOKS, SILENT_AFTER_LOOKS = 5, 10
+_PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
@@ -102,6 +105,7 @@ class PeerSocket:
         self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
         self.key_der = public_der(peer_key(transport))
         self._burst_bytes = self._longest_burst_bytes = 0  # of long messages, in one turn of the event loop
+        self._quiet_looks = 0
         self.count_rate_by(time.monotonic)
 
     @property
@@ -123,6 +127,7 @@ class PeerSocket:
         while True:
             await self._throttle()
             message = await self._websocket.receive()
+            self._quiet_looks = 0
             self._on_message()
             if message.type is WSMsgType.PING:
                 self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
@@ -139,6 +144,13 @@ class PeerSocket:
         if message.type is WSMsgType.TEXT:
             return Rejected(0, "malformed", "messages are binary")
         return bytes(message.data)
+
+    def look_for_silence(self) -> bool:
+        """Ping a peer that has been quiet, and return whether it is silent. Call it once a second."""
+        self._quiet_looks += 1
+        if self._quiet_looks == PING_AFTER_LOOKS:
+            self.write(_PING)
+        return self._quiet_looks > SILENT_AFTER_LOOKS
 
     def reject(self, answer: Rejected) -> None:
         """Send a rejection, and log the peer if no honest farm would have earned it."""

@@ -106,6 +106,7 @@ class Lost(Message, frozen=True):
     """The workers whose links to this relay have broken or fallen silent, and have not been made again."""
 
     workers: frozenset[WorkerId]
+    silent: frozenset[int] = frozenset()  # this link's sessions whose farms answer no ping
 
 
 class SentAway(Message, frozen=True):

@@ -101,6 +101,7 @@ class Owner:
         self._client, self._own, self._clock = client, own, clock
         self._log, self._fences = FeederLog(client, feeder_id, fence), fences or FenceReader(client)
         self.connections: dict[str, Peer] = {}
+        self.unheard: set[str] = set()  # farms that answer no ping
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.signals: SignalSender | None = None  # while there is a machine
@@ -180,6 +181,7 @@ class Owner:
             earlier.reject(Rejected(0, "replaced", "a newer connection has this farm's keys"))
             earlier.close()
         self.connections[card.site_id], self._cards[card.site_id] = connection, card
+        self.unheard.discard(card.site_id)
         if relay:
             self._relays[relay.name] = relay
         machine.joined(self._now(), card, holder := relay.name if relay else LOCAL, has_rebooted)
@@ -215,6 +217,11 @@ class Owner:
             case _:
                 machine.received(self._now(), site_id, message)
         self._flush(machine)
+
+    def set_silent(self, connection: Peer, is_silent: bool) -> None:
+        """Note that a farm has stopped answering pings, or answers again."""
+        if self._is_current(connection):
+            (self.unheard.add if is_silent else self.unheard.discard)(connection.site_id)
 
     def left(self, connection: Peer) -> None:
         """Note that a farm's connection has ended."""
@@ -280,8 +287,8 @@ class Owner:
                 connection.write(framed)
 
     def in_touch(self) -> set[str]:
-        """The farms that are connected, or were a moment ago."""
-        return self.machine.participants.in_touch(self._now()) if self.machine else set()
+        """The farms that are connected and answer, or did a moment ago."""
+        return self.machine.participants.in_touch(self._now()) - self.unheard if self.machine else set()
 
     def notice(self) -> None:
         """Note that the operator has changed something, which is then read before the next entry."""

@@ -43,6 +43,7 @@ from lowmere.replica.coordinator.relay_sums import RelaySums
 log = logging.getLogger(__name__)
 
 HELLO_S = 10.0
+SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
 PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
@@ -58,6 +59,7 @@ class _Worker:
     registered: wire.Registered = field(default_factory=lambda: wire.Registered(b""))
     clients: dict[int, "_Client"] = field(default_factory=dict)  # by session
     sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
+    silent: frozenset[int] = frozenset()  # sessions
 
 
 @dataclass(eq=False, slots=True)
@@ -115,6 +117,7 @@ class Relay:
         config, (_, index) = self._config, self._place
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.keep_watch())
+            tasks.create_task(self.report_silent_farms())
             await gateway.serve(
                 config.member.listen_host,
                 config.farm_port + index,
@@ -141,6 +144,17 @@ class Relay:
                 feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
                 for farm in list(feeder.farms) if self._is_abandoned(feeder) else ():
                     self._send_away(farm)
+
+    async def report_silent_farms(self) -> NoReturn:
+        """Tell each worker which of its farms answer no ping. They stay, since a line may only be slow."""
+        while True:
+            await asyncio.sleep(SILENCE_LOOK_S)
+            for worker in self._workers.values():
+                farms = (each for each in worker.clients.values() if each.sums)
+                silent = frozenset(each.session for each in farms if each.socket.look_for_silence())
+                if silent != worker.silent:
+                    worker.silent = silent
+                    self._tell_of_lost([worker])
 
     # Farms and meters.
 
@@ -372,9 +386,8 @@ class Relay:
             self._hang_up(client)
 
     def _tell_of_lost(self, workers: Iterable[_Worker]) -> None:
-        lost = wire.Lost(frozenset(self._lost.values()))
         for worker in workers:
-            worker.link.send(lost)
+            worker.link.send(wire.Lost(frozenset(self._lost.values()), worker.silent))
 
     def _route(self, feeder: _Feeder) -> None:
         """Move a feeder's farms to the highest claim. An old owner may not know yet that it is one."""

@@ -58,6 +58,7 @@ class _LinkedRelay:
     name: str  # as in `ShareHolder`
     link: Link
     sessions: dict[int, RelayedSession] = field(default_factory=dict)
+    silent: frozenset[int] = frozenset()  # sessions
     lost: frozenset[WorkerId] = frozenset()
     unanswered: int = 0  # of our `ForRelay`
 
@@ -182,7 +183,9 @@ class RelayLinks:
             case wire.Detach() if session := relay.sessions.pop(message.session, None):
                 session.end()
             case wire.Lost():
-                relay.lost = message.workers
+                for number in (message.silent ^ relay.silent) & relay.sessions.keys():
+                    relay.sessions[number].set_silent(number in message.silent)
+                relay.lost, relay.silent = message.workers, message.silent
                 self._on_notice(message)
             case wire.SentAway() | wire.Misbehaved() | wire.TooManyConnections() | wire.WrongFormat():
                 self._on_notice(message)

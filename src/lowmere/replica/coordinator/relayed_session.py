@@ -27,6 +27,9 @@ class Listener(Protocol):
     def received(self, connection: Peer, message: FromFarm | Rejected) -> None:
         """Take a message."""
 
+    def set_silent(self, connection: Peer, is_silent: bool) -> None:
+        """Note that the farm has stopped answering pings, or answers again."""
+
     def left(self, connection: Peer) -> None:
         """Note the session's end."""
 
@@ -106,6 +109,11 @@ class RelayedSession:
         self._wake()
         if self._unread_bytes > MAX_UNREAD_BYTES:
             self.close()
+
+    def set_silent(self, is_silent: bool) -> None:
+        """Take the relay's word on whether the farm answers pings."""
+        if self._listener:
+            self._listener.set_silent(self, is_silent)
 
     def count_held(self) -> None:
         """Note a message that stayed at the relay."""

@@ -19,6 +19,7 @@ from lowmere.replica.coordinator.status_records.counts import RoundProgress, Rou
 from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.layout import FeederKeys
+from lowmere.store.ordered_writes import OrderedWriter
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,7 @@ class MissingFarms(Struct, frozen=True):
     round: int  # the last one decided
     behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
     late: tuple[str, ...] = ()  # in touch, but with no update in the last round that was sealed
-    silent: tuple[str, ...] = ()  # not connected, or not heard since they let a check go by
+    silent: tuple[str, ...] = ()  # not connected, answering no ping, or not heard since they missed a check
 
 
 class FeederProgress(Struct, frozen=True):
@@ -81,15 +82,16 @@ class ProgressRecorder:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
         self._written: dict[str, Struct] = {}
+        self._writer = OrderedWriter(client)
         self._reports = ReportRecorder(client, owner)
-        self._rested_state: tuple[int, str] | None = None
+        self._rested_state: tuple[int, str, int] | None = None
         self._rested_until_s = 0.0
 
     async def record(self) -> None:
         """Store whatever has changed since the last call."""
         await self._reports.record()
         machine = self._owner.machine
-        state = machine.round if machine else 0, self._owner.clock_check.doubt
+        state = machine.round if machine else 0, self._owner.clock_check.doubt, len(self._owner.unheard)
         if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
             return
         if self._inherited is None:
@@ -110,7 +112,7 @@ class ProgressRecorder:
         puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
         if puts:
             self._written = {}  # A write that times out may or may not be stored.
-            await self._client.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
+            await self._writer.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
             self._written = records
         elif machine.idle:
             self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
