@@ -18,6 +18,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.draws import Draws, RecordedDraw, add_draws
 from lowmere.store.layout import FeederKeys
+from lowmere.store.ordered_writes import OrderedWriter
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +49,7 @@ class DrawRecorder:
     """Writes a worker's feeders in one transaction, after taking over the last owners' records."""
 
     def __init__(self, client: Client, clock: Clock) -> None:
-        self._client, self._clock = client, clock
+        self._client, self._clock, self._writer = client, clock, OrderedWriter(client)
         self._inherited: dict[Owner, _Inherited] = {}
         self._kept: dict[Owner, Draws] = {}  # what was last stored for the month's proof
 
@@ -68,7 +69,7 @@ class DrawRecorder:
             return
         # If one feeder has been lost, nothing is written. The worker drops it within a heartbeat.
         fences = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence) for owner in writes]
-        await self._client.txn(fences, list(writes.values()))
+        await self._writer.txn(fences, list(writes.values()))
         self._kept = {owner: each for owner, each in self._kept.items() if owner in writes}
         for owner, record in records.items():
             if record:
