@@ -2,7 +2,9 @@
 
 import asyncio
 import csv
+import json
 import os
+import subprocess
 
 import pytest
 
@@ -10,6 +12,7 @@ from lowmere.cli.backup import backup
 from lowmere.cli.farms import invite
 from lowmere.cli.remote import ApiClient
 from lowmere.errors import Unavailable, UserError
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.store import layout
 from lowmere.store.backup import unpack
 from tests.hostile.api import serving
@@ -55,3 +58,16 @@ async def test_tokens_that_were_stored_are_kept_when_a_later_feeder_fails(scene,
     assert "nothing was changed" not in str(raised.value)
     rows = csv.DictReader((tmp_path / "tokens.csv").read_text().splitlines())
     assert [each["site_id"] for each in rows] == ["new-feeder"]
+
+
+@pytest.mark.parametrize("words", ["caps add north 500kW", "go-back north", "status --colour"])
+def test_a_command_that_its_parser_refuses_prints_json_if_asked(tmp_path, words):
+    done = subprocess.run([LOWMERE, *words.split(), "--json"], cwd=tmp_path, capture_output=True)
+    assert done.returncode == 2 and json.loads(done.stdout)["error"]
+
+
+async def test_a_restore_that_is_not_agreed_to_prints_json_if_asked(scene, tmp_path):
+    await asyncio.to_thread(backup, ApiClient(scene.operator), tmp_path / "file")
+    command = LOWMERE, "restore", tmp_path / "file", "--json"
+    done = await asyncio.to_thread(subprocess.run, command, input=b"", capture_output=True)
+    assert done.returncode == 1 and "nothing was changed" in json.loads(done.stdout)["error"]

@@ -31,11 +31,24 @@ from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
 from lowmere.errors import UserError
 
+_UsageError: Any = typer.BadParameter.__base__  # Typer exports it under no name.
 
-class _PlainFlags(TyperGroup):
-    """Keeps `--help` from showing `<bool>` after a flag, which takes no value."""
+
+class _Commands(TyperGroup):
+    """The program's commands, with plainer help and with the parser's errors in JSON too."""
+
+    def invoke(self, ctx: Any) -> Any:
+        try:
+            return super().invoke(ctx)
+        except _UsageError as error:
+            _print_json_error(error.format_message())
+            raise
+        except typer.Abort:
+            _print_json_error("the question was not answered with yes, so nothing was changed")
+            raise
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        """Keeps `--help` from showing `<bool>` after a flag, which takes no value."""
         chosen = [self.commands[name] for name in args[:1] if name in self.commands]
         within = [each for group in chosen for each in getattr(group, "commands", {}).values()]
         for command in (self, *chosen, *within):
@@ -46,7 +59,7 @@ class _PlainFlags(TyperGroup):
 
 
 app = typer.Typer(
-    cls=_PlainFlags,
+    cls=_Commands,
     help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
     no_args_is_help=True,
     add_completion=False,
@@ -99,9 +112,13 @@ def main() -> None:
         _run()
     except UserError as error:
         print(f"lowmere: {error}", file=sys.stderr)
-        if "--json" in sys.argv:
-            print(json.dumps({"error": str(error)}))
+        _print_json_error(str(error))
         sys.exit(error.exit_code)
+
+
+def _print_json_error(text: str) -> None:
+    if "--json" in sys.argv:
+        print(json.dumps({"error": text}))
 
 
 def _only(names: list[str]) -> typer.Typer:
