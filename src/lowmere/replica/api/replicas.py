@@ -1,5 +1,6 @@
 """Adding, replacing and removing replicas, and when one may be stopped."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 
@@ -19,17 +20,18 @@ from lowmere.replica.monitoring.health import Health, ReplicaHealth
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_from_text
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Put, StoreUnavailable
+from lowmere.store.client import Client, Put, StoreUnavailable
 from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import MemberList, read_member_list
 from lowmere.store.etcd.membership import Admin, Membership
-from lowmere.store.etcd.reconfigure import against_adding, against_removing, against_replacing
+from lowmere.store.etcd.reconfigure import against_adding, against_removing, against_replacing, unsettled
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.votes import loses_its_version, read_lone_history
 
 routes = Routes()
 _AS_STOLEN = ", as stolen, and put charging on hold"
+_CHANGING = "Stop no replica until the last change of the store's voters has ended."
 MemberListRule = Callable[[Peer, MemberList, Membership, Mapping[str, Status]], str | None]
 
 
@@ -101,14 +103,31 @@ async def list_replicas(call: RequestContext) -> Replicas:
         if (each.state, each.list_number) == ("voting", kept.replicas.number)
     }
     unready = [peer.name for peer in member_list.peers if peer.name not in working & voting]
+    is_changing = not unready and not await _has_every_member_settled(member, member_list)
     return Replicas(
-        not unready,
-        _advice(unready, len(member_list.peers)),
+        not (unready or is_changing),
+        _CHANGING if is_changing else _advice(unready, len(member_list.peers)),
         replicas,
         member_list.peers,
         kept.headers()[HEADER],
         member_list,
     )
+
+
+async def _has_every_member_settled(member: MemberConfig, member_list: MemberList) -> bool:
+    """Whether each replica's own etcd has exactly the listed voters. It counts its quorum among those."""
+
+    async def has_settled(peer: Peer) -> bool:
+        url = member.local_client_url if peer.name == member.name else peer.client_url
+        client = Client(url, member.tls.client(), 2 * member.deadline_s, reads_alone=True)
+        try:
+            return not unsettled(member_list, await Admin(client, member_list).membership())
+        except StoreUnavailable:
+            return False
+        finally:
+            await client.close()
+
+    return all(await asyncio.gather(*map(has_settled, member_list.peers)))
 
 
 async def _survey(

@@ -59,8 +59,10 @@ async def is_healthy(call: RequestContext) -> web.Response:
     """
     if (status := await call.request.app[MONITOR].own_status()) is None:
         answer = _probe("the supervisor does not answer")
+    elif status.is_failing:
+        answer = _probe("etcd keeps failing")
     else:
-        answer = _probe("etcd keeps failing" if status.is_failing else None)
+        answer = _probe("its disk is full, or can't be written" if status.write_fault else None)
     answer.headers.update(call.config.replica_list_cache().headers())
     return answer
 

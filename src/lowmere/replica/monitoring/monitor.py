@@ -148,7 +148,9 @@ class Monitor:
             replace(
                 each,
                 workers=sum(worker.replica == each.name for worker in live),
-                is_signing=each.name in up and all(vote.replica != each.name for vote in missing),
+                is_signing=each.name in up
+                and each.is_signing is not False
+                and all(vote.replica != each.name for vote in missing),
             )
             for each in replicas
         )
@@ -223,10 +225,13 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
         return ReplicaHealth(
             name, "silent", "No answer. Start `lowmere replica` there, or check the network."
         )
+    fault = status.state == "voting" and status.write_fault
+    sentences = status.sentence, status.copy_doubt, fault and f"It may be unable to sign, since {fault}."
     return ReplicaHealth(
         name,
         status.state,
-        f"{status.sentence} {status.copy_doubt}".strip(),
+        " ".join(each for each in sentences if each),
+        is_signing=False if fault else None,
         is_leader=status.is_leader,
         software=status.software,
         size_bytes=status.size_bytes,

@@ -194,13 +194,20 @@ class MemberDisk:
 
     def lack_of_room(self) -> str | None:
         """A sentence for the operator if the disk is nearly full, which etcd can't then log."""
+        if fault := self.write_fault():
+            advice = "Make room, but delete nothing in that folder; etcd then starts by itself."
+            return f"etcd failed, and {fault}. {advice}"
+        return None
+
+    def write_fault(self) -> str:
+        """Why the next new file may not be saved; empty if it can be. etcd needs none for a long while."""
         with contextlib.suppress(OSError):
             if (free_bytes := shutil.disk_usage(self.root).free) < LEAST_FREE_BYTES:
-                return (
-                    f"etcd failed, and the disk of {self.root} has only {free_bytes // 10**6} MB free. "
-                    "Make room, but delete nothing in that folder; etcd then starts by itself."
-                )
-        return None
+                return f"the disk of {self.root} has only {free_bytes // 10**6} MB free"
+            files = os.statvfs(self.root)
+            if (files.f_files and not files.f_favail) or not os.access(self.root, os.W_OK):
+                return f"no file can be made in {self.root}"
+        return ""
 
     def is_new(self, found: Contents) -> bool:
         """Whether the disk is marked for a new cluster, and what it held had seen no election (term 1)."""

@@ -67,6 +67,14 @@ def against_removing(
     return None
 
 
+def unsettled(member_list: MemberList, membership: Membership) -> set[str]:
+    """The replicas for which etcd's voters differ from the list: one that is leaving, joining or removed."""
+    names = {each.name for each in member_list.peers}
+    return (names ^ _settled(membership)) | {
+        each.name for each in membership.members if each.name not in names
+    }
+
+
 def _settled(membership: Membership) -> set[str]:
     return {
         member.name

@@ -50,6 +50,7 @@ class Status(Struct, frozen=True):
     list_number: int = 0  # of the replica list that its etcd goes by
     checked_revision: int = 0  # up to which its database last passed a check while etcd ran
     is_full: bool = False  # The store is over its quota, and takes no writes.
+    write_fault: str = ""  # why its disk may not take the signer's record of the next outcome
     copy_doubt: str = ""  # why the store may lack something that this replica's outside copy holds
 
 

@@ -60,7 +60,9 @@ class Supervisor:
     @property
     def status(self) -> Status:
         """What this replica tells the others and the operator."""
-        return replace(self._own.status, copy_doubt=self._copy_doubt)
+        return replace(
+            self._own.status, copy_doubt=self._copy_doubt, write_fault=self._own.disk.write_fault()
+        )
 
     def set_copy_doubt(self, doubt: str) -> None:
         """Sets the status's `copy_doubt`."""
