@@ -18,7 +18,7 @@ from lowmere.store.versions import pack_oldest
 from tests.coordinator import test_stored_versions
 from tests.coordinator.test_stored_versions import KEYS, A, B, C, in_virtual_time, read_evidence, refuse_as
 from tests.protocol.world import SETTINGS, TARIFF
-from tests.upgrade.test_stored_data import under as released_under
+from tests.upgrade.test_stored_data import OldData
 
 cluster = test_stored_versions.cluster
 
@@ -97,9 +97,8 @@ async def test_a_backup_waits_a_moment_for_signatures_that_are_on_their_way(clus
 async def test_an_older_release_marked_no_version_so_the_next_base_shows_it(cluster):
     await cluster.found(A, B, C)
     await cluster.until(3, 60)
-    stored = (
-        zlib.decompress(each)[1:] for each in released_under(KEYS.evidence(0).rpartition("/")[0]).values()
-    )
+    released = OldData("0.4.1").under(KEYS.evidence(0).rpartition("/")[0])
+    stored = (zlib.decompress(each)[1:] for each in released.values())
     in_format_1 = next(each for each in map(msgspec.msgpack.decode, stored) if each["version"])
     for each in await read_evidence(cluster, "feeder"):
         older = in_format_1 | {"round": each.round, "version": each.round}

@@ -1,8 +1,8 @@
-"""Runs a small co-op with release 0.4.1, and keeps what it stored and said in 0.4.1/.
+"""Runs a small co-op with an earlier Lowmere, and keeps what it stored and said in FOLDER, beside this file.
 
-    cd RELEASE && PYTHONPATH=. .venv/bin/python THIS_FILE
+    cd RELEASE && PYTHONPATH=. .venv/bin/python THIS_FILE FOLDER
 
-RELEASE is a checkout of that release after `make setup`. Nothing is written in it. The co-op has published
+RELEASE is a checkout of that Lowmere after `make setup`. Nothing is written in it. The co-op has published
 and refused rounds, with no meter and with two, and ends with an order to go back that has yet to be obeyed.
 """
 
@@ -30,6 +30,7 @@ from tests.deployment.farms import running_farms
 
 # The data must lie in the past of whoever reads it, and its certificates must be valid meanwhile.
 DAYS_AGO = 600
+OUT = DATA / sys.argv[1]
 READINGS = "/api/v1/feeders/feeder/meters/{}/readings"
 
 
@@ -52,7 +53,8 @@ def two_meters(coop):
 
 def await_round(coop, is_wanted):
     def latest():
-        return json.loads(coop.run("why", "feeder", "--json").stdout or "null")
+        found = json.loads(coop.run("why", "feeder", "--json").stdout or "{}")
+        return found if "outcome" in found else None
 
     return eventually(lambda: (found := latest()) and is_wanted(found) and found)
 
@@ -63,11 +65,12 @@ async def whole_store(coop):
 
 
 def keep(name, data):
-    (DATA / f"{name}.gz").write_bytes(gzip.compress(data, mtime=0))
+    (OUT / f"{name}.gz").write_bytes(gzip.compress(data, mtime=0))
 
 
 def main(folder):
     CoopKeys.create = fixed_keys
+    OUT.mkdir(exist_ok=True)
     with running_coop(folder, round_s=5) as coop:
         await_round(coop, lambda found: not found["summed_kw"])
         now = int(time.time() // 900)
@@ -80,7 +83,7 @@ def main(folder):
                 coop.ask("caps", "cancel", "feeder", cap["id"])
             with two_meters(coop):
                 await_round(coop, lambda found: found["outcome"] == "published" and found["bold"])
-                last = await_round(coop, lambda found: True)["round"]
+                last = await_round(coop, lambda found: True)["round"] + 1
                 await_round(coop, lambda found: found["outcome"] == "published" and found["round"] > last)
         coop.ask("go-back", "feeder", first["round"])
         rounds = coop.ask("rounds", "feeder", "--last", 100)
@@ -94,7 +97,7 @@ def main(folder):
         keep("backup", (folder / "backup").read_bytes())
         keep("store.msgpack", msgspec.msgpack.encode(store))
         keep("saved", (folder / "farm-0/data/saved").read_bytes())
-        shutil.copy(coop.replicas[0].disk / "signed.json", DATA)
+        shutil.copy(coop.replicas[0].disk / "signed.json", OUT)
 
 
 if __name__ == "__main__":
@@ -103,6 +106,6 @@ if __name__ == "__main__":
     else:
         with tempfile.TemporaryDirectory() as scratch:
             (error := Path(scratch, "clock-error")).write_text(str(-DAYS_AGO * 86400))
-            paths = f"{Path.cwd()}:{Path.cwd() / 'tests/deployment/wrong_clock'}"
+            paths = f"{Path.cwd()}:{Path.cwd() / 'src'}:{Path.cwd() / 'tests/deployment/wrong_clock'}"
             env = os.environ | {"CLOCK_ERROR_FILE": str(error), "PYTHONPATH": paths}
-            subprocess.run([sys.executable, __file__], env=env, check=True)
+            subprocess.run([sys.executable, *sys.argv], env=env, check=True)

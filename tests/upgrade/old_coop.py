@@ -1,4 +1,4 @@
-"""The co-op whose data is in 0.4.1/. Both the release that wrote the data and today's tests import this."""
+"""The co-ops whose data is in the folders here. The programs that wrote it import this, as do the tests."""
 
 import dataclasses
 import gzip
@@ -7,12 +7,13 @@ from pathlib import Path
 
 from lowmere.provision.keys import CoopKeys
 
-DATA = Path(__file__).with_name("0.4.1")
+DATA = Path(__file__).parent
+FOLDERS = "0.4.1", "format-2", "format-3"  # one for each stored format
 _create = CoopKeys.create
 
 
-def kept(name: str) -> bytes:
-    return gzip.decompress((DATA / f"{name}.gz").read_bytes())
+def kept(folder: str, name: str) -> bytes:
+    return gzip.decompress((DATA / folder / f"{name}.gz").read_bytes())
 
 
 def fixed_keys() -> CoopKeys:

@@ -1,4 +1,4 @@
-"""Release 0.4.1's backup and a farm's disk, under today's programs."""
+"""A backup and a farm's disk of each stored format, under today's programs."""
 
 import contextlib
 import json
@@ -15,10 +15,9 @@ from lowmere.store.backup import pack, unpack
 from lowmere.store.credentials import new_operator
 from tests.deployment.coop import SITES, Coop, eventually
 from tests.deployment.farms import running_farms
-from tests.upgrade.old_coop import fixed_keys, kept
+from tests.upgrade.old_coop import FOLDERS, fixed_keys, kept
 
-pytestmark = pytest.mark.cluster
-SAID = json.loads(kept("said.json"))
+pytestmark = [pytest.mark.cluster, pytest.mark.parametrize("folder", FOLDERS)]
 
 
 def differences(old, new, path=""):
@@ -36,9 +35,9 @@ def figures(text):
 
 
 @pytest.fixture
-def coop(tmp_path, monkeypatch):
+def coop(tmp_path, monkeypatch, folder):
     """The old co-op's replica with an empty disk, and its backup with a login whose token is known."""
-    backup = unpack(kept("backup"))
+    backup = unpack(kept(folder, "backup"))
     monkeypatch.setattr(CoopKeys, "create", fixed_keys)
     with contextlib.ExitStack() as stack:
         coop = Coop(tmp_path, stack)
@@ -57,19 +56,20 @@ def coop(tmp_path, monkeypatch):
         yield coop
 
 
-def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to(coop):
+def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to(coop, folder):
+    told = json.loads(kept(folder, "said.json"))
     listed = {each["round"]: each for each in coop.ask("rounds", "feeder", "--last", 100)}
-    assert differences(SAID["rounds"], [listed.get(each["round"]) for each in SAID["rounds"]]) == []
-    for number, said in SAID["why"].items():
+    assert differences(told["rounds"], [listed.get(each["round"]) for each in told["rounds"]]) == []
+    for number, said in told["why"].items():
         status, body = coop.request("GET", f"/api/v1/feeders/feeder/rounds/{number}", coop.token)
         assert (status, differences(said, json.loads(body))) == (200, [])
-    published = [each for each in SAID["rounds"] if each["outcome"] == "published"]
+    published = [each for each in told["rounds"] if each["outcome"] == "published"]
     newest, oldest = published[0], published[-1]
-    for number in newest["round"], SAID["rounds"][-1]["round"]:
-        assert figures(SAID["why_text"][str(number)]) <= figures(coop.run("why", "feeder", number).stdout)
+    for number in newest["round"], told["rounds"][-1]["round"]:
+        assert figures(told["why_text"][str(number)]) <= figures(coop.run("why", "feeder", number).stdout)
 
     coop.ask("pause")  # which holds the stored order to go back
-    (coop.write_farm(SITES[0]).with_name("data") / "saved").write_bytes(kept("saved"))
+    (coop.write_farm(SITES[0]).with_name("data") / "saved").write_bytes(kept(folder, "saved"))
     with running_farms(coop) as farms:
         trust = farms[0].machine.trust
         assert trust.version == newest["version"]

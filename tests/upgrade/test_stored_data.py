@@ -1,4 +1,4 @@
-"""What release 0.4.1 stored opens whole, and allows a farm no more than it was checked for."""
+"""What was stored in each format opens whole, and allows a farm no more than it was checked for."""
 
 import json
 
@@ -27,15 +27,27 @@ from lowmere.store import layout
 from lowmere.store.backup import unpack as unpack_backup
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.versions import digests_in
-from tests.upgrade.old_coop import DATA, fixed_keys, kept
+from tests.upgrade.old_coop import DATA, FOLDERS, fixed_keys, kept
 
-STORE: dict[str, bytes] = msgspec.msgpack.decode(kept("store.msgpack"))
 KEYS = layout.FeederKeys("feeder")
-HEAD = decode(STORE[KEYS.head], Head)
+
+each_format = pytest.mark.parametrize("old", FOLDERS, indirect=True)
+format_1 = pytest.mark.parametrize("old", FOLDERS[:1], indirect=True)
 
 
-def under(prefix: str) -> dict[str, bytes]:
-    return {key: value for key, value in sorted(STORE.items()) if key.startswith(prefix)}
+class OldData:
+    def __init__(self, folder: str) -> None:
+        self.folder = folder
+        self.store: dict[str, bytes] = msgspec.msgpack.decode(kept(folder, "store.msgpack"))
+        self.head = decode(self.store[KEYS.head], Head)
+
+    def under(self, prefix: str) -> dict[str, bytes]:
+        return {key: value for key, value in sorted(self.store.items()) if key.startswith(prefix)}
+
+
+@pytest.fixture
+def old(request):
+    return OldData(request.param)
 
 
 def verified(signed) -> Outcome:
@@ -45,44 +57,51 @@ def verified(signed) -> Outcome:
 
 
 @pytest.fixture
-def saved(tmp_path):
-    (tmp_path / "saved").write_bytes(kept("saved"))
+def saved(tmp_path, old):
+    (tmp_path / "saved").write_bytes(kept(old.folder, "saved"))
     return StateFile(tmp_path).load()
 
 
-def test_versions_keep_their_digests_in_evidence_in_orders_and_when_carried_on():
-    digests = {version: each.hex() for version, each in digests_in(under(layout.VERSIONS)).items()}
-    published = [each for each in map(evidence_in, under(layout.EVIDENCE).values()) if each.policy]
+@each_format
+def test_versions_keep_their_digests_in_evidence_in_orders_and_when_carried_on(old):
+    digests = {version: each.hex() for version, each in digests_in(old.under(layout.VERSIONS)).items()}
+    published = [each for each in map(evidence_in, old.under(layout.EVIDENCE).values()) if each.policy]
     assert len(digests) >= 4 and {each.round: policy_sha256(each.policy) for each in published} == digests
-    back = decode(STORE[KEYS.orders], Overrides).go_back
+    back = decode(old.store[KEYS.orders], Overrides).go_back
     assert (
         policy_sha256(decode(encode(Overrides(go_back=back)), Overrides).go_back.policy)
         == digests[back.version]
     )
-    carried = decode(encode(verified(HEAD.basis)), Outcome)
+    carried = decode(encode(verified(old.head.basis)), Outcome)
     assert policy_sha256(carried.policy) == digests[carried.version]
-    assert digests[carried.version] in (DATA / "signed.json").read_text()  # or that replica signs no refusal
+    assert (
+        digests[carried.version] in (DATA / old.folder / "signed.json").read_text()
+    )  # or that replica signs no refusal
 
 
-def test_a_policy_cannot_borrow_an_earlier_ones_digest():
-    policy = verified(HEAD.basis).policy
+@format_1
+def test_a_policy_cannot_borrow_an_earlier_ones_digest(old):
+    policy = verified(old.head.basis).policy
     for forged in replace(policy, parameters=bytes(24)[:-1] + b"1"), replace(policy, allowance=ALL_CLOSED):
         assert policy_sha256(forged) != policy_sha256(policy)
 
 
-def test_the_stored_digest_still_names_the_head_so_its_votes_count():
-    assert encode(Digest.of(HEAD)) == STORE[KEYS.digest]
+@each_format
+def test_the_stored_digest_still_names_the_head_so_its_votes_count(old):
+    assert encode(Digest.of(old.head)) == old.store[KEYS.digest]
 
 
-def test_a_farms_disk_keeps_its_version_listing_and_answers(saved):
+@each_format
+def test_a_farms_disk_keeps_its_version_listing_and_answers(old, saved):
     outcome = verified(saved.outcome)
-    validate_outcome(outcome, decode(STORE[layout.SETTINGS], Settings).timetable)
-    assert outcome.version == max(digests_in(under(layout.VERSIONS)))
+    validate_outcome(outcome, decode(old.store[layout.SETTINGS], Settings).timetable)
+    assert outcome.version == max(digests_in(old.under(layout.VERSIONS)))
     assert (saved.site.site_id, saved.site.share_kw) == ("farm-0", 50)
     assert saved.check_answer[0] >= outcome.version
 
 
-def test_an_earlier_outcome_and_its_bids_allow_no_charging(saved):
+@format_1
+def test_an_earlier_outcome_and_its_bids_allow_no_charging(old, saved):
     stored_limit = msgspec.msgpack.decode(saved.outcome.body[1:])[6]
     assert stored_limit["cleared"] and unpack(stored_limit["allowance"]).max() > 0
     limit = verified(saved.outcome).limit
@@ -91,17 +110,19 @@ def test_an_earlier_outcome_and_its_bids_allow_no_charging(saved):
     assert limit.share_scale == stored_limit["share_scale"]
 
 
-def test_the_check_remembers_what_farms_hold_and_reserves_for_absent_ones_at_their_connections():
-    stored = msgspec.msgpack.decode(msgspec.msgpack.decode(STORE[KEYS.head][1:])["merge_state"])
-    state = load_state(HEAD.merge_state)
+@format_1
+def test_the_check_remembers_what_farms_hold_and_reserves_for_absent_ones_at_their_connections(old):
+    stored = msgspec.msgpack.decode(msgspec.msgpack.decode(old.store[KEYS.head][1:])["merge_state"])
+    state = load_state(old.head.merge_state)
     assert len(state.peaks) == 9 and state.daily_fallbacks
     assert (state.peaks, state.daily_fallbacks) == (stored["peaks"], stored["daily_fallbacks"])
-    bounds, sold_kw, _ = live_limits(decode(STORE[KEYS.roster], Feeder), HEAD.merge_state)
+    bounds, sold_kw, _ = live_limits(decode(old.store[KEYS.roster], Feeder), old.head.merge_state)
     assert (bounds.bound_kw == bounds.import_kw[:, None]).all() and not sold_kw.any()
 
 
-def test_a_round_under_way_keeps_its_updates_and_attempts_but_not_its_candidates():
-    stored = under(layout.ROOT + "log/").values()
+@format_1
+def test_a_round_under_way_keeps_its_updates_and_attempts_but_not_its_candidates(old):
+    stored = old.under(layout.ROOT + "log/").values()
     assert any(b"Proposed" in each[:12] for each in stored)
     entries = [decode(each, Entry) for each in stored]
     assert not [each for each in entries if isinstance(each, Proposed)]
@@ -109,14 +130,27 @@ def test_a_round_under_way_keeps_its_updates_and_attempts_but_not_its_candidates
     assert any(isinstance(each, Accepted) and each.contributions for each in entries)
 
 
-def test_the_backup_opens_with_every_round_that_was_listed():
-    values = unpack_backup(kept("backup")).values
+@each_format
+def test_the_backup_opens_with_every_round_that_was_listed(old):
+    values = unpack_backup(kept(old.folder, "backup")).values
     rounds = {evidence_in(value).round for key, value in values.items() if key.startswith(layout.EVIDENCE)}
-    assert rounds >= {each["round"] for each in json.loads(kept("said.json"))["rounds"]}
+    assert rounds >= {each["round"] for each in json.loads(kept(old.folder, "said.json"))["rounds"]}
 
 
-def test_a_round_that_was_stored_but_not_yet_signed_passes_the_signers_inequality():
-    rounds = [evidence_in(value) for value in under(layout.EVIDENCE).values()]
+@each_format
+def test_a_round_that_was_stored_but_not_yet_signed_passes_the_signers_inequality(old):
+    rounds = [evidence_in(value) for value in old.under(layout.EVIDENCE).values()]
     assert any(each.version for each in rounds)
     for each in rounds:
         assert why_it_fails(each.limit, each.verdict, load_state(b""), bool(each.version)) == ""
+
+
+@pytest.mark.parametrize("old", FOLDERS[1:], indirect=True)
+def test_later_formats_keep_the_checks_state_and_the_limits_as_they_were_stored(old, saved):
+    stored, state = msgspec.msgpack.decode(old.head.merge_state), load_state(old.head.merge_state)
+    assert len(state.peaks) == 9 and state.peaks == stored["peaks"]
+    stored_limit = msgspec.msgpack.decode(saved.outcome.body[1:])[6]
+    assert verified(saved.outcome).limit.fallback_allowance == stored_limit["fallback_allowance"]
+    assert len(decode(old.store[KEYS.roster], Feeder).sites) == 9
+    entries = [decode(each, Entry) for each in old.under(layout.ROOT + "log/").values()]
+    assert any(isinstance(each, Accepted) and each.contributions for each in entries)
