@@ -3,7 +3,7 @@
 import pytest
 
 from lowmere.core.protocol.messages import Signal
-from lowmere.core.protocol.signal_messages import WHOLE
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE
 from lowmere.lab.checker.signals import GrantBound
 
 
@@ -25,6 +25,20 @@ def at_40_kw_with_a_cut_by_half_and_then_a_lapsed_signal_of_the_next_owner():
 def test_a_cut_binds_once_if_the_farm_cannot_date_the_signal_that_follows_it():
     bound = at_40_kw_with_a_cut_by_half_and_then_a_lapsed_signal_of_the_next_owner()
     assert [bound.step(now_s, 20.0)[0] for now_s in (101.0, 110.0)] == pytest.approx([20, 20], abs=0.01)
+
+
+@pytest.mark.parametrize(("power_kw", "most_kw"), [(40, 40), (60, 40)])
+def test_an_increment_still_counts_under_a_signal_that_the_next_owner_issued_at_the_same_time(
+    power_kw, most_kw
+):
+    bound = GrantBound(100.0)
+    bound.synchronised(1, 90.0, 90.0)
+    bound.step(90.0, 0.0), bound.step(100.0, 0.0)
+    bound.heard(signal(1, 100 * STEPS_PER_S, increment=0.4), 100.0)
+    bound.step(110.0, power_kw)
+    bound.heard(signal(2, 100 * STEPS_PER_S), 100.0)
+    bound.synchronised(2, 110.0, 110.0)
+    assert bound.step(120.0, power_kw)[0] == pytest.approx(most_kw, abs=0.01)
 
 
 def test_a_farm_that_can_date_it_may_obey_either_but_takes_no_more():

@@ -109,7 +109,7 @@ class GrantBound:
         self._waiting: list[_Heard] = []
         self._grant_kw, self._power_kw = 0.0, 0.0  # at the last step
         self._samples: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time and kW, newest first
-        self._increments: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time of issue and kW
+        self._increments: deque[tuple[int, float, float]] = deque(maxlen=_KEPT)  # fence, time of issue and kW
         self._binds_until_s, self._award_until_s = math.nan, -math.inf
         self._pause_s = 0  # from a lapse until the grant begins to climb
 
@@ -125,7 +125,7 @@ class GrantBound:
             self._newest[signal.fence] = signal.issued
             self._waiting.append(self._dated(signal, at_s))
             if signal.increment:
-                self._increments.append((at_s, signal.increment / WHOLE * self._battery_kw))
+                self._increments.append((signal.fence, at_s, signal.increment / WHOLE * self._battery_kw))
         return is_new
 
     def step(self, now_s: float, power_kw: float) -> tuple[float, bool]:
@@ -175,6 +175,8 @@ class GrantBound:
         """The owner's figure for a farm is from its oldest reading's time, or whole ticks later."""
         signal, least_kw = heard.signal, math.inf
         early_s = heard.issued_s + BINDING_S - heard.binds_until_s  # The farm may date it so much earlier.
+        own = signal.fence, heard.issued_s
+        others = [(at_s, kw) for fence, at_s, kw in self._increments if (fence, at_s) != own]
         for age_s in range(signal.reading_age_s, -1, -int(TICK_S)):
             read_s, shown_kw = heard.issued_s - age_s, list[float]()
             for sampled_s, measured_kw in self._samples:
@@ -182,7 +184,7 @@ class GrantBound:
                     break
                 shown_kw = [*shown_kw, measured_kw] if sampled_s <= read_s else [measured_kw]
             since_s = read_s - signal.response_s - 1 / STEPS_PER_S
-            unshown_kw = sum(kw for at_s, kw in self._increments if since_s < at_s != heard.issued_s)
+            unshown_kw = sum(kw for at_s, kw in others if since_s < at_s)
             least_kw = min(least_kw, max(shown_kw, default=math.inf) + unshown_kw)
         return least_kw
 

@@ -42,7 +42,6 @@ class WorkerProcess:
 
     replica: int
     channel: Channel
-    now_s: float  # the last time that it was sent
     owes_answer: bool = False
     answer: control.Owned = _NO_ANSWER  # to the last question
 
@@ -121,7 +120,6 @@ class ControlServer:
         elif not isinstance(message, control.SetTime):
             worker.owes_answer, worker.answer = True, _NO_ANSWER
             self._awaited.append(worker)
-        worker.now_s = message.now_s
         worker.channel.send(message)
 
     async def await_workers(self, within_s: Callable[[WorkerProcess], float]) -> None:
@@ -211,7 +209,7 @@ class ControlServer:
         self._news.set()
 
     async def _serve_worker(self, replica: int, channel: Channel) -> None:
-        self.workers.add(worker := WorkerProcess(replica, channel, self.now_s))
+        self.workers.add(worker := WorkerProcess(replica, channel))
         self._send_tick(worker)
         while message := await channel.receive():
             if isinstance(message, control.BreakpointHit):
@@ -222,7 +220,6 @@ class ControlServer:
         self.workers.discard(worker)
 
     def _send_tick(self, worker: WorkerProcess) -> None:
-        worker.now_s = self.now_s
         worker.channel.send(self._tick if self._answer_s is None else replace(self._tick, wall_s=time.time()))
 
     async def _serve_node(self, hello: control.NodeHello, channel: Channel) -> None:

@@ -48,7 +48,6 @@ from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import write_meter
 from lowmere.provision.keys import CoopKeys
 
-STANDBY_STEP_S = 60  # simulated; while all is well, a process that owns no feeder needs no more
 TROUBLED_SPEED = 20  # simulated seconds in a real one, while a feeder has no sound owner
 MOST_EXCHANGES = 20  # at one moment; far more than any protocol needs
 _NOT_OWNED = control.Ownership(0, has_lease=False, wants_readings=False)
@@ -212,8 +211,7 @@ class Lockstep:
         workers = [worker for worker in server.workers if worker in owners or not self._is_well]
         self._tell_time(workers, now_s)
         for worker in server.workers.difference(workers):
-            if now_s >= worker.now_s + STANDBY_STEP_S:
-                server.tell_worker(worker, control.SetTime(now_s))
+            server.tell_worker(worker, control.SetTime(now_s))  # It may become an owner at any moment.
         return workers
 
     def _tell_time(self, workers: Collection[WorkerProcess], now_s: float) -> None:
