@@ -48,30 +48,55 @@ def loadings(run: Timeline) -> dict[str, np.ndarray]:
 
 
 def _within_cap(run: Timeline, name: str) -> Cases:
-    quarters, over_s = defaultdict(list), 0
+    over_s = 0
     for at, part in zip(run.seconds(), loadings(run).get(name, ()), strict=False):
         over_s = over_s + 1 if part > 1 else 0
-        quarters[at // 900].append(part)
         yield over_s <= STEP_S, Event(t=at, of_the_cap=part, over_s=over_s)
-    for quarter, parts in quarters.items():  # Time outside the run counts as no flow.
-        yield sum(parts) <= 900, Event(t=900 * quarter, mean_of_the_cap=sum(parts) / 900)
+
+
+def _means_within_cap(run: Timeline, name: str) -> Cases:
+    """A part of a quarter-hour can show a breach, but only a whole one can show that there was none."""
+    quarters = defaultdict(list)
+    for at, part in zip(run.seconds(), loadings(run).get(name, ()), strict=False):
+        quarters[at // 900].append(part)
+    for quarter, parts in quarters.items():
+        if len(parts) == 900 or sum(parts) > 900:
+            yield sum(parts) <= 900, Event(t=900 * quarter, mean_of_the_cap=sum(parts) / 900)
+
+
+@rule("RND-10 SIG-4")
+def the_feeders_means_fit(run: Timeline) -> Cases:
+    """No quarter-hour's mean is over the feeder's cap"""
+    return _means_within_cap(run, "feeder")
+
+
+@rule("RND-10 SIG-6")
+def the_branchs_means_fit(run: Timeline) -> Cases:
+    """No quarter-hour's mean is over the branch's cap"""
+    return _means_within_cap(run, "branch")
+
+
+@rule("SIG-7")
+def exports_means_fit(run: Timeline) -> Cases:
+    """No quarter-hour's mean is over the export cap"""
+    return _means_within_cap(run, "export")
 
 
 @rule("RND-10 SIG-4")
 def the_feeder_keeps_its_cap(run: Timeline) -> Cases:
-    """The feeder is over its cap for at most 60 s, and never in a quarter-hour's mean"""
+    """The feeder is over its cap for at most 60 s"""
     return _within_cap(run, "feeder")
 
 
 @rule("RND-10 SIG-6")
 def the_branch_keeps_its_cap(run: Timeline) -> Cases:
-    """The branch is over its cap for at most 60 s, and never in a quarter-hour's mean"""
+    """The branch is over its cap for at most 60 s"""
     return _within_cap(run, "branch")
 
 
 @rule("SIG-7")
 def export_keeps_its_cap(run: Timeline) -> Cases:
-    """Export is over its cap for at most 60 s and in no quarter-hour, and a round's export shares fit it"""
+    """Export is over its cap for at most 60 s, and a round's export shares fit it"""
     yield from _within_cap(run, "export")
     for copies in grouped(run["SignedOutcome"], "round").values() if run.setup.export_cap_kw else ():
         yield (
@@ -278,6 +303,23 @@ def the_months_proof_is_true(run: Timeline) -> Cases:
                     quarter >= run.setup.first_interval and draws_kw.sum() / 900 <= float(row["cap_kw"]),
                     row,
                 )
+
+
+@rule("MON-7")
+def the_proofs_bounds_hold_the_truth(run: Timeline) -> Cases:
+    """In each whole quarter-hour, the true mean through each cap is within the proof's least and most"""
+    draws, quarters = true_draws_kw(run), np.array(list(run.seconds())) // 900
+    flows_kw = defaultdict(float, {"import": sum(draws.values()), "export": -sum(draws.values())})
+    for farm, site in run.setup.sites.items():
+        flows_kw[f"branch {site['branch_id']}"] += draws[farm]
+    for row in (row for proof in run["proof"] for row in proof.rows if row.get("least_kw")):
+        is_in = quarters == datetime.fromisoformat(row["start"]).timestamp() // 900
+        if is_in.sum() == 900:
+            true_kw = flows_kw[row["constraint"]][is_in].mean()
+            yield (
+                float(row["least_kw"]) <= true_kw <= float(row["most_kw"] or "inf"),
+                row | {"true_kw": true_kw},
+            )
 
 
 @rule("USR-4")

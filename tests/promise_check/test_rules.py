@@ -241,6 +241,33 @@ def test_one_wrong_field_breaks_a_promise_that_held(promise, cause, sound, wrong
     assert promise in broken(settled, cause, sound | wrong) - broken(settled, cause, sound)
 
 
+def test_a_caps_mean_is_exercised_only_by_a_whole_quarter_hour():
+    def idle_rules(*events):
+        return " ".join(judge(Timeline([*SOUND, *events]))["RND-10"].idle_rules)
+
+    assert "quarter-hour's mean" in idle_rules() and "quarter-hour's mean" not in idle_rules(status(901))
+
+
+def test_surges_of_under_a_minute_can_break_a_quarter_hours_mean():
+    surges = (Devices(command_kw=100, command_ends_s=t + 55) for t in range(0, 900, 60))
+    events = [at_farm("devices", 60 * number + 1, state=each) for number, each in enumerate(surges)]
+    failures = judge(Timeline([*SOUND, *events, status(901)]))["RND-10"].failures
+    assert failures and all("quarter-hour's mean" in words for words in failures)
+
+
+@pytest.mark.parametrize(("name", "sign"), [("import", 1), ("branch mill", 1), ("export", -1)])
+def test_a_proof_whose_bounds_miss_the_true_mean_is_found(name, sign):
+    def is_found(*bounds_kw):
+        signed = proof("possibly", "unknown")
+        signed["rows"] = [row | {"constraint": name} for row in signed["rows"]]
+        signed["rows"][0] |= dict(
+            zip(("least_kw", "most_kw"), sorted(sign * kw for kw in bounds_kw), strict=True)
+        )
+        return "MON-7" in broken(signed, status(901))
+
+    assert is_found(1, 2) and is_found(70, 80) and not is_found(1, 80)
+
+
 def test_an_update_on_another_base_does_not_explain_a_rounds_count():
     def is_broken(base_version):
         sound = [each for each in SOUND if "rounds" not in each]

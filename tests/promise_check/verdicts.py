@@ -17,6 +17,7 @@ PARTS_OF_P6 = {"USR-1", "USR-2", "USR-3"}
 @dataclass
 class Verdict:
     cases: int = 0
+    idle_rules: list[str] = field(default_factory=list)  # those that had no case
     failures: dict[str, list[Any]] = field(default_factory=lambda: defaultdict(list))  # evidence, by rule
 
 
@@ -32,7 +33,10 @@ def judge(run: Timeline) -> dict[str, Verdict]:
                     verdicts[promise].failures[words].append(evidence)
 
     for promises, cases in RULES:
+        before = verdicts[promises[0]].cases
         count(promises + ["P6"] * bool(PARTS_OF_P6 & set(promises)), cases.__doc__, cases(run))
+        for promise in promises if verdicts[promises[0]].cases == before else ():
+            verdicts[promise].idle_rules.append(cases.__doc__)
     for promise, calls in grouped(run.having("forbidden"), "forbidden").items():
         answered = ((call.status != 200, call) for call in calls if call.status > 0)
         count([promise], "What this promise forbids is refused", answered)
@@ -45,6 +49,8 @@ def report(run: Timeline, verdicts: dict[str, Verdict]) -> Iterator[str]:
         broken |= each.failures
         if failures := sum(map(len, each.failures.values())):
             yield f"{promise:8}BROKEN in {failures} of {each.cases} cases"
+        elif each.cases and each.idle_rules:
+            yield f"{promise:8}held in {each.cases} cases, but not exercised: {'; '.join(each.idle_rules)}"
         else:
             yield f"{promise:8}" + (f"held in {each.cases} cases" if each.cases else "not exercised")
     for words, evidence in broken.items():
