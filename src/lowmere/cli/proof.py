@@ -27,9 +27,9 @@ def proof(
     timezone: Annotated[str, typer.Option(help="The time zone of the month, if not the co-op's.")] = "",
 ) -> None:
     """Write each quarter-hour's draw and cap as CSV, and the replicas' signatures beside it."""
-    from lowmere.cli.revoked_keys import cluster_key_of
+    from lowmere.cli.revoked_keys import cluster_key_of, kept_list, private_cluster_key
     from lowmere.core.protocol.codec import Malformed, encode_json
-    from lowmere.core.protocol.proof import ProofSignatures
+    from lowmere.core.protocol.proof import ProofSignatures, countersign
     from lowmere.core.protocol.replica_list import verify_list
     from lowmere.provision.operator import read_operator_config
     from lowmere.runtime.files import write_atomically, writing
@@ -42,10 +42,16 @@ def proof(
     table = max(tables, key=tables.count).encode()
     try:
         lists = (each.signed.replica_list for each in answers)
+        kept = kept_list(api.config, operator)
         signed = ProofSignatures(
-            max(lists, key=lambda each: verify_list(each, key).number),
+            max(
+                [*lists, *filter(None, [kept and kept.signed])],
+                key=lambda each: verify_list(each, key).number,
+            ),
             {name: value for each in answers for name, value in each.signed.signatures.items()},
         )
+        if private_key := private_cluster_key(api.config):
+            signed = countersign(table, signed, private_key)
         found = _summary(table, signed, key)
     except Malformed as error:
         raise Unavailable(f"no proof was written: {error}. See `lowmere status`, and try again") from None
@@ -53,6 +59,8 @@ def proof(
         write_atomically(_signatures_of(out), encode_json(signed))
         write_atomically(out, table)
     how = f"To check them: lowmere check-proof {out.name} --key {key.hex()}"
+    if _rests_on_one_key(found):
+        how += f" --replica-list {found['replica_list']}"
     api.show(found | {"key": key.hex()}, "\n".join([*_lines(found), f"Wrote {out} and {out}.sig. {how}"]))
 
 
@@ -61,6 +69,13 @@ def check_proof(
         Path, typer.Argument(help="The CSV, with its .sig beside it.", exists=True, dir_okay=False)
     ],
     key: Annotated[str, typer.Option(help="The co-op's public key, which you had from it beforehand.")],
+    replica_list: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="The number of the co-op's replica list, which you had from it. Older lists are refused.",
+        ),
+    ] = None,
     json: Json = False,
 ) -> None:
     """Check that most of a co-op's replicas signed a month's proof, and summarise it. It needs no network."""
@@ -79,7 +94,21 @@ def check_proof(
     except Malformed as error:
         advice = "It must be byte for byte as it was written: saving it from a spreadsheet changes it"
         raise UserError(f"{file} is NOT proved: {error}. {advice}") from None
+    if found["replica_list"] < (replica_list or 0):
+        raise UserError(
+            f"{file} is NOT proved: it is signed by the older replica list {found['replica_list']}"
+        )
+    if _rests_on_one_key(found) and not replica_list:
+        raise UserError(
+            f"{file} is NOT proved: only one replica signed it, whose key may since have been stolen. "
+            "Ask the co-op to write it again where its keys are kept, or for the number of its replica list "
+            "when the proof was made, and give that as --replica-list"
+        )
     show(found, json, "\n".join(_lines(found)))
+
+
+def _rests_on_one_key(found: dict[str, Any]) -> bool:
+    return len(found["signed_by"]) == 1 and not found["countersigned"]
 
 
 def _signatures_of(file: Path) -> Path:
@@ -119,6 +148,7 @@ def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> dict[str, A
         "over_cap": {each: verdicts.count(each) for each in ("no", "yes", "possibly", "unknown")},
         "excesses": [row for row in rows if row["over_cap"] in ("yes", "possibly")],
         "signed_by": signers,
+        "countersigned": bool(signed.countersignature),
         "replica_list": listed.number,
     }
 
@@ -136,3 +166,4 @@ def _lines(found: dict[str, Any]) -> Iterator[str]:
     if (more := len(found["excesses"]) - MOST_LISTED) > 0:
         yield f"  and {more} more, which are in the file"
     yield f"Signed by {', '.join(found['signed_by'])}, of the co-op's replica list {found['replica_list']}."
+    yield f"{'Countersigned' if found['countersigned'] else 'Not countersigned'} with the co-op's own key."

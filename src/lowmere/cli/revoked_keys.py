@@ -98,10 +98,17 @@ def known_replicas(config: Path, operator: OperatorConfig) -> KnownReplicas:
 def cluster_key_of(config: Path, operator: OperatorConfig) -> bytes | None:
     """The co-op's public key, from operator.toml or the co-op's own folder; None if neither has it."""
     try:
-        private = config.resolve().parent / "keys/signing.key"
-        return bytes.fromhex(operator.cluster_key) or public_key(private.read_bytes())
-    except (OSError, ValueError):
+        return bytes.fromhex(operator.cluster_key) or public_key(private_cluster_key(config))
+    except ValueError:
         return None
+
+
+def private_cluster_key(config: Path) -> bytes:
+    """The co-op's private key; empty unless this operator.toml is in the co-op's own folder."""
+    try:
+        return (config.resolve().parent / "keys/signing.key").read_bytes()
+    except OSError:
+        return b""
 
 
 def kept_list(config: Path, operator: OperatorConfig) -> ReplicaListCache | None:
