@@ -26,6 +26,7 @@ from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
+from lowmere.farm.status import claim
 from lowmere.replica.coordinator.roster_sync import MAX_ROTATIONS
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.authority import fingerprint, load_key
@@ -33,6 +34,7 @@ from lowmere.store import layout
 from lowmere.store.client import under
 from lowmere.store.credentials import read_register
 from tests.deployment.coop import eventually, in_background, store_of, until
+from tests.enrolment.conftest import coop_of_pairs
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks", "fork"]
@@ -203,6 +205,21 @@ async def test_an_owner_can_ask_for_only_so_many_rotations(coop):
         if rotator._is_due():
             await rotator._rotate()
     assert len(farm.key_files().rotations().changes) == rotation.MAX_ASKED
+
+
+async def test_each_of_many_rotations_in_one_round_is_confirmed_only_once_the_old_keys_are_refused(tmp_path):
+    with contextlib.ExitStack() as stack:
+        coop = coop_of_pairs(tmp_path, stack, 1, ["many"], round_s=3600)
+        farm = coop.join("many-1")
+        stack.callback(os.close, claim(Path(farm.data_dir)))
+        controller, rotator = parts(farm)
+        async with in_background(controller.link.run(), rotator.run()):
+            await until(lambda: controller.link.owner)
+            for _ in range(MAX_ROTATIONS + 1):
+                old = copy_of(coop, "many-1")
+                assert await asyncio.to_thread(rotation.request_rotation, farm, 300)
+                assert not await coop.admits(old)
+            await until(lambda: controller.link.owner)
 
 
 async def test_a_farms_own_rotations_do_not_use_those_up(coop):

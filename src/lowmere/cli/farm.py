@@ -197,7 +197,7 @@ def rotate(
     from lowmere.farm.rotation import request_rotation
 
     is_done = request_rotation(read_farm_config(config), wait_s)
-    done = "The keys are rotated. The old ones are refused as soon as the farm has connected again."
+    done = "The keys are rotated, and the old ones are refused."
     show(
         {"rotated": is_done}, json, done if is_done else "The controller will rotate the keys when it starts."
     )

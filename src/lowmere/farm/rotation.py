@@ -30,6 +30,7 @@ from lowmere.runtime.pki.authority import fingerprint, key_pem, load_key, new_ke
 log = logging.getLogger(__name__)
 
 REQUEST = "rotate-keys"  # an empty file in the data folder, which `lowmere farm rotate` makes
+UNCONFIRMED = "rotated-keys"  # that file's name from the rotation until an owner has taken the new keys
 LOOK_S = 1.0
 RETRY_S = 30.0  # at most
 # A hostile owner could ask for rotations and store none, until the farm had forgotten the change from its
@@ -55,6 +56,8 @@ class KeyRotator:
                     self._use_keys_on_disk()
                 elif self._is_due():
                     await self._rotate()
+                elif self._controller.link.owner and self._request.with_name(UNCONFIRMED).exists():
+                    self._request.with_name(UNCONFIRMED).unlink()
                 wait_s = LOOK_S
             except (OSError, Malformed, UserError) as error:
                 log.warning("the keys were not rotated, and it will be tried again: %s", error)
@@ -98,14 +101,15 @@ class KeyRotator:
         self._files.finish()
         if (identity := self._config.identity()).card != self._controller.card:
             self._tls.load_cert_chain(self._config.tls.certificate, self._config.tls.key)
-            self._request.unlink(missing_ok=True)
+            if self._request.exists():
+                self._request.replace(self._request.with_name(UNCONFIRMED))
             self._controller.use_keys(identity, self._files.rotations().changes)
             log.info("the keys are rotated")
         self._may_be_unfinished = False
 
 
 def request_rotation(config: FarmConfig, wait_s: float) -> bool:
-    """Asks the farm's controller to rotate. Returns True once it has, or False if none is running."""
+    """Asks the farm's controller to rotate. True once an owner has the new keys; False if none runs."""
     folder, files = Path(config.data_dir), config.key_files()
     try:
         if not files.invitation.exists():
@@ -115,12 +119,12 @@ def request_rotation(config: FarmConfig, wait_s: float) -> bool:
     except OSError as error:
         raise UserError(f"{error}; run this as the controller's user") from None
     deadline_s = time.monotonic() + wait_s
-    while (folder / REQUEST).exists():
+    while (folder / REQUEST).exists() or (folder / UNCONFIRMED).exists():
         if not is_claimed(folder):
             return False
         if time.monotonic() > deadline_s:
             raise Unavailable(
-                f"the keys are not rotated after {wait_s:g} s; the controller keeps trying, and its log says "
+                f"the old keys still work after {wait_s:g} s; the controller keeps trying, and its log says "
                 "why, unless it is only waiting for a round to end"
             )
         time.sleep(LOOK_S / 10)

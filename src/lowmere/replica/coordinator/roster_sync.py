@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-from collections import Counter
 from collections.abc import Mapping
 from functools import partial
 from itertools import islice
@@ -27,7 +26,9 @@ from lowmere.store.recovery_marker import RecoveryMarker
 
 log = logging.getLogger(__name__)
 
-MAX_ROTATIONS = 3  # by one farm in one round, since each is a write and a record that is kept for ever
+# Each rotation is a write, and a record that is kept for ever. So after this many by one farm in one round,
+# the next must wait for ROTATION_WAIT_S, and each further one for twice as long.
+MAX_ROTATIONS, ROTATION_WAIT_S = 3, 5.0
 MAX_NAMED = 20  # farms in that record
 MAX_AT_ONCE = 1000  # rotations in one write, since each claim is an operation of its own
 CLAIMED_CHANGES = 8  # of a farm's rotations. Keys from before those are taken for a fork.
@@ -91,7 +92,7 @@ class RosterSync:
         self._loss: RecoveryMarker | None = None
         self._rotating: dict[Peer, Hello] = {}  # whose new keys wait to be stored
         self._storing_keys = asyncio.Lock()
-        self._rotations: Counter[str] = Counter()  # in this round
+        self._rotations: dict[str, list[float]] = {}  # by farm: the times of those in this round
 
     def begin(self, loss: RecoveryMarker | None) -> None:
         """Note that a round begins.
@@ -168,10 +169,15 @@ class RosterSync:
             log.warning("%s; invite it again", what, extra={"farm": site_id})
         await self.refresh()
 
+    def _must_wait_to_rotate(self, site_id: str) -> bool:
+        times_s = self._rotations.get(site_id, [])
+        extra = len(times_s) - MAX_ROTATIONS
+        return extra >= 0 and asyncio.get_running_loop().time() < times_s[-1] + ROTATION_WAIT_S * 2.0**extra
+
     def _rotated(self, connection: Peer, hello: Hello) -> Enrolment | None:
         """The farm's enrolment with the keys that it shows, if they are new and follow from its own."""
         register, site_id, card = self.register, connection.site_id, hello.card
-        if not register or site_id not in register.sites or self._rotations[site_id] >= MAX_ROTATIONS:
+        if not register or site_id not in register.sites or self._must_wait_to_rotate(site_id):
             return None
         enrolment = register.of(site_id)
         if enrolment.revoked or not enrolment.key or enrolment.key == connection.fingerprint:
@@ -209,7 +215,8 @@ class RosterSync:
             await self.refresh()
             if not is_stored:
                 return
-            self._rotations.update(rotated.keys())
+            for site_id in rotated:
+                self._rotations.setdefault(site_id, []).append(asyncio.get_running_loop().time())
         for connection in waiting:
             self._rotating.pop(connection, None)
 
