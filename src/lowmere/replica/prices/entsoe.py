@@ -25,6 +25,10 @@ class PricedPeriod(NamedTuple):
     currency: str = "EUR"
 
 
+class DamagedAnswer(UserError):
+    """The market's answer was damaged on its way, so the next may be whole."""
+
+
 def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPeriod]:
     """The published prices of a bidding zone, such as IE_SEM, per kWh and in the zone's own currency."""
     try:
@@ -75,7 +79,7 @@ def _checked_currency(document: str, zone_code: str) -> str:
     try:
         root = ElementTree.fromstring(document.strip())
     except ElementTree.ParseError as error:
-        raise UserError(f"ENTSO-E's answer is cut short or damaged ({error})") from None
+        raise DamagedAnswer(f"ENTSO-E's answer is cut short or damaged ({error})") from None
     currency = root.findtext(".//{*}currency_Unit.name", "EUR")
     expected = {"currency_Unit.name": currency, "price_Measure_Unit.name": "MWH", "in_Domain.mRID": zone_code}
     for name, text in expected.items():

@@ -22,7 +22,7 @@ from lowmere.core.protocol.price_book import DayAhead
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
 from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.prices.entsoe import PricedPeriod, day_ahead_prices
+from lowmere.replica.prices.entsoe import DamagedAnswer, PricedPeriod, day_ahead_prices
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.catalogue import read_price_book, terms_in
@@ -129,9 +129,12 @@ class PriceFetcher:
 
 
 def _ask_source(day_ahead: DayAhead, days: range) -> tuple[Floats, str]:
-    return _plausible(
-        day_ahead_prices(day_ahead.area, time_at(days.start * DAY), time_at(days.stop * DAY)), days
-    )
+    request = day_ahead.area, time_at(days.start * DAY), time_at(days.stop * DAY)
+    try:
+        periods = day_ahead_prices(*request)
+    except DamagedAnswer:
+        periods = day_ahead_prices(*request)
+    return _plausible(periods, days)
 
 
 def _plausible(periods: Sequence[PricedPeriod], days: range) -> tuple[Floats, str]:
