@@ -18,10 +18,10 @@ from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.farm.rig import NOW, Rig, flat
 
 
-async def farm_with_a_past(folder: Path, page=None, days=40):
+async def farm_with_a_past(folder: Path, page=None, days=40, is_back_in_shadow=False):
     """It has saved 0.10 in each quarter-hour."""
     rig = Rig(folder)
-    rig.config = replace(rig.config, page=page)
+    rig.config = replace(rig.config, page=page, shadow=is_back_in_shadow)
     rig.stored_kwh, rig.headroom = 90.0, flat(0.2)
     means = (
         IntervalMean(each, 0, 900, Flows(20 + each % 2 / 100, 0, 8 if each % 2 else -8), 0.1)
@@ -47,7 +47,7 @@ async def farm_with_a_past(folder: Path, page=None, days=40):
 
 
 @contextlib.contextmanager
-def served_farm(folder: Path, days=40):
+def served_farm(folder: Path, days=40, is_back_in_shadow=False):
     """Gives the rig, with `url`, `password` and `do`, which runs a coroutine in the farm's own thread."""
 
     def do(work):
@@ -68,7 +68,11 @@ def served_farm(folder: Path, days=40):
     threading.Thread(target=loop.run_forever, daemon=True).start()
     with claim_ports() as port:
         password = new_password(folder / "page", LOOPBACK)
-        rig = do(farm_with_a_past(folder, PageConfig(LOOPBACK, port, str(folder / "page")), days))
+        rig = do(
+            farm_with_a_past(
+                folder, PageConfig(LOOPBACK, port, str(folder / "page")), days, is_back_in_shadow
+            )
+        )
         rig.url, rig.password, rig.do, serving = f"https://{LOOPBACK}:{port}", password, do, do(start())
         try:
             yield rig

@@ -24,6 +24,7 @@ from lowmere.farm.keep_full import keep_full_until_s, set_keep_full
 from lowmere.farm.page.login import SESSION_S, Login, new_password
 from lowmere.farm.page.server import CONNECTIONS
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.runtime.sessions import Sessions
 from tests.deployment.coop import eventually
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.farmer import served_farm
@@ -112,6 +113,15 @@ def test_nothing_is_shown_or_changed_without_a_current_session(farm):
     assert "Set-Cookie" not in ask(farm, "/login", "password=%ff").headers
     assert "dairy" in ask(farm, "/", Cookie=log_in(farm)).text
     assert not farm.program.loop.battery.keeps_full
+
+
+def test_logging_out_ends_that_session_for_every_copy_of_its_cookie_and_no_other(farm):
+    ended, other = log_in(farm), log_in(farm)
+    ask(farm, "/logout", "", Cookie=ended)
+    assert "dairy" not in ask(farm, "/", Cookie=ended).text and "dairy" in ask(farm, "/", Cookie=other).text
+    assert "Nothing was changed" in ask(farm, "/keep-full", "until=2024-10-05T08:00", Cookie=ended).text
+    after_a_restart = Sessions(Path(farm.config.data_dir) / "sessions")
+    assert [each.partition("=")[2] in after_a_restart for each in (ended, other)] == [False, True]
 
 
 def test_a_bad_time_a_huge_form_and_another_sites_form_change_nothing(farm):

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
+from lowmere.farm.keep_full import set_keep_full
 from tests.farm.farmer import served_farm
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
@@ -43,3 +44,38 @@ def test_a_farmer_logs_in_reads_the_page_keeps_the_battery_full_and_saves_a_stat
 
         page.get_by_role("button", name="Log out").click()
         expect(page.get_by_label("Password")).to_be_visible()
+
+
+def enter(page, farm):
+    page.goto(farm.url)
+    page.get_by_label("Password").fill(farm.password)
+    page.get_by_role("button", name="Log in").click()
+    expect(page.get_by_role("heading", name="dairy")).to_be_visible()
+    page.wait_for_load_state()
+
+
+def test_keep_full_names_its_zone_and_a_refresh_leaves_a_chosen_time_alone(page, tmp_path):
+    page.context.new_cdp_session(page).send(
+        "Emulation.setTimezoneOverride", {"timezoneId": "America/Los_Angeles"}
+    )
+    page.clock.install()
+    with served_farm(tmp_path) as farm:
+        enter(page, farm)
+        with page.expect_navigation():
+            page.clock.fast_forward("02:01")
+        page.get_by_label("Until (Europe/Dublin time, now 01:00)").fill("2024-10-04T18:30")
+        page.clock.fast_forward("02:01")
+        page.get_by_role("button", name="Keep full").click()
+        expect(page.get_by_text("On until Fri 04 Oct, 18:30 (Europe/Dublin time)")).to_be_visible()
+
+
+def test_back_in_shadow_mode_the_live_statements_stay_and_keep_full_can_be_ended(page, tmp_path):
+    with served_farm(tmp_path, is_back_in_shadow=True) as farm:
+        set_keep_full(Path(farm.config.data_dir), farm.time_s, farm.time_s + 3600)
+        farm.do(farm.program.follow_switch())
+        enter(page, farm)
+        with page.expect_download() as saved:
+            page.get_by_role("row", name="Sep 2024, while live").get_by_role("link").click()
+        assert "dairy,total,live,EUR,288.00" in Path(saved.value.path()).read_text()
+        page.get_by_role("button", name="Go back to saving").click()
+        expect(page.get_by_text("Keep the battery full")).to_have_count(0)

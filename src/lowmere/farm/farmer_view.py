@@ -6,6 +6,8 @@ from statistics import fmean
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
+from msgspec.structs import replace
+
 from lowmere.core.grid.time import INTERVAL_S, local_time
 from lowmere.farm.database import Account, FarmDatabase, Total
 from lowmere.farm.reason import IDLE_KW
@@ -32,6 +34,7 @@ class FarmerView(NamedTuple):
     now: datetime
     days: dict[date, Account]
     months: dict[date, Account]
+    live_months: dict[date, Account]  # in shadow mode, what was really saved before; else empty
     sent: list[Total]
     problems: list[str]
 
@@ -42,9 +45,10 @@ def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> Far
     days = [now.date() + timedelta(offset) for offset in range(1 - DAYS, 2)]
     months = [_month_after(now.date(), offset) for offset in range(1 - MONTHS, 2)]
     try:
-        figures = _accounts(live, logbook, days), _accounts(live, logbook, months), logbook.totals()
+        earlier = _accounts(replace(live, shadow=False), logbook, months) if live.shadow else {}
+        figures = _accounts(live, logbook, days), _accounts(live, logbook, months), earlier, logbook.totals()
     except OSError as error:
-        figures, troubles["logbook"] = ({}, {}, []), str(error)
+        figures, troubles["logbook"] = ({}, {}, {}, []), str(error)
     if live.fallback:
         troubles["fallback"] = live.fallback
     return FarmerView(live, now, *figures, [f"{part}: {sentence}" for part, sentence in troubles.items()])

@@ -46,13 +46,13 @@ class Login:
         return hmac.compare_digest(_digest(password), self._digest)
 
     def new_session(self, now_s: float) -> str:
-        """A cookie's value: when it ends, signed."""
-        return self._signed(str(int(now_s + SESSION_S)))
+        """A cookie's value: when it ends and a nonce, signed."""
+        return self._signed(f"{int(now_s + SESSION_S)}-{secrets.token_hex(16)}")
 
     def has_session(self, cookie: str, now_s: float) -> bool:
-        """Whether the cookie was given under this password, and has not ended."""
-        ends = cookie.partition(".")[0]
-        return cookie.isascii() and hmac.compare_digest(cookie, self._signed(ends)) and now_s < int(ends)
+        """Whether the cookie was given under this password, and has not expired."""
+        is_ours = cookie.isascii() and hmac.compare_digest(cookie, self._signed(cookie.partition(".")[0]))
+        return is_ours and now_s < int(cookie.partition("-")[0])
 
     def _signed(self, text: str) -> str:
         return f"{text}.{hmac.digest(self._digest, text.encode(), 'sha256').hex()}"

@@ -15,7 +15,6 @@ from lowmere.farm.summary import MESSAGE_MEANINGS
 from lowmere.runtime.tables.writing import as_text_cell
 
 FORM_TIME = "%Y-%m-%dT%H:%M"
-REFRESH_S = 120
 _DOING = {"charge": "charging", "discharge": "discharging", "idle": "battery power"}
 
 
@@ -24,7 +23,7 @@ def home(site_id: str, view: FarmerView) -> str:
     sections = {
         "Now": _now(view),
         "Needs attention": "".join(f'<p class="problem">{escape(each)}</p>' for each in view.problems),
-        "Keep the battery full": _switch(view) if view.live.battery_kwh and not view.live.shadow else "",
+        "Keep the battery full": _switch(view),
         "The next 24 hours": _plan(view.live),
         "Saving": _saving(view) if view.days else "",
         "What has left the farm": _sent(view) if view.days else "",
@@ -35,7 +34,7 @@ def home(site_id: str, view: FarmerView) -> str:
         f'<p>As of {view.now:%a %H:%M %Z}. <a href="/">Refresh</a></p></header>'
         f"<main>{body}</main>"
         '<form method="post" action="/logout"><button class="quiet">Log out</button></form>',
-        f'<meta http-equiv="refresh" content="{REFRESH_S}">',
+        '<script src="/refresh.js" defer></script>',
     )
 
 
@@ -93,12 +92,16 @@ def _switch(view: FarmerView) -> str:
     form, zone = '<form method="post" action="/keep-full">', view.live.timezone
     if until_s := view.live.keep_full_until_s:
         return (
-            f'<p class="reason">On until {local_time(until_s, zone):%a %d %b, %H:%M}.</p>'
+            f'<p class="reason">On until {local_time(until_s, zone):%a %d %b, %H:%M} '
+            f"({escape(zone)} time).</p>"
             f'{form}<button name="until" value="off">Go back to saving</button></form>'
         )
+    if view.live.shadow or not view.live.battery_kwh:
+        return ""
     latest = local_time(view.now.timestamp() + LONGEST_S, zone)
     return (
-        f'{form}<label>Until <input name="until" type="datetime-local" required min="{view.now:{FORM_TIME}}" '
+        f"{form}<label>Until ({escape(zone)} time, now {view.now:%H:%M}) "
+        f'<input name="until" type="datetime-local" required min="{view.now:{FORM_TIME}}" '
         f'max="{latest:{FORM_TIME}}" value="{view.now + timedelta(1):{FORM_TIME}}"></label>'
         "<button>Keep full</button></form><small>As before a storm. It charges at any price, but only as "
         "fast as the feeder has room for, so start early.</small>"
@@ -126,8 +129,9 @@ def _saving(view: FarmerView) -> str:
 
     today = view.now.date()
     months = [
-        (f"{month:%b %Y}", f'<a href="/statement/{month:%Y-%m}.csv">Save</a>', money(account))
-        for month, account in view.months.items()
+        (f"{month:%b %Y}{note}", f'<a href="/statement/{month:%Y-%m}.csv{query}">Save</a>', money(account))
+        for accounts, note, query in ((view.months, "", ""), (view.live_months, ", while live", "?mode=live"))
+        for month, account in accounts.items()
         if account.measured_h
     ]
     days = [

@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, PageConfig
@@ -22,6 +23,7 @@ from lowmere.farm.keep_full import set_keep_full
 from lowmere.farm.page import render
 from lowmere.farm.page.login import CERTIFICATE, SESSION_S, Login
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.sessions import Sessions
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +34,8 @@ _LARGEST_BODY = 4096
 _HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": (
-        "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src data:; "
+        "form-action 'self'; frame-ancestors 'none'"
     ),
     "X-Content-Type-Options": "nosniff",
 }
@@ -51,6 +54,7 @@ class FarmPage:
             Path(farm.data_dir),
             Path(page.folder),
         )
+        self._sessions = Sessions(self._data_dir / "sessions")
 
     async def run(self) -> None:
         """Serve until cancelled. If it can't, the farm runs without it."""
@@ -60,6 +64,8 @@ class FarmPage:
                 web.get("/", self._home),
                 web.get("/page.css", self._style),
                 web.get(r"/statement/{month:20[0-9]{2}-(0[1-9]|1[0-2])}.csv", self._statement),
+                web.get("/refresh.js", self._script),
+                web.get("/login", self._to_home),
                 web.post("/login", self._log_in),
                 web.post("/logout", self._log_out),
                 web.post("/keep-full", self._keep_full),
@@ -100,13 +106,17 @@ class FarmPage:
         """Refuse forms from other sites, and show the login to whoever has no session."""
         own, response = f"https://{request.host}", web.StreamResponse()
         try:
-            is_known = Login(self._folder).has_session(request.cookies.get(COOKIE, ""), self._clock.now_s())
+            cookie = request.cookies.get(COOKIE, "")
+            is_known = (
+                Login(self._folder).has_session(cookie, self._clock.now_s()) and cookie in self._sessions
+            )
             if request.method == "POST" and request.headers.get("Origin", own) != own:
                 response = _html(render.notice("That form came from another site, so it was ignored."), 403)
             elif is_known or request.path in ("/login", "/page.css"):
                 response = await handler(request)
             else:
-                response = _html(render.login(), 200 if request.path == "/" else 403)
+                complaint = "Nothing was changed. Log in, and try again." * (request.path == "/keep-full")
+                response = _html(render.login(complaint), 200 if request.path == "/" else 403)
         except UserError as error:
             response = _html(render.notice(f"Nothing was changed: {error}."), 400)
         except OSError as error:
@@ -122,8 +132,16 @@ class FarmPage:
     async def _style(self, request: web.Request) -> web.Response:
         return web.Response(text=Path(__file__).with_name("page.css").read_text(), content_type="text/css")
 
+    async def _script(self, request: web.Request) -> web.Response:
+        text = Path(__file__).with_name("refresh.js").read_text()
+        return web.Response(text=text, content_type="text/javascript")
+
+    async def _to_home(self, request: web.Request) -> web.Response:
+        return _back_home()
+
     async def _statement(self, request: web.Request) -> web.Response:
         month, live = date.fromisoformat(f"{request.match_info['month']}-01"), (await self._view()).live
+        live = replace(live, shadow=live.shadow and request.query.get("mode") != "live")
         days = await asyncio.to_thread(days_of_month, live, FarmDatabase(self._data_dir), month)
         headers = {"Content-Disposition": f'attachment; filename="lowmere-{month:%Y-%m}.csv"'}
         return web.Response(
@@ -134,10 +152,12 @@ class FarmPage:
         if not (login := Login(self._folder)).accepts(await _field(request, "password")):
             return _html(render.login("That is not the password."))
         response, session = _back_home(), login.new_session(self._clock.now_s())
+        self._sessions.begin(session)
         response.set_cookie(COOKIE, session, max_age=SESSION_S, secure=True, httponly=True, samesite="Lax")
         return response
 
     async def _log_out(self, request: web.Request) -> web.Response:
+        self._sessions.end(request.cookies[COOKIE])
         (response := _back_home()).del_cookie(COOKIE, secure=True)
         return response
 
