@@ -88,6 +88,11 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     writes.append(Put(keys.caps, encode([*caps, cap])))
     words = _in_words(cap)
     message = f"{feeder_id} is capped at {words}.{consequence}"
+    overlapping = (
+        c for c in caps if c.branch_id == cap.branch_id and c.start < cap.end and cap.start < c.end
+    )
+    if lower := [each for each in overlapping if each.cap_kw < cap.cap_kw]:
+        message += f" A lower cap still holds: {caps_in_words(lower)}."
     if cap.cap_kw < feeder.lowest_cap_kw:
         message += (
             f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "

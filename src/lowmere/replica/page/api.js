@@ -23,11 +23,10 @@ async function send(path, options) {
 
 export const ask = async (path) => (await send(path)).json();
 
-// The cookie can only read. A change needs the token, which is kept only until the page is next loaded.
+// The cookie can only read. A change needs a token. Only the login's own is kept, until the page is next loaded.
 let token = "";
 const bearing = (secret) => ({ Authorization: `Bearer ${encodeURIComponent(secret)}` });
 export const hasToken = () => Boolean(token);
-export const useToken = (secret) => (token = secret);
 
 export async function logIn(secret) {
   await send("session", { method: "POST", headers: bearing(secret) });
@@ -35,10 +34,11 @@ export async function logIn(secret) {
 }
 
 /** With the store's revision, a change that is held up on its way can undo no later one. */
-export async function change(method, path, body) {
+export async function change(method, path, body, typedToken) {
+  const secret = typedToken || token;
   try {
-    const revision = await (await send("revision", { headers: bearing(token) })).text();
-    const headers = { ...bearing(token), "Lowmere-Since": revision };
+    const revision = await (await send("revision", { headers: bearing(secret) })).text();
+    const headers = { ...bearing(secret), "Lowmere-Since": revision };
     return await (await send(path, { method, headers, body: JSON.stringify(body) })).json();
   } catch (error) {
     if ([401, 403].includes(error.status)) token = "";

@@ -1,11 +1,15 @@
 // The dialog in which an operator sets or cancels an emergency cap.
 
-import { Refusal, change, hasToken, useToken } from "./api.js";
+import { Refusal, change, hasToken } from "./api.js";
 import { byId, h, show } from "./dom.js";
-import { dayAndClock, kw, sentence, unixOf } from "./format.js";
+import { dayAndClock, inLocalTime, kw, sentence, unixOf, zone } from "./format.js";
 
 const DOUBTED = " Nothing was changed. If it is meant"; // how the API ends the refusal of a likely mistake
+// A change moves the list's rows. A click this soon afterwards was aimed at whatever was there before.
+const SETTLE_MS = 1000;
 
+let settling = null; // a timer, while the list takes no clicks
+let listed = ""; // the ids of the caps in the list
 let latest = null; // {view, now_s}
 let feederId = null; // that the dialog was opened for, whatever the page has shown since
 
@@ -13,7 +17,7 @@ export const capInWords = ({ cap_kw, start, end, event_id, branch_id }, now_s) =
   `${event_id ? "Network operator's cap" : "Cap"} of ${kw(cap_kw)}` +
   (branch_id ? ` on branch ${branch_id}` : "") +
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
-  ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
+  ` until ${end ? `${dayAndClock(unixOf(end))} ${zone}` : "cancelled"}`;
 
 export const soonestFirst = (caps) => caps.toSorted((one, other) => unixOf(one.start) - unixOf(other.start));
 
@@ -21,17 +25,28 @@ export function showCaps(view, { now_s }) {
   latest = { view, now_s };
   const entry = (cap) =>
     h("li.row", h("span", capInWords(cap, now_s)), h("button", { type: "button", value: cap.id }, "Cancel it"));
-  show("cap-list", view.feeder.feeder_id === feederId && soonestFirst(view.caps).map(entry));
+  const caps = view.feeder.feeder_id === feederId ? soonestFirst(view.caps) : [];
+  const before = listed;
+  listed = caps.map((cap) => cap.id).join();
+  if (listed !== before && byId("caps").open) settle();
+  show("cap-list", caps.map(entry));
+}
+
+function settle() {
+  clearTimeout(settling);
+  byId("cap-rows").disabled = true;
+  settling = setTimeout(() => (byId("cap-rows").disabled = false), SETTLE_MS);
 }
 
 /** `refresh` is called after each change. */
 export function offerCaps(refresh) {
   async function ask(method, path, body) {
-    if (byId("cap-token").value) useToken(byId("cap-token").value.trim());
+    const typedToken = byId("cap-token").value.trim();
+    if (!typedToken && !hasToken()) return show("cap-answer", h("span.bad", "Give an operator's token. Nothing was changed."));
     byId("cap-fields").disabled = byId("cap-insist").hidden = true;
     try {
-      const { message } = await change(method, `feeders/${encodeURIComponent(feederId)}/caps${path}`, body);
-      show("cap-answer", h("span", message));
+      const { message } = await change(method, `feeders/${encodeURIComponent(feederId)}/caps${path}`, body, typedToken);
+      show("cap-answer", h("span", inLocalTime(message)));
       byId("cap-form").reset();
     } catch (error) {
       const [words, doubted] = error.message.replace(/^`\w+`: /, "").split(DOUBTED);
@@ -40,6 +55,7 @@ export function offerCaps(refresh) {
       show("cap-answer", h("span.bad", `${sentence(words)} ${fate}`));
       byId("cap-insist").hidden = doubted === undefined;
     }
+    settle();
     byId("cap-fields").disabled = false;
     byId("cap-login").hidden = hasToken();
     refresh();
@@ -55,6 +71,7 @@ export function offerCaps(refresh) {
     byId("caps").showModal();
   });
   byId("cap-close").addEventListener("click", () => byId("caps").close());
+  byId("caps").addEventListener("close", () => byId("cap-form").reset());
   byId("cap-kw").addEventListener("input", () => (byId("cap-insist").hidden = true));
   byId("cap-list").addEventListener("click", ({ target }) => {
     if (target.matches("button")) ask("DELETE", `/${target.value}`);

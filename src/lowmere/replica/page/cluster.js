@@ -1,7 +1,7 @@
 // The panels about the whole cluster.
 
 import { h, show, withCode } from "./dom.js";
-import { ago, count, dayAndClock, sentence, unixOf } from "./format.js";
+import { ago, count, dayAndClock, inLocalTime, sentence, unixOf } from "./format.js";
 import { standing, worstFirst } from "./standing.js";
 
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
@@ -66,7 +66,7 @@ function feederEntry(feeder, shownId) {
 
 export function showChanges(changes) {
   const entry = ({ time, who, what }) =>
-    h("li", h("p", sentence(what)), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
+    h("li", h("p", sentence(inLocalTime(what))), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
   show(
     "changes",
     h("h2", "Recent changes"),

@@ -21,6 +21,13 @@ export const since = (unix_s, now_s) =>
 export const markUtc = (text) =>
   zone === "UTC" ? text : text.replace(/\b(at|from|until|to) \d\d:\d\d\b(?!:\d| UTC)/gi, "$& UTC");
 
+/** The same text, with each date and time in UTC given in the co-op's zone. */
+export const inLocalTime = (text) =>
+  text.replace(/(\d{4}-\d\d-\d\d) (\d\d:\d\d) UTC/g, (whole, day, time) => {
+    const unix_s = unixOf(`${day}T${time}Z`);
+    return Number.isNaN(unix_s) ? whole : `${dayAndClock(unix_s)} ${zone}`;
+  });
+
 export const whole = (value) => Math.round(value).toLocaleString("en");
 export const kw = (value) => `${whole(value)} kW`;
 export const percent = (part) => `${Math.round(100 * part)}%`;

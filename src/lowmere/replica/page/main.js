@@ -11,7 +11,7 @@ import { showLearning } from "./learning.js";
 import { aged, showLive } from "./live.js";
 import { showMoney } from "./money.js";
 import { moveOn, notePages, otherPages } from "./moving.js";
-import { worstFirst } from "./standing.js";
+import { standing, worstFirst } from "./standing.js";
 import { offerSlots, showTerms } from "./terms.js";
 
 const POLL_MS = 2000;
@@ -75,6 +75,7 @@ function render() {
   const view = { ...picture.view, feeder: aged(picture.view.feeder, held_s) };
   const feeders = picture.health.feeders.map((feeder) => aged(feeder, held_s));
   showFeeders(feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
+  showOthersAmiss(feeders.filter((feeder) => feeder.feeder_id !== view.feeder.feeder_id));
   showFeeder(view, picture.health);
   showTerms(view, wanted().get("at"));
   showLive(view, picture.health);
@@ -84,6 +85,16 @@ function render() {
   showChanges(picture.changes);
 }
 
+/** On a phone, the list of feeders is below the first screen. */
+function showOthersAmiss(others) {
+  const [worst, ...more] = worstFirst(others).filter((feeder) => ["bad", "warn"].includes(standing(feeder).level));
+  if (!worst) return show("others");
+  const { level, words } = standing(worst);
+  const href = `#${new URLSearchParams({ feeder: worst.feeder_id })}`;
+  const rest = more.length > 0 && `, and ${count(more.length, "more feeder")} to look at`;
+  show("others", h(`a.link.state.${level}`, { href }, `${worst.feeder_id}: ${words}`, rest));
+}
+
 function showFreshness() {
   const isSilent = failure ? !(failure instanceof Refusal) : Date.now() - answered_ms > STALE_MS;
   const [state, warning] = doubt(isSilent) ?? ["Live"];
@@ -91,8 +102,8 @@ function showFreshness() {
   const links = otherPages().map(([name, url]) => [" ", h("a.link", { href: url + location.hash }, `Open ${name}.`)]);
   show("banner", warning && [warning, age, links]);
   // A hidden tab is seldom woken, so its silence says nothing of the replica.
-  const hasFailed = failure || health?.quorum === false;
-  if (hasFailed && Date.now() - (picture?.time_ms ?? opened_ms) > MOVE_MS) moveOn(health?.answered_by);
+  const hasFailed = () => (failure || health?.quorum === false) && Date.now() - (picture?.time_ms ?? opened_ms) > MOVE_MS;
+  if (hasFailed()) moveOn(health?.answered_by, hasFailed);
   byId("room").classList.toggle("stale", Boolean(warning));
   byId("room").classList.toggle("silent", isSilent);
   document.title = warning ? `${state} · Lowmere` : "Lowmere";
