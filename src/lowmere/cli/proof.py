@@ -41,13 +41,11 @@ def proof(
     tables = [each.table for each in answers]
     table = max(tables, key=tables.count).encode()
     try:
-        lists = (each.signed.replica_list for each in answers)
-        kept = kept_list(api.config, operator)
+        lists = [each.signed.replica_list for each in answers]
+        if (kept := kept_list(api.config, operator)) and kept.signed:
+            lists.append(kept.signed)
         signed = ProofSignatures(
-            max(
-                [*lists, *filter(None, [kept and kept.signed])],
-                key=lambda each: verify_list(each, key).number,
-            ),
+            max(lists, key=lambda each: verify_list(each, key).number),
             {name: value for each in answers for name, value in each.signed.signatures.items()},
         )
         if private_key := private_cluster_key(api.config):
