@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from pytest import approx
 
-from lowmere.devices import batteries
+from lowmere.devices.batteries import guard
 from lowmere.devices.mqtt import BrokerConnection, Setpoint, StoredEnergy
 from lowmere.runtime.config import BadConfig
 from tests.drivers.rig import blocks, driver_for, opened
@@ -104,7 +104,7 @@ async def test_no_driver_hangs_or_is_sent_nan(installed, monkeypatch):
         await asyncio.Event().wait()
 
     monkeypatch.setattr("my_driver.Acme.read", hang)
-    monkeypatch.setattr(batteries, "PATIENCE_S", 0.05)
+    monkeypatch.setattr(guard, "PATIENCE_S", 0.05)
     driver = driver_for({"kind": "acme", "url": "unused"})
     with pytest.raises(OSError, match="no answer"):
         await driver.read()

@@ -89,7 +89,8 @@ async def test_the_how_tos_profile_does_what_its_manual_says(acme, tmp_path):
         assert await driver.read() == approx((41, 9, 30, 75, ""))
         await driver.command(70.0009, 15)
         await driver.command(-12.5, 4.2)
-    assert acme.writes == command(15, 70_000, 0, 1) + command(5, 0, 12_500, 2) + command(60, 0, 0, 0)
+    idle = command(60, 0, 0, 0)  # Its zeros come first too, so that its timeout renews no old power.
+    assert acme.writes == command(15, 70_000, 0, 1) + command(5, 0, 12_500, 2) + idle[2:] + idle
 
 
 async def test_a_register_that_is_refused_or_empty_is_named_and_the_rest_are_read(acme, tmp_path):
@@ -111,7 +112,7 @@ async def test_a_battery_that_refuses_its_timeout_is_given_no_power(acme, tmp_pa
     for attempt in driver.command(50, 15), driver.close():
         with pytest.raises(OSError, match="for address 201"):
             await attempt
-    assert not acme.writes
+    assert not any(any(held) for _, _, address, held in acme.writes if address != 200)
 
 
 async def test_a_command_that_fails_part_way_is_followed_by_a_zero(acme, tmp_path):

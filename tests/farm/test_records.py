@@ -11,7 +11,7 @@ from pytest import approx
 
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.protocol.farm.local import check_vector
-from lowmere.devices.batteries import _Guarded
+from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.farm.summary import summarise_farm
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
@@ -99,7 +99,7 @@ async def test_a_silent_solar_inverter_does_not_lower_the_recorded_demand(tmp_pa
     rig = await booted(tmp_path)
     week = range(NOW - 7 * 96, NOW)
     rig.logbook.add_history({each: (USUAL_KW + each % 3 / 100, usual_sun_kw) for each in week}, True)
-    rig.read, rig.load_kw = _Guarded(SilentSolar(rig), False).read, USUAL_KW - usual_sun_kw
+    rig.read, rig.load_kw = GuardedDriver(SilentSolar(rig), False, rig).read, USUAL_KW - usual_sun_kw
     await rig.boot()
     rig.publish()
     await rig.run(903)

@@ -13,6 +13,8 @@ from msgspec import Meta, Struct
 from lowmere.runtime.config import BadConfig
 
 TIMEOUT_S = 3.0
+# Home Assistant goes on with an action whose caller has gone, so to give up early only lengthens its queue.
+ACTION_TIMEOUT_S = 30.0
 EntityId = Annotated[
     str, Meta(pattern=r"^[a-z_]+\.[a-z0-9_]+\Z", description="an entity's ID, such as sensor.grid_power")
 ]
@@ -111,36 +113,38 @@ class HomeAssistant:
             await session.close()
 
     async def _request(self, path: str, body: dict[str, Any] | None = None) -> bytes:
-        with self._explained():
+        timeout_s = ACTION_TIMEOUT_S if path.startswith("services/") else TIMEOUT_S
+        with self._explained(timeout_s):
             try:
-                status, answer = await self._exchange(path, body)
+                status, answer = await self._exchange(path, body, timeout_s)
             except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
                 # A kept connection may have been closed meanwhile. Every request here can be repeated.
-                status, answer = await self._exchange(path, body)
+                status, answer = await self._exchange(path, body, timeout_s)
         if status >= 300:
             otherwise = f"answers {status} to {path}: {answer[:100].decode(errors='replace')!r}"
             raise OSError(f"{self.name} {_REFUSALS.get(status, otherwise)}")
         return answer
 
-    async def _exchange(self, path: str, body: dict[str, Any] | None) -> tuple[int, bytes]:
+    async def _exchange(self, path: str, body: dict[str, Any] | None, timeout_s: float) -> tuple[int, bytes]:
         method, url = "GET" if body is None else "POST", f"{self._api}/{path}"
-        async with self._connected().request(method, url, json=body, allow_redirects=False) as response:
+        async with self._connected().request(
+            method, url, json=body, allow_redirects=False, timeout=aiohttp.ClientTimeout(timeout_s)
+        ) as response:
             return response.status, await response.read()
 
     def _connected(self) -> aiohttp.ClientSession:
         self._session = self._session or aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self._tls or True),
             headers={"Authorization": f"Bearer {self._token}"},
-            timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
         )
         return self._session
 
     @contextlib.contextmanager
-    def _explained(self) -> Iterator[None]:
+    def _explained(self, timeout_s: float = TIMEOUT_S) -> Iterator[None]:
         try:
             yield
         except TimeoutError:
-            raise OSError(f"{self.name} does not answer in {TIMEOUT_S:g} s") from None
+            raise OSError(f"{self.name} does not answer in {timeout_s:g} s") from None
         except aiohttp.ClientError as error:
             raise OSError(f"{self.name} can't be reached: {error}") from None
         except (msgspec.DecodeError, ValueError, TypeError) as error:

@@ -3,22 +3,19 @@
 The [driver] table of a farm's config names the kind. Another package adds one through an entry point.
 """
 
-import asyncio
-import math
-from collections.abc import Awaitable
 from importlib.metadata import entry_points
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol, TypeVar, cast
+from typing import Any, NamedTuple, Protocol
 
-from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import Site
+from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.devices.config import DriverFactory, open_device
 from lowmere.runtime.clock import Clock
 
 __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "ReservingDriver", "open_driver"]
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
-PATIENCE_S = 10.0
 # That a battery with a fixed timeout may take to stop: a grant is used for 25 s, and must be over in 30.
 LONGEST_WATCHDOG_S = 5
 _BUILT_IN = {
@@ -28,8 +25,6 @@ _BUILT_IN = {
     "mqtt": f"{__name__}.mqtt:KIND [mqtt]",
     "trace": f"{__name__}.trace:KIND",
 }
-
-T = TypeVar("T")
 
 
 class Driver(Protocol):
@@ -55,6 +50,9 @@ class ReservingDriver(Driver, Protocol):
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
 
+    async def stop_battery(self) -> None:
+        """Zero the setpoint, and renew no timer. It tries every write, even if one fails."""
+
     async def set_reserve(self, backup_kwh: float) -> float:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
 
@@ -72,51 +70,4 @@ def open_driver(table: dict[str, Any], farm: DriverContext) -> ReservingDriver:
     """The driver that a [driver] table describes. Raises BadConfig, naming the key. It touches no device."""
     added = {each.name: each.value for each in entry_points(group=ENTRY_POINT_GROUP)}
     # A built-in name always wins, so installing a package can't change what runs a battery.
-    return _Guarded(open_device("driver", table, added | _BUILT_IN, farm), farm.shadow)
-
-
-class _Guarded:
-    """What holds for any driver, whoever wrote it: it never hangs, and in shadow mode it gets no command."""
-
-    def __init__(self, driver: Driver, shadow: bool) -> None:
-        self._driver, self._shadow = driver, shadow
-        self.can_curtail = bool(getattr(driver, "can_curtail", False))
-
-    async def read(self) -> DeviceSample:
-        sample = await _in_time(self._driver.read())
-        # Solar inverters sleep at night, when batteries charge. The meter sees the whole draw without them.
-        return SampleWithoutSolar(*sample._replace(solar_kw=0.0)) if math.isnan(sample.solar_kw) else sample
-
-    async def command(self, battery_kw: float, hold_s: float) -> None:
-        if not (math.isfinite(battery_kw) and 0 < hold_s < math.inf):
-            raise ValueError(f"can't run a battery at {battery_kw} kW for {hold_s} s")
-        if not self._shadow:
-            await _in_time(self._driver.command(battery_kw, hold_s))
-
-    async def set_reserve(self, backup_kwh: float) -> float:
-        if self._shadow or not (set_reserve := getattr(self._driver, "set_reserve", None)):
-            return 0.0
-        reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
-        return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
-
-    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
-        if not (limit_kw >= 0 and fallback_kw >= 0 and 0 < hold_s < math.inf):
-            raise ValueError(f"can't limit solar to {limit_kw} kW for {hold_s} s, and then {fallback_kw} kW")
-        if not self.can_curtail:
-            raise OSError("the [driver] table sets up no way to curtail it")
-        if not self._shadow:
-            await _in_time(cast(ReservingDriver, self._driver).limit_solar(limit_kw, fallback_kw, hold_s))
-
-    async def close(self) -> None:
-        await _in_time(self._driver.close())
-
-
-async def _in_time(work: Awaitable[T]) -> T:
-    # Not asyncio.timeout: a library that turns a cancellation into an error of its own would defeat it.
-    task = asyncio.ensure_future(work)
-    try:
-        if not (await asyncio.wait([task], timeout=PATIENCE_S))[0]:
-            raise TimeoutError(f"the driver got no answer from its devices in {PATIENCE_S:g} s")
-        return task.result()
-    finally:
-        task.cancel()
+    return GuardedDriver(open_device("driver", table, added | _BUILT_IN, farm), farm.shadow, farm.clock)

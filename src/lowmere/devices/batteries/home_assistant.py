@@ -95,6 +95,8 @@ class HomeAssistantConfig(Server, frozen=True):
 class HomeAssistantDriver:
     """A `Driver` that reads sensors and sets a number, and only while the watchdog is seen to count down."""
 
+    has_outside_watchdog = True  # So `lowmere farm check` must see the battery stop without it.
+
     def __init__(self, config: HomeAssistantConfig, farm: DriverContext) -> None:
         if urlsplit(config.url).hostname in _THIS_COMPUTER and not config.setpoint.has_watchdog:
             raise BadConfig(
@@ -130,14 +132,13 @@ class HomeAssistantDriver:
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         self._commanded, setpoint = True, self._config.setpoint
-        try:
-            number = await self._arm(setpoint.entity, self._config.watchdog, hold_s, 0.0)
-            value = setpoint.sign * battery_kw * PER_KILO[_unit(setpoint, number, _POWER_UNITS)]
-            await self._set(setpoint.entity, _settable(value, setpoint.entity, number))
-        except OSError:
-            with suppress(OSError):
-                await self._set(setpoint.entity, 0)
-            raise
+        number = await self._arm(setpoint.entity, self._config.watchdog, hold_s, 0.0)
+        value = setpoint.sign * battery_kw * PER_KILO[_unit(setpoint, number, _POWER_UNITS)]
+        await self._set(setpoint.entity, _settable(value, setpoint.entity, number))
+
+    async def stop_battery(self) -> None:
+        """Zero the setpoint, and leave the watchdog to count down."""
+        await self._set(self._config.setpoint.entity, 0)
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Set the reserve, rounded up, unless it is right already. Returns the kWh read back, or 0."""
@@ -173,7 +174,7 @@ class HomeAssistantDriver:
         """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
-                await self._set(self._config.setpoint.entity, 0)
+                await self.stop_battery()
         finally:
             await self._home.close()
 

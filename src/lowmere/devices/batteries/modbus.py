@@ -81,6 +81,13 @@ class Write(Register, frozen=True):
             _check_scale(self.scale)
         _check_function(self.function, self.type)
 
+    @property
+    def stops(self) -> bool:
+        """Whether its value for 0 kW can only slow the battery. Any other might restart an old power."""
+        if isinstance(value := self.value, ByDirection):
+            return value.idle not in (value.charge, value.discharge)
+        return value in _POWERS
+
     def number(self, battery_kw: float, hold_s: int) -> float:
         """What is written, for a command."""
         if isinstance(value := self.value, ByDirection):
@@ -147,8 +154,7 @@ class ModbusDriver:
             raise BadConfig(
                 f"`driver.profile`: {config.profile} can only be read or run in shadow mode, since its "
                 "battery would charge on for too long if the controller died (going live needs a timeout "
-                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less); "
-                'run it live with `kind = "home_assistant"`, whose watchdog stops it in time'
+                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less)"
             )
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded = False
@@ -188,12 +194,27 @@ class ModbusDriver:
         """Run the battery at `battery_kw`, charging if positive, for `hold_s` or the profile's watchdog."""
         self._commanded = True
         async with self._modbus_lock:
-            try:
-                await self._run(battery_kw, math.ceil(hold_s))
-            except OSError:
-                with suppress(OSError):
-                    await self._run(0, math.ceil(hold_s))
-                raise
+            for step in self._profile.command:
+                await self._write(step, step.number(battery_kw, math.ceil(hold_s)), step.is_setting)
+
+    async def stop_battery(self) -> None:
+        """Write a command of 0 kW, without its timeout. Each zero is tried, even if one before it fails."""
+        errors: list[OSError] = []
+        is_enabling = True  # A constant before the powers switches remote control on, which a restart undoes.
+        async with self._modbus_lock:
+            for step in self._profile.command:
+                is_enabling &= step.value not in _POWERS
+                if step.value == "hold_s" or (errors and not step.stops):
+                    continue
+                try:
+                    may_be_held = not errors and (step.is_setting or (is_enabling and not step.stops))
+                    if not (may_be_held and await self._shown(step) == step.number(0, 0)):
+                        await self._write(step, step.number(0, 0), is_read_first=False)
+                except OSError as error:
+                    errors.append(error)
+            if errors:
+                raise errors[0]
+            await self._confirm_zeros()
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Set the reserve, rounded up, unless it is right already. Returns the kWh read back, or 0."""
@@ -212,6 +233,7 @@ class ModbusDriver:
         """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
+                await self.stop_battery()
                 await self.command(0, _LAST_ZERO_S)
         finally:
             self._client.close()
@@ -230,15 +252,26 @@ class ModbusDriver:
             * number_in(words, address, reading.type, self._profile.word_order)
         )
 
-    async def _run(self, battery_kw: float, hold_s: int) -> None:
+    async def _write(self, step: Write, number: float, is_read_first: bool) -> None:
+        try:
+            words = words_for(number, step.type, self._profile.word_order)
+            unit = self._unit(step)
+            if not (is_read_first and await self._client.read(unit, step.address, len(words)) == words):
+                await self._client.write(unit, step.address, words, step.function)
+        except OSError as error:
+            raise self._explained(step, error) from None
+
+    async def _shown(self, step: Write) -> float | None:
+        """What a step's register holds; None if it can't be read."""
+        with suppress(OSError):
+            return await self._measure(Reading(address=step.address, type=step.type, unit=step.unit, scale=1))
+        return None
+
+    async def _confirm_zeros(self) -> None:
+        """Raise OSError if the device shows a power that it has just been told to clear."""
         for step in self._profile.command:
-            try:
-                words = words_for(step.number(battery_kw, hold_s), step.type, self._profile.word_order)
-                unit = self._unit(step)
-                if not (step.is_setting and await self._client.read(unit, step.address, len(words)) == words):
-                    await self._client.write(unit, step.address, words, step.function)
-            except OSError as error:
-                raise self._explained(step, error) from None
+            if step.value in _POWERS and (held := await self._shown(step)):
+                raise self._explained(step, OSError(f"keeps {held:g} at address {step.address}, and not 0"))
 
     def _unit(self, register: Register) -> int:
         return self._config.unit if register.unit is None else register.unit
@@ -248,14 +281,20 @@ class ModbusDriver:
         return OSError(f"{device} {error}" + f", for address {register.address}" * isinstance(error, Refused))
 
 
-def read_profile(name: str, folder: Path) -> Profile:
-    """A profile that comes with Lowmere, or the file at a path from `folder`. Raises BadConfig."""
+def profile_path(name: str, folder: Path) -> Path:
+    """The path of a profile that comes with Lowmere, or of a file from `folder`. Raises BadConfig."""
     included = {path.stem: path for path in PROFILES.glob("*.toml")}
     if name not in included and not name.endswith(".toml"):
         choices = ", ".join(sorted(included))
         raise BadConfig(f"`driver.profile` is {name!r}, but must be a .toml file, or one of {choices}")
+    return included.get(name, folder / name)
+
+
+def read_profile(name: str, folder: Path) -> Profile:
+    """The profile that `profile_path` finds. Raises BadConfig."""
+    path = profile_path(name, folder)
     try:
-        return read_config(included.get(name, folder / name), Profile)
+        return read_config(path, Profile)
     except BadConfig as error:
         raise BadConfig(f"`driver.profile`: {error}") from None
 

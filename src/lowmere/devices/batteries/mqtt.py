@@ -137,6 +137,14 @@ class MqttDriver:
         except MqttError as error:
             raise OSError(f"{self._config.name} did not take the setpoint: {error}") from None
 
+    async def stop_battery(self) -> None:
+        """Send a zero with no hold. It waits for no receipt, as each command has its own timer."""
+        setpoint = self._config.setpoint
+        try:
+            await (await self._connected()).publish(setpoint.topic, setpoint.text(0, 0, 0))
+        except MqttError as error:
+            raise OSError(f"{self._config.name} did not take the setpoint: {error}") from None
+
     async def set_reserve(self, backup_kwh: float) -> float:
         """Send the reserve, unless the inverter reports it already. Returns what it reports, or NaN."""
         if not (reserve := self._config.reserve):

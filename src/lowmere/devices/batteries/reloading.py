@@ -6,6 +6,7 @@ from collections.abc import Callable
 from lowmere.core.grid.site import Site
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.devices.batteries.guard import stop_battery
 
 
 class ReloadingDriver:
@@ -22,6 +23,10 @@ class ReloadingDriver:
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         await self._driver.command(battery_kw, hold_s)
+
+    async def stop_battery(self) -> None:
+        """Zero the setpoint, and renew no timer."""
+        await stop_battery(self._driver)
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""

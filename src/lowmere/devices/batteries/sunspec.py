@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from contextlib import suppress
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -140,13 +139,21 @@ class SunSpecDriver:
         self._commanded, ends_s = True, self._clock.uptime_s() + hold_s
         async with self._modbus_lock:
             try:
-                self._charging_kw = max(battery_kw, 0.0)
+                self._charging_kw = 0.0
                 await (await self._control()).run(battery_kw * 1e3, ends_s)
+                self._charging_kw = max(battery_kw, 0.0)
             except OSError as error:
                 for control in self._controls:
                     control.is_proved = False  # It may be restarting, with new firmware.
-                with suppress(OSError):
-                    await self._stop()
+                raise OSError(f"{self._battery.name} {error}") from None
+
+    async def stop_battery(self) -> None:
+        """Hold the battery at 0 W, and read that back."""
+        async with self._modbus_lock:
+            try:
+                self._charging_kw = 0.0
+                await (await self._control()).stop()
+            except OSError as error:
                 raise OSError(f"{self._battery.name} {error}") from None
 
     async def set_reserve(self, backup_kwh: float) -> float:
@@ -181,16 +188,10 @@ class SunSpecDriver:
         """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
-                async with self._modbus_lock:
-                    await self._stop()
-        except OSError as error:
-            raise OSError(f"{self._battery.name} {error}") from None
+                await self.stop_battery()
         finally:
             for connection in self._connections.values():
                 connection.close()
-
-    async def _stop(self) -> None:
-        await (await self._control()).stop()
 
     async def _control(self) -> PowerSetpoint | RateLimits:
         """The first that the battery has; or else the first, whose use then says that it is missing."""

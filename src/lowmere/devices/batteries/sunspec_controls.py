@@ -41,6 +41,10 @@ class _Model:
             await asyncio.sleep(_READ_BACK_GAP_S)
         return False
 
+    async def _confirm(self, points: dict[models.Point, float], complaint: str) -> None:
+        if not await self._shows(lambda now: _holds(now, points), _READ_BACK_S):
+            raise OSError(complaint)
+
 
 class PowerSetpoint(_Model):
     """Model 704: the inverter's AC power in watts, with a revert timer that can be seen to count down."""
@@ -93,6 +97,7 @@ class PowerSetpoint(_Model):
     async def stop(self) -> None:
         """Hold the battery at 0 W."""
         await self._device.write(await self._registers(), _setpoint_points(0))
+        await self._confirm({models.SETPOINT_W: 0}, "does not keep its setpoint")
 
 
 class RateLimits(_Model):
@@ -145,14 +150,11 @@ class RateLimits(_Model):
         if not self.is_proved:
             raise OSError("does not show its limits lapse at their timeout, so it is not run")
 
-    async def _confirm(self, points: dict[models.Point, float], complaint: str) -> None:
-        if not await self._shows(lambda now: _holds(now, points), _READ_BACK_S):
-            raise OSError(complaint)
-
     async def _limit(self, storage: list[int], percent: float) -> dict[models.Point, float]:
         """Both in one request, or they would cross. Then the mode, which restarts some devices' timeout."""
         limits = {models.DISCHARGE_PERCENT: -percent, models.CHARGE_PERCENT: percent}
         await self._device.write(storage, limits)
+        await self._confirm(limits, "does not keep its setpoint")
         await self._device.write(storage, _BOTH_LIMITS)
         return limits
 

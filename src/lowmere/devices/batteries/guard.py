@@ -1,0 +1,138 @@
+"""The layer above every driver, whoever wrote it.
+
+A command renews the device's timer before it changes the setpoint. If the rest then fails, the old setpoint
+has a new lease. So after any doubt about a command, the battery is only told to stop, in a way that renews no
+timer, until the device has confirmed that in good time. And since a device may carry out a request whose
+sender has given up, only one is ever in flight.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.runtime.clock import Clock
+
+PATIENCE_S = 10.0  # for which a caller waits
+ABANDON_S = 30.0  # after which a command that is still in flight is taken for lost
+SHORTEST_HOLD_S = 1
+
+T = TypeVar("T")
+
+
+async def stop_battery(driver: Any) -> None:
+    """Zero a driver's setpoint, and renew no timer; or, if it has no method for that, the shortest."""
+    await (driver.stop_battery() if hasattr(driver, "stop_battery") else driver.command(0.0, SHORTEST_HOLD_S))
+
+
+class GuardedDriver:
+    """A `ReservingDriver` around any `Driver`. It never hangs, and in shadow mode it passes on no command."""
+
+    def __init__(self, driver: Any, shadow: bool, clock: Clock) -> None:
+        self._driver, self._shadow, self._clock = driver, shadow, clock
+        self.can_curtail = bool(getattr(driver, "can_curtail", False))
+        self.has_outside_watchdog = bool(getattr(driver, "has_outside_watchdog", False))
+        self._confirmed: tuple[float, float] | None = 0.0, 0.0  # the setpoint and its hold; None in doubt
+        self._flight: asyncio.Future[None] | None = None  # the last command or stop
+        self._sent_s = -math.inf  # the uptime at which that began
+
+    async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
+        sample: DeviceSample = await _in_time(self._driver.read())
+        # Solar inverters sleep at night, when batteries charge. The meter sees the whole draw without them.
+        return SampleWithoutSolar(*sample._replace(solar_kw=0.0)) if math.isnan(sample.solar_kw) else sample
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
+        if not (math.isfinite(battery_kw) and 0 < hold_s < math.inf):
+            raise ValueError(f"can't run a battery at {battery_kw} kW for {hold_s} s")
+        await self._send((battery_kw, hold_s))
+
+    async def stop_battery(self) -> None:
+        """Zero the setpoint, and renew no timer."""
+        await self._send(None)
+
+    async def set_reserve(self, backup_kwh: float) -> float:
+        """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
+        if self._shadow or not (set_reserve := getattr(self._driver, "set_reserve", None)):
+            return 0.0
+        reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
+        return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
+
+    async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
+        if not (limit_kw >= 0 and fallback_kw >= 0 and 0 < hold_s < math.inf):
+            raise ValueError(f"can't limit solar to {limit_kw} kW for {hold_s} s, and then {fallback_kw} kW")
+        if not self.can_curtail:
+            raise OSError("the [driver] table sets up no way to curtail it")
+        if not self._shadow:
+            await _in_time(self._driver.limit_solar(limit_kw, fallback_kw, hold_s))
+
+    async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up. The zero must not overtake a command."""
+        if self._flight:
+            with suppress(Exception):
+                await _in_time(self._flight)
+            self._flight = None
+        await _in_time(self._driver.close())
+
+    async def _send(self, command: tuple[float, float] | None) -> None:
+        if self._shadow:
+            return
+        if self._flight and not self._flight.done():
+            if (waited_s := self._clock.uptime_s() - self._sent_s) < ABANDON_S:
+                raise TimeoutError(f"the device has yet to answer a command of {waited_s:.0f} s ago")
+            self._flight.cancel()
+        self._sent_s = self._clock.uptime_s()
+        self._flight = asyncio.ensure_future(self._command(*command) if command else self._stop())
+        self._flight.add_done_callback(lambda flight: flight.cancelled() or flight.exception())
+        await _answer(self._flight)
+
+    async def _command(self, battery_kw: float, hold_s: float) -> None:
+        if not self._confirmed:
+            await self._stop()
+        was_kw, was_hold_s = self._confirmed or (0.0, 0.0)
+        self._confirmed = None
+        try:
+            if was_kw * (was_kw - battery_kw) > 0 and hold_s > was_hold_s:
+                # The old setpoint's lease is ending, so it must not get the new one's.
+                await self._run(battery_kw, was_hold_s)
+            await self._run(battery_kw, hold_s)
+        except Exception:
+            with suppress(Exception):
+                await self._stop()
+            raise
+        self._confirmed = battery_kw, hold_s
+
+    async def _run(self, battery_kw: float, hold_s: float) -> None:
+        if (left_s := hold_s - math.floor(self._clock.uptime_s() - self._sent_s)) <= 0:
+            raise TimeoutError("the command ran out while the device was busy")
+        await self._driver.command(battery_kw, left_s)
+        self._refuse_if_late()
+
+    async def _stop(self) -> None:
+        self._confirmed = None
+        await stop_battery(self._driver)
+        self._refuse_if_late()
+        self._confirmed = 0.0, 0.0
+
+    def _refuse_if_late(self) -> None:
+        if (took_s := self._clock.uptime_s() - self._sent_s) > PATIENCE_S:
+            raise TimeoutError(f"the device took {took_s:.0f} s to answer")
+
+
+async def _in_time(work: Awaitable[T]) -> T:
+    task = asyncio.ensure_future(work)
+    try:
+        return await _answer(task)
+    finally:
+        task.cancel()
+
+
+async def _answer(task: asyncio.Future[T]) -> T:
+    # Not asyncio.timeout: a library that turns a cancellation into an error of its own would defeat it.
+    if not (await asyncio.wait([task], timeout=PATIENCE_S))[0]:
+        raise TimeoutError(f"the driver got no answer from its devices in {PATIENCE_S:g} s")
+    return task.result()

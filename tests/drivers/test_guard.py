@@ -1,0 +1,56 @@
+"""The layer above every driver: what it sends after a command has failed, or while one is late."""
+
+import asyncio
+
+import pytest
+
+from lowmere.devices.batteries import guard
+from tests.drivers.test_kinds import SetClock
+
+
+class Inverter(SetClock):
+    """A driver with only the three methods that every one has, and its clock."""
+
+    def __init__(self):
+        self.calls, self.refuses, self.may_answer = [], False, asyncio.Event()
+        self.may_answer.set()
+        self.guarded = guard.GuardedDriver(self, False, self)
+
+    async def command(self, battery_kw, hold_s):
+        self.calls.append((battery_kw, hold_s))
+        await self.may_answer.wait()
+        if self.refuses:
+            raise OSError("busy")
+
+    async def close(self):
+        self.calls.append("closed")
+
+
+async def test_after_a_failure_only_stops_are_sent_until_one_is_confirmed():
+    inverter = Inverter()
+    inverter.refuses = True
+    for _ in range(3):
+        with pytest.raises(OSError, match="busy"):
+            await inverter.guarded.command(50, 15)
+    inverter.refuses = False
+    await inverter.guarded.command(40, 15)
+    assert inverter.calls == [(50, 15), *[(0, 1)] * 4, (40, 15)]
+
+
+async def test_commands_do_not_queue_behind_a_late_one_and_a_stop_follows_it(monkeypatch):
+    monkeypatch.setattr(guard, "PATIENCE_S", 0.01)
+    (inverter := Inverter()).may_answer.clear()
+    for inverter.seconds in range(0, 30, 3):
+        with pytest.raises(TimeoutError):
+            await inverter.guarded.command(50, 15)
+    monkeypatch.undo()
+    inverter.may_answer.set()
+    await inverter.guarded.close()
+    assert inverter.calls == [(50, 15), (0, 1), "closed"]
+
+
+async def test_a_setpoint_whose_grant_is_ending_is_lowered_before_its_timer_is_lengthened():
+    inverter = Inverter()
+    await inverter.guarded.command(50, 4)
+    await inverter.guarded.command(10, 15)
+    assert inverter.calls == [(50, 4), (10, 4), (10, 15)]
