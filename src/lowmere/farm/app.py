@@ -157,7 +157,7 @@ class FarmApp:
             margin_kwh=0.0 if self._config.shadow else loop.backup.margin_kwh(machine.site),
             troubles=self._troubles(),
             remark=loop.remark,
-            load_kw=sample.grid_kw - sample.battery_kw if command.is_tracked else None,
+            load_kw=loop.load_kw,
             setpoint_kw=command.setpoint_kw,
             battery_kw=None if "battery" in command.troubles else _finite(sample.battery_kw),
             response_s=loop.battery.response.reported_s or None,

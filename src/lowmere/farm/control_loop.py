@@ -7,6 +7,7 @@ import math
 from pathlib import Path
 
 from lowmere.core.control import tracking
+from lowmere.core.control.cross_check import CrossCheck
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
@@ -42,6 +43,7 @@ class ControlLoop:
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.backup = BackupGuard(driver, data_dir)
+        self._cross_check = CrossCheck()
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
@@ -101,7 +103,7 @@ class ControlLoop:
         if self._is_commanding:
             await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site)
         sample = await self._read()
-        self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
+        self.sample = sample = self._as_if_commanded(sample) if self._shadow else self._checked(sample)
         cautious = sample
         if self._is_commanding:
             cautious = self.backup.cautious(
@@ -109,7 +111,7 @@ class ControlLoop:
             )
         interval = self._clock.now_s() // INTERVAL_S
         self.battery.can_curtail = self._driver.can_curtail
-        self.command = command = self._round_client.turn(cautious)
+        self.command = command = self._allowed(self._round_client.turn(cautious))
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
@@ -117,8 +119,9 @@ class ControlLoop:
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         if self._is_commanding:
             await self.backup.save(self.battery.site)
+        troubles |= self._cross_check.troubles(self._clock.uptime_s())
         if self.backup.trouble:
-            troubles.setdefault("battery", self.backup.trouble)
+            troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
         if interval != self._interval:  # A quarter-hour that has ended can't be measured again.
@@ -128,6 +131,14 @@ class ControlLoop:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
+
+    @property
+    def load_kw(self) -> float | None:
+        """The farm's draw before its battery. One that was stopped for a false figure is taken to be idle."""
+        if self.command.is_tracked:
+            return self.sample.grid_kw - self.sample.battery_kw
+        is_stopped = self._cross_check.fault and self._cross_check.fault.false_kw
+        return self.sample.grid_kw if is_stopped and math.isfinite(self.sample.grid_kw) else None
 
     @property
     def _is_commanding(self) -> bool:
@@ -144,6 +155,16 @@ class ControlLoop:
             sample = DeviceSample(math.nan, math.nan, math.nan, math.nan, str(error) or repr(error))
         return sample if self.battery.site.battery.kwh else sample._replace(battery_kw=0.0, stored_kwh=0.0)
 
+    def _checked(self, sample: DeviceSample) -> DeviceSample:
+        rated_kw, response_s = self.battery.site.battery.kw, self.battery.response.assumed_s
+        return self._cross_check.checked(self._clock.uptime_s(), sample, rated_kw, response_s)
+
+    def _allowed(self, command: BatteryCommand) -> BatteryCommand:
+        setpoint_kw = self._cross_check.allowed_kw(self._clock.uptime_s(), command.setpoint_kw)
+        if setpoint_kw != command.setpoint_kw:
+            self.battery.control_state["setpoint_kw"] = setpoint_kw
+        return command._replace(setpoint_kw=setpoint_kw)
+
     def _as_if_commanded(self, sample: DeviceSample) -> DeviceSample:
         """For shadow mode: the sample, with the charge that our setpoints would have left."""
         battery, now_s = self.battery, self._clock.uptime_s()
@@ -157,10 +178,16 @@ class ControlLoop:
         if self._is_commanding:
             now_s = self._clock.uptime_s()
             hold_s = _hold_s(command, now_s)
+            setpoint_kw = self.backup.allowed_kw(now_s, command.setpoint_kw)
             try:
-                await self._driver.command(self.backup.allowed_kw(now_s, command.setpoint_kw), hold_s)
+                if self._cross_check.must_stop(now_s, setpoint_kw):
+                    await self._driver.stop_battery()
+                else:
+                    await self._driver.command(setpoint_kw, hold_s)
             except Exception as error:
+                self._cross_check.commanded(now_s, setpoint_kw, 0)
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
+            self._cross_check.commanded(now_s, setpoint_kw, hold_s)
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
         return {}
 

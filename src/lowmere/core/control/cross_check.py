@@ -1,0 +1,264 @@
+"""The cross-check of a live battery: its setpoint, its power figure and the farm's meter must move together.
+
+`lowmere farm check` tests that once. But an update can reverse a sign, and a figure can freeze, and the
+control step would then drive the battery the wrong way. So when they disagree, the battery is stopped for a
+while. It is then on probation, at a tenth of its power, until both figures have followed a step.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S
+
+TRAILS_S = 11.0  # by which one sound figure may trail the other
+LATE_S = 30.0  # that any battery may take to answer, however prompt it has been
+MATCH, STILL = 0.25, 0.1  # parts of a step: the error of a figure that follows it, and of one that stays put
+STRIKES = 3  # steps in a row that only one figure follows, where a change of load could explain one
+PROBATION, LARGE = 2.0, 10.0  # times the least step that can be judged
+PAUSE_S, LONGEST_PAUSE_S = 18.0, 300.0  # The first outlasts a command, so the device's own timer ends that.
+FORGIVEN_S = 900.0  # with no new fault, after which the last is not shown, and the pause is short again
+EASE_EVERY = 12  # response times: the least between two steps that are made only to test the meter
+
+
+class Fault(NamedTuple):
+    """What disagreed."""
+
+    part: str  # as `farm status` names it
+    sentence: str
+    false_kw: float | None = None  # the battery's figure, if the meter has shown that to be false
+
+
+class _Moment(NamedTuple):
+    """One sample, and the setpoint that was in force."""
+
+    time_s: float
+    told_kw: float
+    battery_kw: float
+    draw_kw: float  # the meter's figure and the solar's, so that curtailment hides no step
+
+
+@dataclass
+class _Step:
+    """A change of setpoint, and which figures have followed it."""
+
+    before: _Moment
+    kw: float
+    seen_s: float  # at the first sample after it
+    is_clean: bool  # The load was steady, and no step the other way may still be showing.
+    battery_followed: bool = False
+    battery_moved_s: float = math.inf
+    meter_followed_s: float = math.inf
+    meter_moved_kw: float = 0.0
+
+    def note(self, now: _Moment) -> None:
+        """Take a later sample. A battery may give only a part of what it is told."""
+        battery_kw, draw_kw = self._moves_kw(now)
+        self.is_clean &= (now.told_kw - self.before.told_kw) / self.kw > 1 - MATCH
+        self.battery_followed |= battery_kw / self.kw > MATCH
+        if abs(battery_kw / self.kw) > STILL:
+            self.battery_moved_s = min(self.battery_moved_s, now.time_s)
+        self.meter_moved_kw = max(self.meter_moved_kw, abs(draw_kw))
+        if _matches(draw_kw, self.kw) or (battery_kw / self.kw > MATCH and _matches(draw_kw, battery_kw)):
+            self.meter_followed_s = min(self.meter_followed_s, now.time_s)
+
+    @property
+    def is_followed(self) -> bool:
+        """Whether both figures have followed it."""
+        return self.battery_followed and self.meter_followed_s < math.inf
+
+    def is_mirrored(self, now: _Moment, is_suspected: bool) -> bool:
+        """Whether the figures have moved opposite ways: by the same amount, unless that is suspected."""
+        battery_kw, draw_kw = self._moves_kw(now)
+        if now.time_s > self.battery_moved_s + TRAILS_S or not _matches(abs(battery_kw), abs(self.kw)):
+            return False
+        return (
+            draw_kw / battery_kw < -MATCH
+            if is_suspected
+            else self.is_clean and _matches(-draw_kw, battery_kw)
+        )
+
+    def shows_frozen(self, now: _Moment) -> bool:
+        """Whether a running battery's figure is the same to the last digit, though it was told to slow."""
+        return now.battery_kw == self.before.battery_kw and -now.battery_kw / self.kw > 1 - MATCH
+
+    def _moves_kw(self, now: _Moment) -> tuple[float, float]:
+        return now.battery_kw - self.before.battery_kw, now.draw_kw - self.before.draw_kw
+
+
+class CrossCheck:
+    """Give it each sample and each command. It says how much power the battery may be given."""
+
+    def __init__(self) -> None:
+        self.fault: Fault | None = None  # until both figures have followed a step
+        self._moments: deque[_Moment] = deque()
+        self._steps: list[_Step] = []
+        self._told_kw, self._told_until_s = 0.0, -math.inf
+        self._least_step_kw = LEAST_MOVE_KW
+        self._strikes = self._mirrored = 0  # steps in a row
+        self._pause_s, self._paused_until_s = PAUSE_S, -math.inf
+        self._is_overdue = False  # to slow down, by its usual response time
+        self._eased_kw = math.inf  # the most power, during a step that is made only as a test
+        self._eased_s = -math.inf
+        self._least_draw_kw = math.inf  # since a step was last followed
+
+    def troubles(self, now_s: float) -> dict[str, str]:
+        """The sentence for the faulty part, if any."""
+        is_shown = now_s < self._paused_until_s + FORGIVEN_S
+        return {self.fault.part: self.fault.sentence} if self.fault and is_shown else {}
+
+    def must_stop(self, now_s: float, setpoint_kw: float) -> bool:
+        """Whether the battery must be stopped with no timer renewed, since it may not be taking its zeros."""
+        return now_s < self._paused_until_s or (self._is_overdue and not setpoint_kw)
+
+    def allowed_kw(self, now_s: float, wanted_kw: float) -> float:
+        """As much of a setpoint as may be sent."""
+        most_kw = min(self._eased_kw, PROBATION * self._least_step_kw if self.fault else math.inf)
+        return 0.0 if now_s < self._paused_until_s else min(max(wanted_kw, -most_kw), most_kw) + 0.0
+
+    def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
+        """The driver has taken a command. One that failed has no `hold_s`, as nothing is known of it."""
+        self._told_kw, self._told_until_s = setpoint_kw, now_s + hold_s
+
+    def checked(self, now_s: float, sample: DeviceSample, rated_kw: float, response_s: float) -> DeviceSample:
+        """Take a sample. It is returned with no figure for the battery's power, if that is false."""
+        if not math.isfinite(sum(sample[:3])):
+            return sample
+        self._least_step_kw = max(PLAIN_MOVE * rated_kw, LEAST_MOVE_KW)
+        if not self._is_false(sample.battery_kw):
+            self.fault = self.fault and self.fault._replace(false_kw=None)
+            self._judge(now_s, sample, response_s)
+        if self.fault and self._is_false(sample.battery_kw):
+            self._moments.clear()
+            return sample._replace(battery_kw=math.nan, trouble=self.fault.sentence)
+        return sample
+
+    def _is_false(self, battery_kw: float) -> bool:
+        """Whether it still shows the power that the meter disproved. For a stopped battery, 0 is true."""
+        false_kw = (self.fault and self.fault.false_kw) or 0.0
+        return abs(false_kw) > self._least_step_kw and abs(battery_kw / false_kw - 1) < STILL
+
+    def _judge(self, now_s: float, sample: DeviceSample, response_s: float) -> None:
+        is_told = now_s <= self._told_until_s  # If not, it may run by its own programme.
+        told_kw = self._told_kw if is_told or self.fault else sample.battery_kw
+        now = _Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw)
+        if now_s < self._paused_until_s:
+            self._moments.clear()
+        if is_told and self._since(now_s - LAG_S):
+            self._begin_step(now, response_s)
+            self._is_overdue = bool(self._overrun(now, response_s))
+            if fault := self._judge_steps(now, response_s) or self._overrun(now, max(response_s, LATE_S)):
+                self._stop(now_s, fault)
+            elif not self._steps and abs(told_kw) <= self._eased_kw:
+                self._ease_if_untested(now, response_s)
+        else:
+            self._steps, self._is_overdue, self._eased_kw = [], False, math.inf
+        self._moments.append(now)
+        while self._moments[0].time_s < now_s - 2 * MAX_RESPONSE_S:
+            self._moments.popleft()
+
+    def _since(self, start_s: float) -> list[_Moment]:
+        return [each for each in self._moments if each.time_s >= start_s]
+
+    def _begin_step(self, now: _Moment, response_s: float) -> None:
+        """Watch a change of setpoint that is large enough. On probation, a slow ramp counts as one."""
+        before = self._moments[-1]
+        if self.fault and not self._steps:
+            before = max(
+                reversed(self._since(now.time_s - 2 * TRAILS_S)),
+                key=lambda each: abs(now.told_kw - each.told_kw),
+            )
+        if abs(kw := now.told_kw - before.told_kw) < self._least_step_kw:
+            return
+        loads_kw = [each.draw_kw - each.battery_kw for each in self._since(before.time_s - TRAILS_S)]
+        earlier = self._since(before.time_s - response_s - TRAILS_S)
+        is_clean = max(loads_kw) - min(loads_kw) < MATCH * abs(kw) and len(loads_kw) > 1
+        is_clean &= all((each.told_kw - before.told_kw) / kw < MATCH for each in earlier)
+        self._steps.append(_Step(before, kw, now.time_s, is_clean))
+
+    def _ease_if_untested(self, now: _Moment, response_s: float) -> None:
+        """Make a step if none will come: on probation, or when a rise in the draw may really be export."""
+        self._eased_kw, self._least_draw_kw = math.inf, min(self._least_draw_kw, now.draw_kw)
+        step_kw, recent = (1 + MATCH) * self._least_step_kw, self._since(now.time_s - 2 * TRAILS_S)
+        has_risen = all(each.draw_kw > self._least_draw_kw + step_kw for each in recent)
+        if self.fault and abs(now.told_kw) >= self._least_step_kw:
+            self._eased_kw = 0.0
+        elif has_risen and now.told_kw < -step_kw and now.time_s > self._eased_s + EASE_EVERY * response_s:
+            self._eased_kw, self._eased_s = -now.told_kw - step_kw, now.time_s
+
+    def _judge_steps(self, now: _Moment, response_s: float) -> Fault | None:
+        for step in self._steps[:]:
+            step.note(now)
+            age_s = now.time_s - step.seen_s
+            change = f"when its setpoint moved by {step.kw:+.1f} kW"
+            if not step.battery_followed and age_s > RESPONSE_STEP_S and step.meter_followed_s == math.inf:
+                self._strikes = 0
+            if step.is_followed:
+                self._steps.remove(step)
+                self.fault, self._strikes, self._mirrored, self._least_draw_kw = None, 0, 0, now.draw_kw
+            elif step.is_mirrored(now, is_suspected=self._mirrored > 0):
+                self._mirrored += 1
+                if self._mirrored < (2 if abs(step.kw) > LARGE * self._least_step_kw else STRIKES):
+                    self._steps.clear()  # A load may have switched. A stop is safe, and is the next test.
+                    self._eased_kw = 0.0 if now.told_kw else math.inf
+                    return None
+                if step.battery_followed:
+                    return Fault("meter", f"it moved against the battery, {change}: check the grid's sign")
+                return Fault(
+                    "battery", f"its power moved the wrong way {change}: check its sign", now.battery_kw
+                )
+            elif (
+                step.battery_moved_s == math.inf
+                and now.time_s - step.meter_followed_s > TRAILS_S
+                and age_s > response_s + RESPONSE_STEP_S
+            ):
+                self._steps.remove(step)
+                # The longer the meter took, the likelier that a load switched, behind a battery that refuses.
+                self._strikes = (
+                    self._strikes + 1 if step.meter_followed_s < step.seen_s + RESPONSE_STEP_S else 0
+                )
+                if self._strikes >= STRIKES or step.shows_frozen(now):
+                    return Fault(
+                        "battery", f"its power is frozen: only the meter followed {change}", now.battery_kw
+                    )
+            elif age_s > response_s + 2 * TRAILS_S:
+                self._steps.remove(step)
+                # A meter that does not move at all is left to the validator.
+                is_blind = step.battery_followed and 0 < step.meter_moved_kw < STILL * abs(step.kw)
+                self._strikes, self._mirrored = self._strikes + 1 if is_blind else 0, 0
+                if self._strikes >= STRIKES:
+                    return Fault("meter", f"it did not show the battery, {change}: check the grid's unit")
+            elif step.shows_frozen(now) and step.meter_followed_s < math.inf:
+                self._eased_kw = min(self._eased_kw, abs(now.told_kw))  # The load would seem to be back.
+        return None
+
+    def _overrun(self, now: _Moment, response_s: float) -> Fault | None:
+        """The fault of a battery that runs harder than any recent setpoint asks, or the other way."""
+        is_known = self._moments[0].time_s <= (start_s := now.time_s - response_s - TRAILS_S)
+        recent = [*self._since(start_s), now]
+        # Until it has had time to answer, it may still be doing what it did before it was first told.
+        told_kw = [0.0 if is_known else recent[0].battery_kw, 0.0, *(each.told_kw for each in recent)]
+        least_kw, most_kw = (1 + MATCH) * min(told_kw), (1 + MATCH) * max(told_kw)
+        if least_kw - self._least_step_kw <= now.battery_kw <= most_kw + self._least_step_kw:
+            return None
+        last = self._moments[-1]
+        draw_kw, battery_kw = now.draw_kw - last.draw_kw, now.battery_kw - last.battery_kw
+        is_false = abs(draw_kw - battery_kw) > abs(draw_kw) + self._least_step_kw
+        return Fault(
+            "setpoint",
+            f"the battery ignores its commands: it reads {now.battery_kw:z.1f} kW, and was told "
+            f"{now.told_kw:z.1f} kW (charging is positive); check the signs and units of both",
+            now.battery_kw if is_false else None,
+        )
+
+    def _stop(self, now_s: float, fault: Fault) -> None:
+        is_repeated = now_s < self._paused_until_s + FORGIVEN_S
+        self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S) if is_repeated else PAUSE_S
+        self.fault, self._strikes, self._paused_until_s = fault, 0, now_s + self._pause_s
+
+
+def _matches(found_kw: float, expected_kw: float) -> bool:
+    return abs(found_kw - expected_kw) <= MATCH * abs(expected_kw)

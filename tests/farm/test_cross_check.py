@@ -1,0 +1,95 @@
+"""Signs, units and figures that go wrong on a live farm, and sound farms that must not be accused."""
+
+import math
+import random
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from tests.farm.rig import CHEAP_FIRST, NOW, Rig
+from tests.farm.test_doubts import late
+from tests.live_loop.battery_plant import PhysicalRig
+
+
+def spoilt(rig, **changes):
+    """Each change is a function of the true figure. A real meter's last digit never rests."""
+
+    def spoil(sample):
+        sample = sample._replace(grid_kw=sample.grid_kw + 0.05 * math.sin(rig.time_s))
+        return sample._replace(**{name: change(getattr(sample, name)) for name, change in changes.items()})
+
+    rig.spoil = spoil
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    """A farm whose battery carries its load of 40 kW."""
+    spoilt(made := Rig(tmp_path))
+    made.load_kw, made.stored_kwh = 40.0, 190.0
+    await made.boot()
+    made.publish(prices=0.4 - CHEAP_FIRST)
+    await made.run(90)
+    assert made.battery_kw < -38
+    return made
+
+
+async def runs_again(rig):
+    spoilt(rig)
+    await rig.run(400, load_kw=40)
+    return rig.battery_kw < -30 and not rig.program.loop.troubles
+
+
+async def test_a_frozen_battery_figure_is_named_and_the_battery_does_not_feed_the_grid(rig):
+    frozen_kw = rig.battery_kw
+    spoilt(rig, battery_kw=lambda _: frozen_kw)
+    await rig.run(300, load_kw=5)
+    assert min(rig.draws_kw[-97:]) > -1 and "frozen" in rig.program.loop.troubles["battery"]
+    assert await runs_again(rig)
+
+
+@pytest.mark.parametrize("change", [abs, lambda kw: -kw], ids=["unsigned", "reversed"])
+@pytest.mark.parametrize("load_kw", [40, 70], ids=["following the load", "at full power"])
+async def test_a_meter_that_shows_export_as_import_does_not_keep_the_battery_exporting(rig, change, load_kw):
+    await rig.run(90, load_kw)
+    spoilt(rig, grid_kw=change)
+    await rig.run(39, load_kw=5)
+    assert "meter" in rig.program.loop.troubles
+    await rig.run(90)
+    assert min(rig.draws_kw[-30:]) > -1 and await runs_again(rig)
+
+
+@pytest.mark.parametrize("times", [-1, 1000])
+async def test_a_battery_that_misreads_its_setpoint_is_stopped_and_only_tried_briefly(rig, times):
+    obey = rig.command
+    await rig.run(60, load_kw=20)
+    rig.command = lambda kw, hold_s: obey(np.clip(times * kw, -50, 50), hold_s)
+    await rig.run(300)
+    assert sum(abs(kw - 20) > 1 for kw in rig.draws_kw[-100:]) <= 5 and rig.program.loop.troubles
+    rig.command = obey
+    assert await runs_again(rig)
+
+
+async def test_a_reversed_battery_figure_is_named_and_spoils_no_reading(rig):
+    spoilt(rig, battery_kw=lambda kw: -kw)
+    await rig.run(600)
+    assert "sign" in str((await rig.program.describe()).troubles)
+    assert rig.logbook.readings(NOW, NOW + 1)[NOW][0] == approx(40, abs=0.2) and await runs_again(rig)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("prices", [CHEAP_FIRST, 0.4 - CHEAP_FIRST], ids=["charging", "discharging"])
+@pytest.mark.parametrize(
+    ("delay_s", "trails"), [(1, ""), (1, "grid_kw"), (1, "battery_kw"), (8, ""), (30, "")]
+)
+async def test_a_sound_farm_with_switching_loads_is_not_accused(tmp_path, delay_s, trails, prices, seed):
+    farm = PhysicalRig(tmp_path, delay_s, seed)
+    farm.stored_kwh, farm.spoil = 100.0, late(trails, 3) if trails else farm.spoil
+    await farm.boot()
+    farm.publish(prices=prices)
+    draws = random.Random(seed)
+    for _ in range(3000):
+        if draws.random() < 1 / 60:
+            farm.extra_kw = draws.choice((0, 10, 25, 50))
+        await farm.second()
+        assert not farm.program.loop._cross_check.fault
