@@ -1,5 +1,6 @@
 # A Home Assistant with a pretend meter and a pretend battery of 200 kWh and 100 kW, for practice and for the tests.
-# Like many real ones, the battery counts discharging as positive, and keeps its last setpoint for ever.
+# Like many real ones, the battery counts discharging as positive, and its entity keeps the last setpoint.
+# The battery itself stops 5 seconds after the last write, as `lowmere farm check` requires.
 # Put deploy/home-assistant/lowmere_watchdog.yaml in blueprints/automation/lowmere/, beside this file.
 
 input_number:
@@ -13,7 +14,8 @@ template:
       - {trigger: time_pattern, seconds: /1}
     variables:
       level: "{{ states('input_number.battery_level') | float }}"
-      asked_w: "{{ states('input_number.battery_setpoint') | float }}"
+      silent_s: "{{ (now() - states.input_number.battery_setpoint.last_reported).total_seconds() }}"
+      asked_w: "{{ states('input_number.battery_setpoint') | float if silent_s < 4.8 else 0 }}"
       out_w: "{{ 0 if level >= 100 and asked_w < 0 or level <= 0 and asked_w > 0 else asked_w }}"
       net_w: "{{ 1000 * (states('input_number.farm_load') | float - states('input_number.sun') | float) }}"
     actions:

@@ -11,6 +11,7 @@ import pytest
 
 from lowmere.cli.remote import ask
 from lowmere.core.protocol.messages import HealthReport
+from lowmere.farm.going_live import record_pass
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.devices.mqtt import Broker, MqttFarm
@@ -24,6 +25,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         devices = stack.enter_context(MqttFarm(stack.enter_context(Broker(tmp_path))))
         config = coop.write_farm(SITES[0], "farm")
         config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
+        record_pass(config)
         farm = coop.start("farm", "run", config)
         others = stack.enter_context(running_farms(coop, SITES[1:]))
         now = int(time.time() // 900)

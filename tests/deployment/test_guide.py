@@ -22,6 +22,7 @@ import pytest
 
 from examples import trial
 from lowmere.core.grid.time import INTERVAL_S, local_time, time_at
+from lowmere.farm.going_live import record_pass
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.deployment.guide import Machine, build, commands
@@ -118,6 +119,7 @@ class Deployment:
                 farm.words["--go-live"] = "--read-only --percent 12"
                 farm.follow(AT_EACH_FARM, 4)
             farm.run(f"sed -i 's/^shadow = true/shadow = false/' {FARM_TOML}")
+            record_pass(Path(farm.run(f"echo {FARM_TOML}").stdout.strip()))
             self.running[name] = farm.start("lowmere-farm")
             if name == "ash":  # It compiles for all of them.
                 eventually(lambda: self.live("ash"), within_s=600)

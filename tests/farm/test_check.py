@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+import shutil
 from collections import deque
 from unittest.mock import Mock
 
@@ -14,7 +15,8 @@ from lowmere.cli.farm import farm
 from lowmere.core.grid.site import Battery, Site
 from lowmere.devices.batteries import DeviceSample
 from lowmere.errors import UserError
-from lowmere.farm.commissioning import Failed, Undecided, check_installation
+from lowmere.farm.commissioning import check_installation
+from lowmere.farm.commissioning_readings import Failed, Undecided
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.status import claim
 from lowmere.runtime.config import BadConfig
@@ -31,6 +33,7 @@ class Installation:
         self.load_kw, self.solar_kw, self.stored_kwh = lambda _: 20.0, 0.0, 100.0
         self.delay_s = self.meter_lag_s = self.own_kw = 0.0
         self.timeout_s, self.reading_restarts_timer, self.is_behind_meter = None, False, True
+        self.shows = float  # what the meter makes of its figure
         vars(self).update(changes)
         self.time_s, self.commands, self.is_closed = 0.0, deque(), False
 
@@ -54,7 +57,7 @@ class Installation:
             self.load_kw(self.time_s) - self.solar_kw + self.true_kw(self.meter_lag_s) * self.is_behind_meter
         )
         return DeviceSample(
-            self.grid * grid_kw, self.solar_kw, self.battery * self.true_kw(), self.stored_kwh
+            self.shows(self.grid * grid_kw), self.solar_kw, self.battery * self.true_kw(), self.stored_kwh
         )
 
     async def command(self, battery_kw, hold_s):
@@ -81,9 +84,10 @@ async def checked(installation, site=SITE, **options):
         ({"meter_lag_s": 10}, "charge     told 12.5 kW"),
         ({"reading_restarts_timer": True}, "it had stopped by itself\n"),
         ({"timeout_s": 5}, "it had stopped by itself\n"),
+        ({"timeout_s": 5, "has_outside_watchdog": True}, "it had stopped by itself\n"),
         ({"own_kw": -20}, "it had stopped by itself\n"),
-        ({"own_kw": 25, "solar_kw": 45}, "discharge  NOT TRIED: the farm has too little load"),
-        ({"stored_kwh": 45}, "discharge  NOT TRIED: the battery has too little above its backup"),
+        ({"own_kw": 25, "solar_kw": 45}, "discharge  told -2.5 kW"),
+        ({"stored_kwh": 45}, "discharge  told -12.5 kW"),
         ({"load_kw": lambda _: 3.0}, "discharge  told -3.0 kW"),
         ({"load_kw": lambda _: 45.0}, "charge     told 5.0 kW"),
         ({"load_kw": lambda t: 20 + 15 * (t > 8)}, "charge     told 12.5 kW"),
@@ -113,6 +117,12 @@ async def test_a_sound_installation_passes(changes, text):
         ({"timeout_s": -1, "own_kw": 10}, "told to be idle"),
         ({"timeout_s": math.inf}, "would go on if the controller died"),
         ({"timeout_s": math.inf, "solar_kw": 45}, "would go on if the controller died"),
+        ({"shows": abs}, "show export as negative"),
+        ({"shows": lambda kw: max(kw, 0.0)}, "show export as negative"),
+        ({"solar_kw": -10}, "reverse the solar's sign"),
+        ({"solar_kw": 10_000, "load_kw": lambda _: 10_010}, "solar reads 10,000 kW"),
+        ({"has_outside_watchdog": True}, "would go on if Home Assistant died"),
+        ({"timeout_s": 7}, "a watchdog of 5 s or less"),
         ({"timeout_s": 10}, "a watchdog of 5 s or less"),
         ({"timeout_s": 60}, "a watchdog of 5 s or less"),
         ({"timeout_s": 75}, "would go on if the controller died"),
@@ -133,13 +143,15 @@ async def test_a_charge_in_the_wrong_unit_fails_against_the_display(stored_kwh):
 @pytest.mark.parametrize(
     ("changes", "percent", "why"),
     [
-        ({"stored_kwh": 2}, 2, "alike in any unit"),
+        ({"stored_kwh": 10}, 5, "alike in any unit"),
+        ({"stored_kwh": 2}, 2, "too little above its backup"),
+        ({"solar_kw": 0.01}, 50, "--solar-kw"),
         ({"grid": -1, "battery": -1, "setpoint": -1, "solar_kw": 30}, 50, "every sign reversed"),
     ],
 )
 async def test_readings_that_could_hide_a_fault_do_not_pass_unwatched(changes, percent, why):
     with pytest.raises(Undecided, match=why):
-        await checked(Installation(**changes), display_percent=percent)
+        await checked(Installation(**changes), replace(SITE, backup_kwh=0.0), display_percent=percent)
 
 
 @pytest.mark.parametrize("signs", list(itertools.product((1, -1), repeat=3))[1:])
@@ -179,6 +191,26 @@ async def test_nothing_is_commanded_when_only_reading_or_with_no_battery():
     assert not reading.commands and not bare.commands
 
 
+async def test_a_faint_meter_with_no_battery_to_test_it_passes_only_against_its_display():
+    bare = replace(SITE, battery=Battery(0, 0, 1, 0))
+    with pytest.raises(Undecided, match="--grid-kw"):
+        await checked(Installation(grid=0.001), bare)
+    with pytest.raises(Failed, match="its display 20"):
+        await checked(Installation(grid=0.001), bare, display_grid_kw=20)
+    await checked(Installation(load_kw=lambda _: 0.2), bare, display_grid_kw=0.2)
+
+
+async def test_a_meter_that_was_not_seen_to_export_passes_only_if_the_load_never_falls_so_low():
+    with pytest.raises(Undecided, match="with a load under"):
+        await checked(Installation(load_kw=lambda _: 55.0), power_kw=10)
+    assert "impossible" in await checked(Installation(load_kw=lambda _: 55.0), power_kw=10, least_load_kw=52)
+
+
+async def test_it_gives_back_what_it_has_charged():
+    await checked(installation := Installation())
+    assert sum(installation.true_kw(ago_s + 0.5) for ago_s in range(int(installation.time_s))) <= 0
+
+
 def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_path, monkeypatch):
     def run(*words, answer="", **changes):
         installation = Installation(**changes)
@@ -186,26 +218,37 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
         monkeypatch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
         return CliRunner().invoke(farm, [words[0], str(config), *words[1:]], answer, catch_exceptions=False)
 
+    def refuses(why):
+        with pytest.raises(BadConfig, match=rf"farm\.toml: `shadow` is false, but the .*{why}"):
+            run("run")
+
     monkeypatch.setattr("os.execv", lambda *_: None)
     monkeypatch.setattr("lowmere.farm.status.claim", lambda folder: folder.mkdir(exist_ok=True) or 0)
     config = farm_toml(tmp_path)
-    (config.parent / "meter.csv").write_text("time,demand_kw,solar_kw")
-    live = config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"  # a comment\n'
+    live = config.read_text() + '[driver]\nkind = "sunspec"\nhost = "127.0.0.1"  # a comment\n'
     config.write_text(live)
-    assert run("run").exit_code == 0, "a config file alone puts a farm live"
+    refuses("has not passed")
 
     for words in (), ("--go-live",):
         scripted = run("check", *words, answer="y\n", stored_kwh=50)
         assert scripted.exit_code == 1 and "NOT CHECKED: with no terminal, give --percent" in scripted.stdout
     assert "FAILED: the charge reads 25.0%" in run("check", "--percent", "50", stored_kwh=50).stdout
     assert run("check", "--percent", "50").exit_code == 0
+    shutil.rmtree(config.parent / "data")
+    assert run("check", "--read-only").exit_code == 0 and run("run").exit_code == 0
+    config.write_text(live + "unit = 2")
+    refuses("has changed")
+    config.write_text(live)
+    with monkeypatch.context() as full_disk:
+        full_disk.setattr("lowmere.farm.going_live.write_atomically", Mock(side_effect=OSError(28, "full")))
+        assert "FAILED" in run("check", "--percent", "50", grid=-1).stdout
+    refuses("has not passed")
     monkeypatch.setattr("lowmere.cli.farm.sys", Mock(**{"stdin.isatty.return_value": True}))
     assert "FAILED: the battery's display disagreed" in run("check", answer="n\n").stdout
     failed = run("check", timeout_s=math.inf)
     assert failed.exit_code == 1 and "FAILED: the battery still charged" in failed.stdout
     assert "NOT CHECKED" in run("check", stored_kwh=200).stdout and run("check", "--read-only").exit_code == 0
-    with pytest.raises(BadConfig, match=r"farm\.toml: `shadow` is false, but the last .* still charged"):
-        run("run")
+    refuses("has not passed")
 
     config.write_text(live.replace("shadow = false", "shadow = true"))
     assert run("run").exit_code == 0

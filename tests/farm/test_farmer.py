@@ -20,6 +20,7 @@ from typer.testing import CliRunner
 from lowmere.cli.farm import farm as commands
 from lowmere.farm import status
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.going_live import record_pass
 from lowmere.farm.keep_full import keep_full_until_s, set_keep_full
 from lowmere.farm.page.login import SESSION_S, Login, new_password
 from lowmere.farm.page.server import CONNECTIONS
@@ -165,6 +166,7 @@ def test_the_real_program_runs_without_its_page_while_the_port_is_taken_and_then
     with claim_ports() as port, SunSpecFarm() as devices, socket.create_server((LOOPBACK, port)) as other:
         tables = {"driver": devices.driver_table, "page": {"host": LOOPBACK, "port": port}}
         path.write_bytes(path.read_bytes() + msgspec.toml.encode(tables))
+        record_pass(path)
         made = json.loads(CliRunner().invoke(commands, ["page", str(path), "--json"]).stdout)
         farm = SimpleNamespace(config=read_farm_config(path), password=made["password"])
 

@@ -18,6 +18,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Ping
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.farm.going_live import record_pass
 from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
@@ -140,6 +141,7 @@ def test_with_no_coordinator_it_holds_a_real_inverter_to_the_share_and_zeroes_it
     config = farm_toml(tmp_path)
     with SunSpecFarm() as devices, contextlib.ExitStack() as stack:
         config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
+        record_pass(config)
         devices.demand_kw = SITE.share_kw + 15
         process = stack.enter_context(subprocess.Popen([LOWMERE, "farm", "run", config]))
         stack.callback(process.kill)

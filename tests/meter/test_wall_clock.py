@@ -15,6 +15,7 @@ import pytest
 
 from examples import trial
 from lowmere.farm import status
+from lowmere.farm.going_live import record_pass
 from tests.deployment.coop import eventually
 from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.devices.mqtt import Broker, MqttFarm
@@ -99,6 +100,7 @@ class MeteredCoop(InitialisedCoop):
             path = self.folder / config
             path.write_text(path.read_text().replace("shadow = true", "shadow = false"))
             self._append(config, driver=self.devices[name].driver_table)
+            record_pass(path)
             self.ask("farm", "import", config, "meter.csv")
             self.start("farm", "run", config)
             if name == trial.FARMS[0]:  # It compiles for all of them.

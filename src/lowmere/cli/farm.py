@@ -53,17 +53,17 @@ def join(
 def run(config: FarmToml) -> None:
     """Run the farm's controller, until it is stopped."""
     from lowmere.farm.config import check_farm, driver_of, read_farm_config
-    from lowmere.farm.going_live import refuse_after_failed_check
+    from lowmere.farm.going_live import require_pass
     from lowmere.farm.status import claim
     from lowmere.runtime.clock import WallClock
     from lowmere.runtime.config import naming
 
     settings = read_farm_config(config)
     check_farm(config, settings)
+    driver_of(config, settings, WallClock(), settings.site)
     if not settings.shadow:
         with naming(config):
-            refuse_after_failed_check(Path(settings.data_dir))
-    driver_of(config, settings, WallClock(), settings.site)
+            require_pass(config)
     os.set_inheritable(claim(Path(settings.data_dir)), True)
     # In this process's place, which sheds the memory that the command line's libraries hold.
     os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
@@ -102,13 +102,26 @@ def check(
             help="The power to test at. By default a quarter of the battery's, within the farm's share.",
         ),
     ] = None,
+    grid_kw: Annotated[
+        float | None, typer.Option(help="The power on the meter's display. Import is positive.")
+    ] = None,
+    solar_kw: Annotated[
+        float | None, typer.Option(min=0, help="The power on the solar inverter's display.")
+    ] = None,
 ) -> None:
     """Try the battery's signs, response and timeout, for a minute or two. Exits 1 unless it passes."""
     import uvloop
 
     from lowmere.devices.batteries import DriverContext, open_driver
-    from lowmere.farm.commissioning import Failed, Undecided, check_installation
-    from lowmere.farm.going_live import Installation, leave_shadow_mode, record_verdict
+    from lowmere.farm.commissioning import check_installation
+    from lowmere.farm.commissioning_readings import Failed, Undecided
+    from lowmere.farm.going_live import (
+        Installation,
+        least_load_kw,
+        leave_shadow_mode,
+        record_pass,
+        withdraw_pass,
+    )
     from lowmere.farm.status import claim, is_claimed
     from lowmere.runtime.clock import WallClock
     from lowmere.runtime.config import naming, read_config
@@ -131,18 +144,19 @@ def check(
         must_ask = bool(settings.site.battery.kwh) and percent is None and not read_only
         if must_ask and not sys.stdin.isatty():
             raise Undecided("with no terminal, give --percent: the charge on the battery's own display")
-        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, percent))
+        if not read_only:
+            withdraw_pass(config)
+        known = percent, grid_kw, solar_kw, least_load_kw(data_dir, clock.now_s())
+        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, *known))
         if read_only:
             return
-        question = "Did the battery's own display agree: the same percentage, and charging when told to?"
+        question = "Did the displays agree: the same percentage, grid and solar, and charging when told to?"
         if must_ask and not typer.confirm(question):
             raise Failed("the battery's display disagreed: check signs, the charge's unit, and `kwh`")
     except (Failed, Undecided) as fault:
-        if isinstance(fault, Failed):
-            record_verdict(data_dir, str(fault))
         typer.echo(f"{'FAILED' if isinstance(fault, Failed) else 'NOT CHECKED'}: {fault}.")
         raise typer.Exit(1) from None
-    record_verdict(data_dir, None)
+    record_pass(config)
     if go_live:
         leave_shadow_mode(config)
     typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")

@@ -7,6 +7,16 @@ from statistics import median
 from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
+from lowmere.farm.charge_count import GAUGE_STEP, drained_kwh
+from lowmere.farm.commissioning_readings import (
+    IMPLAUSIBLE,
+    Displays,
+    Failed,
+    Undecided,
+    refuse_wrong_readings,
+    rule_out_hidden_faults,
+    rule_out_small_units,
+)
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.runtime.clock import Clock
 
@@ -14,24 +24,12 @@ SAMPLE_S = 1.0
 STEADY_SAMPLES = 3
 FIRST_READING_S = 60.0  # Some devices report only now and then.
 METER_LAG_S = 10.0  # by which the controller allows the meter's figure to trail the battery's
-TIMEOUT_SLACK_S = 3.0
 TRIES = 3  # of a step whose effect on the meter the farm's own load may have hidden
 # Parts of the battery's kW: the power that it is tried at, and the least that can be told from noise.
 TEST_POWER, LEAST_POWER = 0.25, 0.05
 TOLERANCE = 0.25  # of the power that it is tried at
-ROOM = 0.05  # of the battery's kWh, that it needs to be able to charge or discharge
-IMPLAUSIBLE = 2.0  # times a rating
-# In percent: the most by which a late or rounded gauge differs from the display, and the least charge at
-# which a wrong unit differs by more.
-DISPLAY_TOLERANCE, LEAST_PERCENT = 2.0, 10.0
-
-
-class Failed(Exception):
-    """The installation is wrong, and must not go live. The message says what to change."""
-
-
-class Undecided(Exception):
-    """The check could not be finished. The message says why."""
+ROOM = 0.05  # of the battery's kWh, that it needs to be able to charge
+GIVING_BACK_S = 300.0  # at most
 
 
 async def check_installation(
@@ -42,16 +40,20 @@ async def check_installation(
     power_kw: float | None = None,
     read_only: bool = False,
     display_percent: float | None = None,
+    display_grid_kw: float | None = None,
+    display_solar_kw: float | None = None,
+    least_load_kw: float = 0.0,
 ) -> None:
     """Run the check, and close the driver. Raises Failed or Undecided, unless it passes.
 
     `say` is given a line for the installer at each step. By default the battery is tried at a power that
     keeps the farm within its share, since no round has checked this charging. `display_percent` is the charge
     on the battery's own display; without it, the caller must have someone watch that display.
+    `least_load_kw` is the lowest draw that the farm is known to have, with its battery idle.
     """
-    check = _Check(driver, site, clock, say, display_percent)
+    check = _Check(driver, site, clock, say, Displays(display_percent, display_grid_kw, display_solar_kw))
     try:
-        await (check.readings() if read_only else check.run(power_kw))
+        await (check.readings() if read_only else check.run(power_kw, least_load_kw))
     finally:
         try:
             await driver.close()
@@ -63,14 +65,10 @@ class _Check:
     """The steps of one check, and what they have measured so far."""
 
     def __init__(
-        self,
-        driver: Driver,
-        site: Site,
-        clock: Clock,
-        say: Callable[[str], None],
-        display_percent: float | None,
+        self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None], shown: Displays
     ) -> None:
-        self._display_percent = display_percent
+        self._shown = shown
+        self._charged_kws = 0.0  # kW times seconds, net of discharge
         self._driver, self._site, self._clock, self._say = driver, site, clock, say
         self._power_kw = self._response_s = 0.0
         self._idle: DeviceSample | None = None  # the last readings with the battery idle
@@ -86,22 +84,10 @@ class _Check:
         self._say(f"           battery {sample.battery_kw:z.1f} kW (charging is positive), {part:.0%} full")
         if sample.trouble:
             self._say(f"           {sample.trouble}")
-        connection_kw = max(site.import_kw, site.export_kw if sample.grid_kw < 0 else 0)
-        for name, kw, rated_kw in (
-            ("grid", sample.grid_kw, connection_kw),
-            ("battery", sample.battery_kw, site.battery.kw),
-        ):
-            if abs(kw) > IMPLAUSIBLE * rated_kw:
-                raise Failed(f"{name} reads {kw:,.0f} kW, and is rated at {rated_kw:g}: check its unit")
-        shown = self._display_percent
-        if site.battery.kwh and shown is not None and not abs(100 * part - shown) <= DISPLAY_TOLERANCE:
-            raise Failed(
-                f"the charge reads {part:.1%}, and the battery's display {shown:g}%: "
-                "check the charge's unit, and the battery's `kwh`"
-            )
+        refuse_wrong_readings(sample, site, self._shown)
         return sample
 
-    async def run(self, power_kw: float | None = None) -> None:
+    async def run(self, power_kw: float | None, least_load_kw: float) -> None:
         """All the steps."""
         idle = await self.readings()
         if has_battery := bool(self._site.battery.kwh and self._site.battery.kw):
@@ -113,29 +99,19 @@ class _Check:
                 "grid's sign, or if the farm really is exporting, add its solar to the driver"
             )
         self._say(f"load       the farm itself uses {idle.demand_kw:z.1f} kW")
+        rule_out_small_units(idle, self._site, self._shown, has_battery)
         if not has_battery:
             return
         self._power_kw = self._charging_power(idle, power_kw)
         self._say(f"           charging at {self._power_kw:.1f} kW: watch the battery's own display")
         await self._step(self._power_kw, "charge")
         await self._timeout()
-        await self._discharge()
+        if self._site.usable_kwh:  # A battery that is all backup is never discharged.
+            await self._discharge()
+            await self._export(least_load_kw)
+            await self._give_back()
         self._say(f"response   it answers a command within {math.ceil(self._response_s)} s")
-        self._rule_out_hidden_faults(idle)
-
-    def _rule_out_hidden_faults(self, idle: DeviceSample) -> None:
-        """Raise Undecided if a wrong installation would have given the same readings."""
-        shown = self._display_percent
-        if (100 * idle.stored_kwh / self._site.battery.kwh if shown is None else shown) < LEAST_PERCENT:
-            raise Undecided(
-                f"a charge under {LEAST_PERCENT:g}% looks alike in any unit: check the charge's unit, or if "
-                "the battery is that empty, charge it and try again"
-            )
-        if shown is not None and idle.solar_kw > 0 and idle.solar_kw + self._tolerance_kw > idle.grid_kw:
-            raise Undecided(
-                "in this much sun, the readings would be the same with every sign reversed: try again after "
-                "dark, or at a terminal without --percent"
-            )
+        rule_out_hidden_faults(idle, self._site, self._shown, TOLERANCE * TEST_POWER * self._site.battery.kw)
 
     def _charging_power(self, idle: DeviceSample, asked_kw: float | None) -> float:
         site = self._site
@@ -151,15 +127,60 @@ class _Check:
         return min(self._power_kw, room_kw, site.battery.kw)
 
     async def _discharge(self) -> None:
-        site, idle = self._site, await self._settle_at_zero()
-        power_kw = min(self._power_kw, idle.grid_kw)
-        if idle.stored_kwh < site.backup_kwh + ROOM * site.battery.kwh:
-            self._say("discharge  NOT TRIED: the battery has too little above its backup")
-        elif power_kw < LEAST_POWER * site.battery.kw:
-            self._say("discharge  NOT TRIED: the farm has too little load, and Lowmere never exports")
-        else:
-            self._power_kw = power_kw
-            await self._step(-power_kw, "discharge")
+        idle = await self._settle_at_zero()
+        self._power_kw = max(min(self._power_kw, idle.grid_kw), LEAST_POWER * self._site.battery.kw)
+        self._keep_backup(idle)
+        await self._step(-self._power_kw, "discharge")
+
+    async def _export(self, least_load_kw: float) -> None:
+        """Export a little, briefly. Behind a meter with no sign, export would ask for more discharge."""
+        rated_kw = self._site.battery.kw
+        plain_kw = LEAST_POWER * rated_kw / 2
+        for _ in range(TRIES):
+            sample = idle = await self._settle_at_zero()
+            if min(idle.grid_kw, least_load_kw) > rated_kw - 2 * plain_kw:
+                self._say("export     impossible: the farm always uses all that the battery can give")
+                return
+            if idle.grid_kw > rated_kw - 2 * plain_kw:
+                raise Undecided(
+                    f"the farm draws {idle.grid_kw:.1f} kW, so the battery can't show that the meter counts "
+                    f"export: try again with a load under {rated_kw - 2 * plain_kw:.0f} kW"
+                )
+            if idle.grid_kw > -plain_kw:
+                self._power_kw = min(idle.grid_kw + 3 * plain_kw, rated_kw)
+                self._keep_backup(idle)
+            deadline_s = self._clock.uptime_s() + self._response_s / TEST_POWER + METER_LAG_S  # It may ramp.
+            while sample.grid_kw > -plain_kw and self._clock.uptime_s() < deadline_s:
+                sample = await self._command(-self._power_kw)
+            if sample.grid_kw <= -plain_kw:
+                self._say(f"export     the meter reads {sample.grid_kw:.1f} kW")
+                return
+            if max(abs(sample.grid_kw), abs(idle.grid_kw + sample.battery_kw)) < plain_kw:
+                self._say("export     impossible: the inverter holds the meter at 0 kW")
+                return
+        found = f"with a load of {idle.grid_kw:.1f} kW, the battery gave {-sample.battery_kw:.1f} kW"
+        if idle.grid_kw + sample.battery_kw > -plain_kw:
+            raise Undecided(f"{found}, too little to show that the meter counts export: lower the load")
+        raise Failed(f"{found}, and the meter read {sample.grid_kw:z.1f} kW: it must show export as negative")
+
+    async def _give_back(self) -> None:
+        """Discharge what the check has charged, so that it adds nothing to the quarter-hour's mean draw."""
+        sample = await self._settle_at_zero()
+        self._power_kw = min(TEST_POWER * self._site.battery.kw, sample.grid_kw)
+        until_s = self._clock.uptime_s() + GIVING_BACK_S
+        if self._power_kw >= LEAST_POWER * self._site.battery.kw:  # If not, it charged from spare sun.
+            while self._charged_kws > 0 and self._has_spare(sample) and self._clock.uptime_s() < until_s:
+                sample = await self._command(-self._power_kw)
+
+    def _has_spare(self, sample: DeviceSample) -> bool:
+        """Whether a step of discharge leaves the backup whole."""
+        site, step_s = self._site, 2 * (self._response_s + METER_LAG_S)
+        needed_kwh = GAUGE_STEP * site.battery.kwh + drained_kwh(site, self._power_kw, step_s)
+        return sample.stored_kwh >= site.backup_kwh + needed_kwh
+
+    def _keep_backup(self, sample: DeviceSample) -> None:
+        if not self._has_spare(sample):
+            raise Undecided("the battery has too little above its backup to try a discharge: charge it first")
 
     async def _step(self, setpoint_kw: float, name: str) -> None:
         """Go from idle to a setpoint. The battery's figure and the meter's must both follow."""
@@ -203,24 +224,34 @@ class _Check:
         }[battery_kw * setpoint_kw > 0, rise_kw * setpoint_kw > 0]
 
     async def _timeout(self) -> None:
-        """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers."""
-        charging = await self._await_move(self._power_kw)
-        await self._command(self._power_kw, LONGEST_WATCHDOG_S)  # as short as the last command of a grant
-        silent_s = LONGEST_WATCHDOG_S - SAMPLE_S + self._response_s + TIMEOUT_SLACK_S
-        self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
-        await self._sleep(silent_s)
-        after = await self._read(COMMAND_TIMEOUT_S)
-        # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
-        is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
-            after.battery_kw, charging.battery_kw
-        )
-        if after.battery_kw >= self._tolerance_kw and not is_spare:
-            raise Failed(
-                f"the battery still charged at {after.battery_kw:.1f} kW after {silent_s:.0f} s of silence, "
-                "so it would go on if the controller died: it must end each command when told to, or have "
-                f"a watchdog of {LONGEST_WATCHDOG_S} s or less"
+        """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers.
+
+        A watchdog that stands between us and the battery may die too. It is given a long time, so that only
+        the battery's own can end the charge.
+        """
+        is_relayed = getattr(self._driver, "has_outside_watchdog", False)
+        for _ in range(TRIES):  # A figure that comes late can only make the battery seem slower.
+            charging = await self._await_move(self._power_kw)
+            # LONGEST_WATCHDOG_S is as short as the last command of a grant.
+            await self._command(self._power_kw, MAX_RESPONSE_S if is_relayed else LONGEST_WATCHDOG_S)
+            silent_s = LONGEST_WATCHDOG_S - SAMPLE_S + self._response_s
+            self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
+            await self._sleep(silent_s)
+            self._charged_kws += charging.battery_kw * silent_s
+            after = await self._read(COMMAND_TIMEOUT_S)
+            # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
+            is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
+                after.battery_kw, charging.battery_kw
             )
-        self._say("timeout    it had stopped by itself")
+            if after.battery_kw < self._tolerance_kw or is_spare:
+                self._say("timeout    it had stopped by itself")
+                return
+        rule = "have" if is_relayed else "end each command when told to, or have"
+        raise Failed(
+            f"the battery still charged at {after.battery_kw:.1f} kW after {silent_s:.0f} s of silence, "
+            f"so it would go on if {'Home Assistant' if is_relayed else 'the controller'} died: "
+            f"it must {rule} a watchdog of {LONGEST_WATCHDOG_S} s or less"
+        )
 
     async def _settle_at_zero(self) -> DeviceSample:
         """The readings once the battery is idle, and the meter has had time to show that."""
@@ -263,12 +294,14 @@ class _Check:
 
     async def _command(self, setpoint_kw: float, hold_s: float = COMMAND_TIMEOUT_S) -> DeviceSample:
         """Send a command, and read a moment later."""
+        sent_s = self._clock.uptime_s()
         try:
             await self._driver.command(setpoint_kw, hold_s)
         except OSError as error:
             raise Undecided(f"the battery took no command: {error}") from None
         await self._sleep(SAMPLE_S)
         sample = await self._read(COMMAND_TIMEOUT_S / 2)
+        self._charged_kws += sample.battery_kw * (self._clock.uptime_s() - sent_s)
         if setpoint_kw and abs(sample.battery_kw) > IMPLAUSIBLE * self._power_kw:
             raise Failed(
                 f"told {setpoint_kw:.1f} kW, the battery read {sample.battery_kw:,.1f} kW: "

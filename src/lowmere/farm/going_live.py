@@ -1,14 +1,23 @@
-"""The files behind `lowmere farm check`: what it reads of a config, its verdict, and leaving shadow mode."""
+"""Live mode is a permission: a passed `lowmere farm check` gives it, for one exact [driver] table.
 
+The pass is kept beside the config, since the data folder may be lost, or put back from before a failed check.
+"""
+
+import hashlib
 import re
+import tomllib
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec import Struct
 
-from lowmere.core.grid.site import Site
-from lowmere.runtime.config import BadConfig
-from lowmere.runtime.files import write_atomically, writing
+from lowmere.core.grid.site import DAY, Site
+from lowmere.farm.database import FarmDatabase
+from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.config import BadConfig, read_config
+from lowmere.runtime.files import sync_folder, write_atomically, writing
 
 
 class Installation(Struct, frozen=True):
@@ -19,23 +28,54 @@ class Installation(Struct, frozen=True):
     data_dir: str = "data"
 
 
-def record_verdict(data_dir: Path, fault: str | None) -> None:
-    """Keep the fault that a check has found, or with None forget the last one."""
-    with writing(path := data_dir / "failed-check"):
-        if fault is None:
-            path.unlink(missing_ok=True)
-        else:
-            write_atomically(path, fault.encode())
+def least_load_kw(data_dir: Path, now_s: float) -> float:
+    """The farm's lowest mean draw in the last week, before its battery; 0 with under a day of readings."""
+    now = int(now_s // INTERVAL_S)
+    with suppress(OSError):
+        if len(readings := FarmDatabase(data_dir).readings(now - 7 * DAY, now)) >= DAY:
+            return min(demand_kw - solar_kw for demand_kw, solar_kw in readings.values())
+    return 0.0
 
 
-def refuse_after_failed_check(data_dir: Path) -> None:
-    """Raise BadConfig if the last check found a fault."""
-    if (path := data_dir / "failed-check").exists():
-        fault = path.read_text(errors="replace")
-        raise BadConfig(
-            f"`shadow` is false, but the last `lowmere farm check` failed ({fault}); "
-            "put that right and check again, or set `shadow = true`"
-        )
+def record_pass(config: Path) -> None:
+    """Let the farm with this config run live."""
+    with writing(path := _pass_path(config)):
+        write_atomically(path, _fingerprint(config), 0o644)
+
+
+def withdraw_pass(config: Path) -> None:
+    """Keep the farm from running live. It works on a full disk too."""
+    with writing(path := _pass_path(config)):
+        path.unlink(missing_ok=True)
+        sync_folder(path.parent)
+
+
+def require_pass(config: Path) -> None:
+    """Raise BadConfig unless the battery is simulated, or its driver has passed the check as it now is."""
+    if read_config(config, Installation).driver.get("kind") == "trace":
+        return
+    found = "the farm has not passed `lowmere farm check`"
+    with suppress(OSError):
+        if _pass_path(config).read_bytes() == _fingerprint(config):
+            return
+        found = "the driver has changed since it passed `lowmere farm check`"
+    raise BadConfig(f"`shadow` is false, but {found}; run that check, or set `shadow = true`")
+
+
+def _pass_path(config: Path) -> Path:
+    return config.resolve().with_suffix(".passed")
+
+
+def _fingerprint(config: Path) -> bytes:
+    """A digest of what a check tries: the [driver] table, its Modbus profile, and whether it discharges."""
+    settings, profile = read_config(config, Installation), {}
+    if settings.driver.get("kind") == "modbus":
+        from lowmere.devices.batteries.modbus import profile_path  # which needs the `modbus` extra
+
+        text = profile_path(settings.driver["profile"], config.resolve().parent).read_text("utf-8-sig")
+        profile = tomllib.loads(text) | {"name": "", "tried_on_hardware": False}
+    tried = settings.driver, profile, settings.site.battery.kwh > 0, settings.site.usable_kwh > 0
+    return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest().encode()
 
 
 def leave_shadow_mode(path: Path) -> None:
