@@ -215,3 +215,37 @@ async def test_a_changed_event_keeps_its_old_cap_only_if_its_new_limit_cannot_be
         stored = caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
         assert [cap.cap_kw for cap in stored] == expected and problem.startswith(words)
     await ven.close()
+
+
+def test_a_start_of_now_holds_from_the_events_last_change_too():
+    body = event([300], start="0001-01-01", modificationDateTime="2040-01-02T00:00:00Z")
+    assert read(body, days_later=1) == ([(96, 100, 300)], "")
+
+
+@pytest.mark.parametrize(
+    ("targets", "capped"),
+    [
+        ({"RESOURCE_NAME": ["co-op"]}, ["north"]),
+        ({"VEN_NAME": ["co-op", "another"]}, ["north", "south"]),
+        ({"SERVICE_AREA": ["coast"]}, ["north", "south"]),
+        ({"SERVICE_AREA": ["coast"], "RESOURCE_NAME": ["south"]}, ["south"]),
+        ({"GROUP": ["south"]}, ["south"]),
+    ],
+)
+def test_a_target_is_a_resource_by_its_type_or_by_naming_a_feeder(targets, capped):
+    body = event(
+        [1], kind="SIMPLE", targets=[{"type": kind, "values": each} for kind, each in targets.items()]
+    )
+    config = replace(CONFIG, resources={"co-op": "north"})
+    found = caps_of(Event("e", partial(read_event, body, "co-op")), TWO, config, START.timestamp())
+    assert (list(found.caps), found.problem) == (capped, "")
+
+
+def test_a_day_of_five_minute_steps_that_repeats_is_stored_as_far_ahead_as_fits():
+    caps, problem = read(event(*[[300]] * 288, each="PT5M", duration="P9999Y"), days_later=3.5)
+    assert not problem and caps[0][0] <= 96 * 3.5 and caps[-1][1] >= 96 * 7
+
+
+def test_a_value_that_cannot_be_read_leaves_the_events_other_caps():
+    caps, problem = read(event([750], [999_999], units=None))
+    assert caps == [(0, 4, 750)] and "999999" in problem

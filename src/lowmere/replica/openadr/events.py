@@ -39,6 +39,7 @@ class Request(NamedTuple):
     resources_field: str = ""  # as its version calls them, for messages
     value_field: str = ""
     unread: str = ""  # a sentence about any part of it that states no cap in a known way
+    other_targets: Sequence[str] = ()  # such as areas; each counts as a resource only if it names a feeder
 
 
 class Unusable(Exception):
@@ -70,19 +71,24 @@ class EventCaps(NamedTuple):
 
     caps: dict[str, list[TemporaryCap]]  # by feeder; not yet `announced`
     problem: str = ""
-    is_read: bool = True  # If not, none of its limits is known, so the caps that it had before stay.
+    is_read: bool = True  # If not, a limit of its is not known, so the caps that it had before stay.
 
 
 def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, now_s: float) -> EventCaps:
     """The caps that an event asks for, widened to quarter-hours. `usual_kw` is each feeder's own cap."""
     try:
         request, caps = event.read(now_s), dict[str, list[TemporaryCap]]()
-        problem, is_placed = request.unread, False
+        problem, is_placed, bad_value = request.unread, False, ""
         for limit in _usable(request.limits, config):
             feeders, unknown = _targeted(limit, request, list(usual_kw), config)
             problem, is_placed = problem or unknown, is_placed or bool(feeders)
             for name in feeders:
-                if (cap_kw := _cap_kw(limit, request.value_field, usual_kw[name], config)) < usual_kw[name]:
+                try:
+                    cap_kw = _cap_kw(limit, request.value_field, usual_kw[name], config)
+                except Unusable as error:
+                    bad_value = bad_value or str(error)
+                    continue
+                if cap_kw < usual_kw[name]:
                     caps.setdefault(name, []).append(
                         TemporaryCap(*_intervals(limit), cap_kw, 0, event.event_id)
                     )
@@ -91,7 +97,7 @@ def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, 
     is_lifted = bool(request.limits) and all(
         each.kind == "level" and not each.value for each in request.limits
     )
-    return EventCaps(caps, problem, is_read=is_placed or is_lifted or not problem)
+    return EventCaps(caps, bad_value or problem, not bad_value and (is_placed or is_lifted or not problem))
 
 
 def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:
@@ -125,7 +131,8 @@ def _targeted(
 ) -> tuple[list[str], str]:
     """The feeders that a limit is for, and a sentence about any resource that is not one."""
     field = request.resources_field
-    if not (resources := limit.resources or request.resources):
+    named = [each for each in request.other_targets if config.resources.get(each, each) in known]
+    if not (resources := limit.resources or [*request.resources, *named]):
         if len(known) > 1 and limit.kind == "power":
             raise Unusable(f"`{field}` is missing, so its power may be for any of {len(known)} feeders")
         return known, ""

@@ -12,9 +12,10 @@ from lowmere.replica.openadr.times import end_after, has_ended, parse_time
 
 KINDS: dict[str, Kind] = {"IMPORT_CAPACITY_LIMIT": "power", "SIMPLE": "level"}
 NOT_PLACES = "PROGRAM_NAME", "EVENT_NAME"  # types of target
+RESOURCE = "RESOURCE_NAME"  # another
 AT_ONCE = "0001-01-01", "0000-00-00"  # starts that mean now, or just after the interval before
 DAY_S = 86_400
-REPEATED_DAYS = 7  # ahead, for which the caps of an event that repeats are stored
+REPEATED_DAYS = 7  # ahead, for which the caps of an event that repeats are stored, if so many limits fit
 
 
 class _Values(Struct):
@@ -39,6 +40,7 @@ class _Descriptor(Struct, rename="camel"):
 
 class _Body(Struct, rename="camel"):
     created_date_time: str | None = None
+    modification_date_time: str | None = None
     duration: str | None = None  # Its intervals are cut short or repeated to fill this.
     targets: list[str | _Values] | None = None
     payload_descriptors: list[_Descriptor] | None = None
@@ -49,26 +51,40 @@ class _Body(Struct, rename="camel"):
 def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     """What an event asks of the client with this name. Raises Unusable or a ValidationError."""
     body = msgspec.convert(parsed, _Body)
-    if not (spans := list(_spans(body))):
-        return Request()
+    # The standard leaves open whether a start of "now" is when an event was made or changed, so both hold.
+    at_once = dict.fromkeys([body.created_date_time, body.modification_date_time or body.created_date_time])
+    readings = [_limits_from(body, each, now_s) for each in at_once]
+    limits = list(dict.fromkeys(limit for found, _ in readings for limit in found))
+    resources, others = list[str](), list[str]()
+    for target in body.targets or ():
+        if isinstance(target, str):
+            (others if target == ven_name else resources).append(target)
+        elif target.type not in NOT_PLACES:
+            names = [str(name) for name in target.values if (target.type, name) != ("VEN_NAME", ven_name)]
+            (resources if target.type == RESOURCE else others).extend(names)
+    return Request(resources, limits, "targets", "values", max(unread for _, unread in readings), others)
+
+
+def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[Limit], str]:
+    """An event's limits if "now" is `at_once`, and a sentence on any payloads that state none."""
+    if not (spans := list(_spans(body, at_once))):
+        return [], ""
     first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
     if has_ended(end_s := end_after(first_s, body.duration) if body.duration else last_s, now_s):
-        return Request()
+        return [], ""
     limits = [limit for span in spans for limit in _limits(body, *span)]
     payloads = (each for _, _, payloads in spans for each in payloads)
     found = ", ".join(sorted({each.type for each in payloads if each.type not in KINDS or not each.values}))
     unread = found and f"`payloads`: found {found}; expected values of {' or '.join(KINDS)}"
     if limits and body.duration:
         limits = _repeated(limits, first_s, last_s - first_s, end_s, now_s)
-    targets = [_Values("", [each]) if isinstance(each, str) else each for each in body.targets or ()]
-    names = [str(name) for each in targets if each.type not in NOT_PLACES for name in each.values]
-    return Request([name for name in names if name != ven_name], limits, "targets", "values", unread)
+    return limits, unread
 
 
-def _spans(body: _Body) -> Iterator[tuple[float, float, list[_Values]]]:
+def _spans(body: _Body, at_once: str | None) -> Iterator[tuple[float, float, list[_Values]]]:
     """The start, end and payloads of each interval that lasts at all. One with no start follows the last."""
     usual = body.interval_period or _Period()
-    end_s = _time_s(usual.start) or _time_s(body.created_date_time)
+    end_s = _time_s(usual.start) or _time_s(at_once)
     for interval in body.intervals or ():
         own = interval.interval_period or _Period()
         start_s, duration = _time_s(own.start) or end_s, own.duration or usual.duration
@@ -95,7 +111,8 @@ def _limits(body: _Body, start_s: float, end_s: float, payloads: list[_Values]) 
 
 def _repeated(limits: list[Limit], first_s: float, cycle_s: float, end_s: float, now_s: float) -> list[Limit]:
     """The limits again in each cycle until `end_s`, but for cycles that are over or far ahead."""
-    until_s = min(end_s, (now_s // DAY_S + 1 + REPEATED_DAYS) * DAY_S)
+    days_that_fit = min((MOST_LIMITS // len(limits) - 1) * cycle_s / DAY_S, 1 + REPEATED_DAYS)
+    until_s = min(end_s, (now_s // DAY_S + max(2, days_that_fit // 1)) * DAY_S)
     cycles = range(
         max(int((now_s - first_s) // cycle_s), 0), max(math.ceil((until_s - first_s) / cycle_s), 1)
     )

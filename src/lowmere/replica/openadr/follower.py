@@ -181,8 +181,8 @@ class _Follower:
             await store_event_caps(call, feeder_id, wanted[feeder_id], unread, fence)
         await self._ven.answer(listed, {event_id: not each.problem for event_id, each in read.items()})
         return tuple(
-            f"{'Keeping only part of' if each.is_read else 'Not keeping'} OpenADR event {event_id[:64]}: "
-            f"{each.problem[:300]}"
+            f"{'Keeping only part of' if each.is_read or each.caps else 'Not keeping'} OpenADR event "
+            f"{event_id[:64]}: {each.problem[:300]}"
             for event_id, each in read.items()
             if each.problem
         )
