@@ -127,3 +127,29 @@ def test_an_hourly_sensor_among_five_minute_columns_covers_its_hour(read):
         )
     )
     assert hourly(found) == [approx([sum(each) for each in zip(USE, SUN, strict=True)]), approx(SUN)]
+
+
+@pytest.mark.parametrize("gap", ["", "unavailable"])
+def test_a_gap_in_one_of_the_columns_that_add_up_is_a_gap(read, gap):
+    found = read(
+        table(["house_kw", "parlour_kw"], USE, [*USE[:70], *[gap] * 26]),
+        demand_columns=("house_kw", "parlour_kw"),
+    )
+    assert hourly(found)[0] == approx([2 * kw for kw in USE[:70]])
+
+
+def test_day_and_night_rates_that_take_turns_have_no_gaps(read):
+    day, night = (
+        [kw if bool(sun) == is_day else "" for kw, sun in zip(USE, SUN, strict=True)]
+        for is_day in (True, False)
+    )
+    assert hourly(read(table(["day_kw", "night_kw"], day, night), demand_columns=("day_kw", "night_kw")))[
+        0
+    ] == approx(USE)
+
+
+@pytest.mark.parametrize("lost", [range(0), range(35, 38), range(43, 96)], ids=["nights", "a noon", "days"])
+def test_demand_is_a_gap_where_it_needs_a_solar_figure_that_is_missing_by_day(read, lost):
+    solar = [kw if kw and n not in lost else "unavailable" for n, kw in enumerate(SUN)]
+    found = read(table(["import_kw", "export_kw", "solar_kw"], USE, [0] * 96, solar))
+    assert hourly(found)[0] == approx([USE[n] + SUN[n] for n in range(96) if n not in lost])

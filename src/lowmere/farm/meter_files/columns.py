@@ -86,9 +86,20 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         text = " ".join([cells[column] for column in columns])
         return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
+    # An empty cell is 0 only where columns take turns, as day and night rates do. Otherwise it is a gap.
+    take_turns = {
+        quantity: len(columns) == 1
+        or not any(len(columns_with_figures([cells], columns)) > 1 for _, cells in body())
+        for quantity, columns in found.items()
+    }
+
     def total(quantity: str, cells: list[str]) -> float:
         parts = [reading(table, cells[column], units[column]) for column in found[quantity]]
-        return parts[0] if len(parts) == 1 else sum([each for each in parts if each == each] or [math.nan])
+        if take_turns[quantity]:
+            parts = [
+                each for each, column in zip(parts, found[quantity], strict=True) if cells[column].strip("-")
+            ]
+        return sum(parts) if parts else 0.0 if quantity == "export" else math.nan
 
     time_of = TimeReader(lambda: (stamp(cells) for _, cells in body()), options.time_format)
     for number, cells in body():
@@ -100,6 +111,8 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
                     rows.state_length(number, time, end + timedelta(days=end < time - timedelta(hours=12)))
             if "import" in found:
                 exported = total("export", cells) if "export" in found else 0.0
+                if sun != sun:
+                    rows.lacking_solar.append(number)
                 rows.add(number, time, *net_of_grid(total("import", cells), exported, sun))
             else:
                 rows.add(number, time, total("demand", cells), sun or 0.0)

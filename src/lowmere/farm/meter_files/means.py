@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
@@ -31,6 +31,8 @@ RISES_PER_RESET = 4
 LEAST_RISES = 8  # in a total. A morning's real use can rise a few times in a row.
 HOURLY_RESET_ROWS = 24  # fewer are too few to show a reset in every hour
 LEAST_MEAN = 1e-4  # of the highest likely demand. A mean below it has lost a factor of a thousand.
+LONGEST_NIGHT_S = 20 * HOUR_S
+TWILIGHT = 0.25  # of the highest solar figure: the most beside a night
 STANDBY_KW = 1.0  # that a solar inverter may draw at night
 _INSIST = "If the file is right, add --insist"
 
@@ -68,6 +70,7 @@ def read_meter_file(
         _refuse_other_lengths(series.numbers, lengths_s, rows)
         for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
+        _widen_solar_gaps(series, np.isin(series.numbers, rows.lacking_solar))
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
         readings = _means(series.times_s - lengths_s * rows.stamped_at_end, lengths_s, kw)
         _refuse_unlikely(readings, peak_kw)
@@ -140,6 +143,16 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
             f"row {both[at]:.0f} ends {stated_s[theirs[at]] / 60:g} minutes after its start, but the rows "
             f"around it start {lengths_s[ours[at]] / 60:g} apart"
         )
+
+
+def _widen_solar_gaps(series: _Series, is_lacking: Bools) -> None:
+    """Makes demand a gap where it needs a missing solar figure, but for nights and before any sun."""
+    demand, solar = series.values
+    highest = np.fmax.reduce(solar, initial=0.0)
+    for first, end in np.flatnonzero(np.diff(is_lacking, prepend=False, append=False)).reshape(-1, 2):
+        is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S
+        if first and (is_long or np.fmax.reduce(solar[first - 1 : end + 1]) > TWILIGHT * highest):
+            demand[first:end] = np.nan
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:
