@@ -37,7 +37,7 @@ from tests.deployment.coop import eventually, in_background, store_of, until
 from tests.enrolment.conftest import coop_of_pairs
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks", "fork"]
+REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks", "fork", "sync"]
 
 
 def copy_of(coop, site_id):
@@ -311,3 +311,11 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
             assert not any([await coop.admits(each) for each in old])
     coop.replicas[owner].start()  # The module's other tests share this cluster, in any order.
     coop.await_quorum()
+
+
+def test_a_request_to_rotate_is_on_the_disk_before_it_is_confirmed(coop, monkeypatch):
+    farm, synced = coop.join("sync-1"), []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    assert not rotation.request_rotation(farm, 0)
+    request = Path(farm.data_dir, rotation.REQUEST)
+    assert {each.stat().st_ino for each in (request, *request.parents[:2])} <= set(synced)

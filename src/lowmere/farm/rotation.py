@@ -25,6 +25,7 @@ from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import NewKeys, Rotations
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
+from lowmere.runtime.files import sync_folder, write_atomically
 from lowmere.runtime.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
 
 log = logging.getLogger(__name__)
@@ -115,7 +116,8 @@ def request_rotation(config: FarmConfig, wait_s: float) -> bool:
         if not files.invitation.exists():
             raise UserError(f"{files.invitation} is missing; only a farm that joined by token can rotate")
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (folder / REQUEST).touch()
+        write_atomically(folder / REQUEST, b"")
+        sync_folder(folder.parent)
     except OSError as error:
         raise UserError(f"{error}; run this as the controller's user") from None
     deadline_s = time.monotonic() + wait_s
