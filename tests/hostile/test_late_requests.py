@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import itertools
+import time
 from functools import partial
 
 import pytest
 
 from lowmere.cli import remote
+from lowmere.core.grid.time import time_at
 from lowmere.errors import Unavailable
 from lowmere.replica.api import turns
 from lowmere.store import layout
@@ -274,3 +276,40 @@ async def test_status_shows_the_cap_that_an_interrupted_restore_has_put_back(sce
     scene.own.before = look_at_each_step
     await scene.must("POST restore", backup)
     assert set(shown_kw) == {(False, 600), (True, 500)}
+
+
+FLAT = {"timezone": "UTC", "import_price": 0.21, "export_price": 0.06}
+
+
+def prices(days: int) -> list[dict]:
+    first = int(time.time() // 86_400 + 1) * 96
+    return [
+        {"time": time_at(first + n).isoformat(), "import_price": 0.3, "export_price": 0}
+        for n in range(96 * days)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("late", "deletion"),
+    [("tariff", "tariff?tariff_id=main"), ("tariffs/main", "tariffs/main"), ("restore", "tariffs/main")],
+)
+async def test_a_late_command_does_not_bring_back_what_was_deleted_since(scene, late, deletion):
+    await scene.must("POST tariffs/main", FLAT)
+    await scene.must("POST tariff", prices(1))
+    body = {"tariff": prices(1), "tariffs/main": FLAT, "restore": await scene.must("GET backup")}[late]
+    since = f"Lowmere-Since: {scene.store.revision_of(layout.NOTICE)}\r\n"
+    await scene.must(f"DELETE {deletion}")
+    assert (await scene.ask(f"POST {late}", body, headers=since))[0] == 412
+
+
+async def test_an_unload_drops_all_or_none_of_the_prices_that_are_loaded_meanwhile(scene):
+    await scene.must("POST tariffs/main", FLAT)
+    for moment in itertools.count():
+        await scene.must("DELETE tariff?tariff_id=main")
+        await scene.must("POST tariff", prices(1))
+        async with paused_at(scene, moment, partial(scene.must, "DELETE tariff?tariff_id=main")) as is_held:
+            await scene.must("POST tariff", prices(3))
+        assert sum(each["import_price"] == 0.3 for each in await scene.must("GET tariff?days=5")) in (0, 288)
+        if not is_held:
+            break
+    assert moment > 3

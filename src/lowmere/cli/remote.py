@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import inspect
+import math
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -115,6 +116,9 @@ def ask(
         tls = ssl.create_default_context(cafile=operator.trusted)
     except OSError as error:
         raise UserError(f"{config}: `trusted`: {error}") from None
+    for name, value in body.items() if isinstance(body, dict) else ():
+        if isinstance(value, float) and not math.isfinite(value):  # JSON would make it "left out".
+            raise UserError(f"`{name}`: found {value}; expected a finite number")
     data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
     revocations = RevocationCheck(config, operator, lambda url: _connect(url, tls))
 

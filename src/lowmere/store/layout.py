@@ -18,6 +18,7 @@ operators             who may use the API
 changes/NUMBER        the audit log: who changed what, in the order that it was stored; kept for ever
 notice                empty; its revision tells workers that something was changed
 notice/turn           names a change that was overtaken, which others wait for; can be lost
+notice/deleted        empty; its revision is that of the last change that deleted a key
 gap                   RecoveryMarker: the first round after the last restore or recovery
 replica-list          the highest signed list of the replicas and their keys
 unreviewed            empty; a restore may have brought back what a thief wrote, so no round runs
@@ -59,6 +60,7 @@ REGISTERS = ROOT + "register/"
 CHANGES = ROOT + "changes/"
 NOTICE = ROOT + "notice"
 TURN = NOTICE + "/turn"
+DELETED = NOTICE + "/deleted"
 GAP = ROOT + "gap"
 REPLICA_LIST = ROOT + "replica-list"
 UNREVIEWED = ROOT + "unreviewed"

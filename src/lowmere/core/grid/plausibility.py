@@ -83,6 +83,12 @@ def cap_doubts(feeder: Feeder) -> Iterator[Doubt]:
         yield Doubt("cap_kw", f"{found}. {_WATTS}")
 
 
+def new_cap_doubts(cap_kw: float, was_kw: float) -> Iterator[Doubt]:
+    """A doubt about a feeder's cap that is many times its last."""
+    if cap_kw > max(TIMES_CAP * was_kw, SMALLEST_IN_WATTS):
+        yield _above("cap_kw", cap_kw, TIMES_CAP * was_kw, f"after a cap of {was_kw:g} kW", _WATTS)
+
+
 def check_setting_doubts(feeder: Feeder) -> Iterator[Doubt]:
     """Doubts about a firm cap, or a peak of the uninstalled sites, that is far from the feeder's size."""
     for doubt in temporary_cap_doubts(feeder.firm_cap_kw or 0.0, feeder.cap_kw):

@@ -44,7 +44,7 @@ async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
     # Nothing that it could undo may be stored once its caller may have given up.
     since = call.caller.since if call.caller else None
     since = await store_revision(call) if since is None else since
-    spans = [Get(layout.NOTICE)] if force else map(under, TURNED_BACK)
+    spans = [Get(layout.NOTICE)] if force else [*map(under, TURNED_BACK), Get(layout.DELETED)]
     call.conditions.extend(NoneNewer(span.key, span.end, since) for span in spans)
     conditions = await call.with_login()
     try:

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, site_doubts
+from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, new_cap_doubts, site_doubts
 from lowmere.core.grid.site import (
     MAIN_TARIFF,
     MAX_AMOUNT,
@@ -300,7 +300,7 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
         feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
     enrolments = _with_rises_undone(register, body.cap_kw)
     _must_fit(call, register, Register(feeder, enrolments, register.revisions))
-    refuse_doubts(cap_doubts(feeder), insist)
+    refuse_doubts(list(cap_doubts(feeder)) or new_cap_doubts(body.cap_kw, register.feeder.cap_kw), insist)
     writes, consequence, now_s = list[Put](), "", call.clock.now_s()
     if body.cap_kw < register.feeder.cap_kw:
         writes, consequence = await fall_back_until_checked(call, feeder_id, now_s)
@@ -395,7 +395,11 @@ def must_be_held(call: RequestContext, register: Register, feeder: Feeder) -> No
     """Raises Conflict for branches or an export cap that can't be held. Shares not yet given up count too."""
     if feeder.branches:
         now_s = call.clock.now_s()
-        sites = (replace(site, share_kw=register.taken_kw(site.site_id, now_s)) for site in feeder.sites)
+        # A rise of the feeder's cap raises what is held of that cap, but not of a branch's.
+        held_kw = {name: each.held_at(now_s) / each.held_rise for name, each in register.enrolments.items()}
+        sites = (
+            replace(site, share_kw=max(site.share_kw, held_kw.get(site.site_id, 0))) for site in feeder.sites
+        )
         feeder = replace(feeder, sites=tuple(sites))
     if problem := layout_problem(feeder):
         raise Conflict(problem)

@@ -21,7 +21,7 @@ from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
-from lowmere.store.client import Client, Condition, Get, Item, Operation, unchanged
+from lowmere.store.client import Client, Condition, Delete, Get, Item, Operation, Put, RevisionIs, unchanged
 from lowmere.store.credentials import Role
 from lowmere.store.recovery_marker import marker_in
 
@@ -105,6 +105,11 @@ class Transaction:
         if marker_in(gaps).is_restoring:
             await self._await_restore()
             raise Stale
+        # A deleted key has no revision by which to refuse a late request that would bring it back.
+        if any(isinstance(each, Put) and RevisionIs(each.key, 0) in self.conditions for each in writes):
+            await self.read(layout.DELETED)
+        if any(isinstance(each, Delete) for each in writes):
+            writes = (*writes, Put(layout.DELETED, b""))
         ending = await self._give_way()
         while not await self._store(who or self.who, what, [*writes, *ending]):
             # If only the logins have changed, what was decided stands, and the caller need not ask again.

@@ -50,7 +50,7 @@ from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import read_price_book
-from lowmere.store.client import Delete, Get, Item, Put
+from lowmere.store.client import Delete, Get, Item, NoneNewer, Put
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -245,9 +245,11 @@ async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
 
 
 async def _coming_keys(call: RequestContext, tariff_id: str) -> list[str]:
-    """The keys of a tariff's stored prices, from today on."""
+    """The keys of a tariff's stored prices, from today on. A later load voids the change."""
     today = _now(call) // DAY
-    (items,) = await call.client.read(Get(layout.tariff(today), layout.tariff(today + MAX_DAYS)))
+    span = layout.tariff(today), layout.tariff(today + MAX_DAYS)
+    (items,) = await call.client.read(Get(*span))
+    call.conditions.append(NoneNewer(*span, max((item.revision for item in items), default=0)))
     return [item.key for item in items if decode(item.value, Prices).tariff_id == tariff_id]
 
 
