@@ -92,6 +92,7 @@ class AlarmKind(StrEnum):
     REPLICA_NOT_VOTING = "replica_not_voting", ALARM
     STORE_FULL = "store_full", ALARM
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
+    CLOCKS_DIFFER = "clocks_differ", NOTICE
     FEEDER_GIVEN_UP = "feeder_given_up", NOTICE
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
     REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", NOTICE

@@ -19,6 +19,11 @@ class Bounded(NamedTuple):
         """These bounds, with more doubt on each side."""
         return Bounded(self.least - down_kw, self.most + up_kw)
 
+    def with_gap(self, part: float, possible: "Bounded") -> "Bounded":
+        """These bounds of a mean, if for this part of the time it may have been anything possible."""
+        below_kw, above_kw = max(self.least - possible.least, 0.0), max(possible.most - self.most, 0.0)
+        return self.widened(part * below_kw, part * above_kw)
+
     def mirrored(self) -> "Bounded":
         """The same flow, counted in the other direction: a draw as an export."""
         return Bounded(-self.most, -self.least)

@@ -29,9 +29,12 @@ class ConstraintLog:
         self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
         self.name = ConstraintStatus(kind, branch_id, 0.0).name
         self._over_since_s, self._read_s = math.inf, -math.inf
+        self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
+        if self.clock_error_s:
+            flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
         self._over_since_s = now_s - self.over_cap_s(now_s) if flow.kw > cap_kw else math.inf
         self._read_s = now_s

@@ -119,6 +119,11 @@ class FeederController:
         self._meters.enrol(meter_ids)
         self._checking.keep_only(meter_ids)
 
+    def doubt_clock(self, error_s: float) -> None:
+        """Take by how much the owner's clock may be out, either way."""
+        for log in self._logs:
+            log.clock_error_s = error_s
+
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over what the last owner measured and found. Call it once, after `follow` and `enrol`."""
         self.log.inherit(now_s, last)
@@ -252,8 +257,7 @@ class FeederController:
             return None
         response_s = self.responses.allowed_s
         reached = self._battery_kw > 0 if connected is None else connected & (self._battery_kw > 0)
-        # A cap that is about to fall is met in time.
-        cap_kw = min(self._cap_kw[slot_at(now_s)], self._cap_kw[slot_at(now_s + response_s + PERIOD_S)])
+        cap_kw = self._cap_to_keep_kw(now_s)
         slot, summed, freed_kw = slot_at(now_s), self._fresh_sum(now_s), 0.0
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
@@ -271,6 +275,15 @@ class FeederController:
         ledger.note(now_s, decision.increment, self.recipients)
         self._sent = _Sent(now_s, decision, seen, reserves_kw, freed_kw)
         return decision
+
+    def _cap_to_keep_kw(self, now_s: float) -> float:
+        """The lowest cap that may be in force by the time that batteries have answered a signal."""
+        error_s, (interval, into_s) = self.log.clock_error_s, divmod(now_s, INTERVAL_S)
+        soon_s = now_s + self.responses.allowed_s + PERIOD_S + error_s
+        last = self.intervals.get(int(interval) - 1) if into_s < error_s else None
+        return min(
+            self._cap_kw[slot_at(now_s)], self._cap_kw[slot_at(soon_s)], last.cap_kw if last else math.inf
+        )
 
     def _by_meters(
         self,

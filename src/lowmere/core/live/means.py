@@ -67,9 +67,7 @@ class MeasuredInterval(NamedTuple):
     def bounds(self) -> Bounded:
         """Of the true mean over the whole interval."""
         gap = max(1 - self.covered_s / INTERVAL_S, 0.0)
-        return Bounded(self.least_kw, self.most_kw).widened(
-            gap * max(self.least_kw - self.lowest_kw, 0.0), gap * max(self.highest_kw - self.most_kw, 0.0)
-        )
+        return Bounded(self.least_kw, self.most_kw).with_gap(gap, Bounded(self.lowest_kw, self.highest_kw))
 
     @property
     def verdict(self) -> Verdict:

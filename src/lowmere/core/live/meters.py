@@ -169,8 +169,7 @@ class FeederMeters:
         bounds = Bounded(least_kw, most_kw)
         # Late readings show all of an interval but its last seconds.
         if unseen := 1.0 if check.is_unbounded else self.lag.hidden_s / INTERVAL_S:
-            below_kw, above_kw = max(least_kw - possible.least, 0.0), max(possible.most - most_kw, 0.0)
-            bounds = bounds.widened(unseen * below_kw, unseen * above_kw)
+            bounds = bounds.with_gap(unseen, possible)
             doubt = doubt if check.gain < 1 else "the meters' readings are older than they say"
         draw = Flow(reading.kw / check.sure_gain, bounds, doubt)
         return draw, draw.as_export(-reading.lowest_kw / check.sure_gain)

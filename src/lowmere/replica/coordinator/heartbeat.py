@@ -20,6 +20,7 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.errors import Unavailable
+from lowmere.replica.coordinator.clock_leads import ClockLeads
 from lowmere.replica.coordinator.placement import Resignation, Resigned, WorkerId
 from lowmere.replica.coordinator.reach import Stray
 from lowmere.runtime.clock import duration_in_words
@@ -84,6 +85,7 @@ class ClusterView:
     strays: tuple[tuple[str, Stray], ...] = ()  # in the heartbeats that are new to us, with their replicas
     clocks_are_split: bool = False  # No clock has most replicas' agreement, so not even a live worker's.
     giving_way: frozenset[str] = frozenset()  # the replicas whose clocks farms have outvoted
+    clock_error_s: float = 0.0  # by which this worker's clock may be out, unless it is close to most
 
     @property
     def timings(self) -> Timings:
@@ -120,6 +122,7 @@ class FailureDetector:
         self.last: dict[str, _LastHeartbeat] = {}  # by key
         self._alive: list[_LastHeartbeat] = []
         self._looked_s = -math.inf
+        self.leads = ClockLeads()
 
     def observe(
         self, items: Sequence[Item], now: float, dead_after: float, is_new: Callable[[str, Heartbeat], bool]
@@ -129,12 +132,16 @@ class FailureDetector:
         `now` and `dead_after` are in any one unit: a worker counts its own heartbeats, and others seconds.
         `is_new` says, of a key and its changed heartbeat, whether that can only have been stored just now.
         """
+        leads_s: dict[str, float] = {}
         for item in items:
             if not (last := self.last.get(item.key)) or last.revision != item.revision:
                 beat = decode(item.value, Heartbeat)
                 offset_s = beat.wall_s - time.time() if is_new(item.key, beat) else None
                 self.last[item.key] = _LastHeartbeat(item.revision, beat, offset_s, now)
+                if offset_s is not None:
+                    leads_s[beat.worker.replica] = max(offset_s, leads_s.get(beat.worker.replica, offset_s))
         self._alive = [each for each in self.last.values() if now < each.seen_at + dead_after]
+        self.leads.note(leads_s, {each.beat.worker.replica for each in self._alive})
         return _fit_to_own(self._alive)
 
     async def read_live(self, client: Client, beat_s: float) -> frozenset[WorkerId]:
@@ -212,6 +219,8 @@ class HeartbeatSender:
         live = self._detector.observe(
             beats, self._beats, DEAD_AFTER_BEATS, lambda key, beat: key in seen or beat.worker == me
         )
+        errors_s = self._detector.leads.errors_s
+        live = frozenset(each for each in live if each.replica not in errors_s) or live
         owners = {layout.feeder_of(item.key): decode(item.value, WorkerId) for item in stored_owners}
         fresh = [each.beat for each in seen.values() if each.seen_at == self._beats]
         return ClusterView(
@@ -227,6 +236,7 @@ class HeartbeatSender:
             tuple((beat.worker.replica, stray) for beat in fresh for stray in beat.strays),
             self._detector.clocks_are_split,
             self._detector.giving_way,
+            errors_s.get(me.replica, 0.0),
         )
 
 

@@ -361,6 +361,7 @@ def _now_s() -> float:
 def _inform(owner: Owner, view: ClusterView) -> None:
     timings = view.timings
     owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(view.missed)))
+    owner.feedback.doubt_clock(view.clock_error_s)
     if machine := owner.machine:
         machine.deadline_delay_s = placement.deadline_delay_s(
             view.sizes, owner.feeder_id, timings.upload_window_s

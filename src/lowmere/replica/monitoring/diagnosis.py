@@ -142,6 +142,9 @@ def _replica_faults(replica: ReplicaHealth) -> Iterator[Alarm]:
     if replica.state == "voting" and replica.is_signing is False:
         text = f"{replica.name}: it is not signing outcomes. Check its log, its disk and its clock."
         yield Alarm(AlarmKind.REPLICA_NOT_SIGNING, text)
+    if replica.clock_error_s:
+        text = f"{replica.name}: its clock is about {replica.clock_error_s:.0f} s from another replica's."
+        yield Alarm(AlarmKind.CLOCKS_DIFFER, f"{text} Set the wrong one right.")
 
 
 def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:

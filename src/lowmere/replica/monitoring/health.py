@@ -26,6 +26,7 @@ class ReplicaHealth(Struct, frozen=True):
     expires_s: float | None = None  # its certificate
     is_signing: bool | None = None  # It has voted on each feeder's last outcome; unknown without a quorum.
     is_full: bool = False  # The store is over its quota, and takes no writes.
+    clock_error_s: float = 0.0  # by which its clock may be out; 0 if it is within seconds of most
 
 
 class OrdersInForce(Struct, frozen=True):

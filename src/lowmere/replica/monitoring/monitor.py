@@ -148,6 +148,7 @@ class Monitor:
             replace(
                 each,
                 workers=sum(worker.replica == each.name for worker in live),
+                clock_error_s=self._detector.leads.errors_s.get(each.name, 0.0),
                 is_signing=each.name in up
                 and each.is_signing is not False
                 and all(vote.replica != each.name for vote in missing),
