@@ -39,9 +39,10 @@ from lowmere.store.credentials import (
 from lowmere.store.recovery_marker import RecoveryMarker, mark_recovery, marker_in
 from tests.deployment.coop import store_of, until
 from tests.enrolment.test_charging_hold import FARMS, KEYS, North
-from tests.enrolment.test_rotation import parts
+from tests.enrolment.test_rotation import parts, running
 from tests.enrolment.test_stolen_replica import revoke, steal
 from tests.meter.test_cluster import refusal
+from tests.store.cluster import PATIENCE_S, answered
 
 pytestmark = pytest.mark.cluster
 THIEFS = replace(STARTING_POLICY, parameters=pack(np.ones(6)))
@@ -220,3 +221,43 @@ async def test_the_review_lists_a_farm_whose_keys_a_thief_took_out_or_put_back(t
         (feeder,) = (await coop.command("replicas", "confirm"))["feeders"]
     assert feeder.get("farms_with_no_keys") == [emptied]
     assert feeder.get("farms_not_on_their_latest_invitation") == [put_back]
+
+
+async def test_keys_that_a_farm_had_rotated_are_shut_out_if_a_thief_puts_them_back(tmp_path):
+    site_ids = put_back, _ = FARMS[:2]
+
+    def is_noted(key: bytes) -> bool:
+        files = [tmp_path / f"coop/replicas/{name}/data/farm-keys" for name in ("r0", "r1")]
+        return all(each.exists() and key in each.read_bytes() for each in files)
+
+    async def rotated() -> bool:
+        """And noted by the replicas that are not stolen."""
+        with contextlib.suppress(StoreUnavailable):
+            now = await read_register(store, "north")
+            return all(
+                now.of(each).key != before.of(each).key and is_noted(now.of(each).key) for each in site_ids
+            )
+        return False
+
+    with contextlib.ExitStack() as stack:
+        coop = await asyncio.to_thread(North, tmp_path, stack)
+        async with steal(coop, "r2").store() as store:
+            before = await answered(lambda: read_register(store, "north"))
+            ((claim,),) = await answered(lambda: store.read(Get(KEYS.claim(put_back))))
+            await until(lambda: all(is_noted(before.of(each).key) for each in site_ids))
+            for site_id in site_ids:
+                await coop.command("farms", "rotate", site_id)
+            farms = [read_farm_config(tmp_path / each / "farm.toml") for each in site_ids]
+            async with running(coop, *farms), asyncio.timeout(PATIENCE_S):
+                while not await rotated():
+                    await asyncio.sleep(0.1)
+            register = await answered(lambda: read_register(store, "north"))
+            writes = [register.put({put_back: before.of(put_back)}), Put(claim.key, claim.value)]
+            await answered(lambda: store.txn((), writes))
+        await revoke(coop, "r2")
+        async with asyncio.timeout(PATIENCE_S):
+            while not (
+                listed := (await coop.command("replicas", "confirm"))["feeders"][0]["farms_to_shut_out"]
+            ):
+                await asyncio.sleep(0.1)
+    assert listed == [put_back]

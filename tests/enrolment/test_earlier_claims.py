@@ -1,4 +1,4 @@
-"""Keys from a copy of a farm's old folder stop working once the farm itself connects (P7)."""
+"""Keys from a copy of a farm's old folder stop working at a confirmation, or once the farm connects (P7)."""
 
 import secrets
 from collections import namedtuple
@@ -10,11 +10,14 @@ from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.key_changes import sign_key_change
 from lowmere.core.protocol.messages import Hello
-from lowmere.core.secagg.mask_keys import Invitation, mask_public_key
+from lowmere.core.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.replica.coordinator.roster_sync import RosterSync, refusal
 from lowmere.runtime.pki.authority import fingerprint, new_key
 from lowmere.store import layout
-from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments
+from lowmere.store.after_theft import kept_enrolments
+from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments, read_register
+from lowmere.store.latest_keys import LatestKeys, read_undisputed_claims
+from tests.open_bugs import still_open
 from tests.schedules.etcd import Etcd
 
 ENROLMENT_KEY, KEYS = bytes(32), layout.FeederKeys("north")
@@ -87,3 +90,49 @@ async def test_nobody_else_can_shut_a_farm_out(shown):
     scene = Scene(latest.claim)
     assert not await scene.admits(others[shown].claim if shown in others else forged)
     assert await scene.admits(latest.claim)
+
+
+class Remembering(Etcd):
+    """A store, and a replica that is not the stolen one."""
+
+    def __init__(self, folder) -> None:
+        super().__init__()
+        self.put(KEYS.roster, encode(FEEDER))
+        self.put(layout.FEEDERS, encode({"north": 1}))
+        self.file = folder / "farm-keys"
+        self.replica = LatestKeys(self, "a", self.file)
+
+    async def store(self, folder: Folder, is_seen: bool = True) -> None:
+        enrolment = Enrolment(folder.claim.fingerprint, mask_key=folder.claim.card.key)
+        self.apply((), [put_enrolments("north", {"hill": enrolment}), folder.claim.put()], ())
+        if is_seen:
+            await self.replica.look(is_on_hold=False)
+
+    async def is_kept(self) -> bool:
+        """By a confirmation, after the replica has restarted."""
+        await LatestKeys(self, "a", self.file).look(is_on_hold=True)
+        register, claims = await read_register(self, "north"), await read_undisputed_claims(self, KEYS)
+        return bool(kept_enrolments(register, claims, public_key(ENROLMENT_KEY))["hill"].key)
+
+
+@pytest.mark.parametrize(
+    "stored", ["latest", "rotated twice", "invited again", "given up", "forked", "mask key"]
+)
+async def test_a_confirmation_keeps_only_a_farms_latest_keys(tmp_path, stored):
+    scene, given_up = Remembering(tmp_path), Folder()
+    await scene.store(given_up)
+    await scene.store(latest := Folder(given_up))
+    own = {"latest": latest, "rotated twice": Folder(Folder(latest)), "invited again": Folder()}
+    thiefs = {"given up": given_up, "forked": Folder(given_up), "mask key": Folder(given_up, latest.tls_key)}
+    await scene.store((own | thiefs)[stored])
+    scene.put(layout.DISPUTES + "a", b"what a thief wrote")
+    assert await scene.is_kept() == (stored in own)
+
+
+@still_open("only a replica that saw the rotation knows of it")
+async def test_keys_that_are_put_back_before_any_other_replica_has_seen_the_rotation(tmp_path):
+    scene, given_up = Remembering(tmp_path), Folder()
+    await scene.store(given_up)
+    await scene.store(Folder(given_up), is_seen=False)
+    await scene.store(given_up)
+    assert not await scene.is_kept()

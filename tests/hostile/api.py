@@ -106,6 +106,7 @@ async def serving(folder, monkeypatch):
         monkeypatch.setattr("lowmere.replica.monitoring.monitor.Client", scene.client)
         monkeypatch.setattr("lowmere.replica.api.server.check_clock", nothing)
         monkeypatch.setattr("lowmere.replica.api.login.REFRESH_S", 3600)  # Tests count transactions.
+        monkeypatch.setattr("lowmere.store.latest_keys.LOOK_S", 3600)
         monkeypatch.setattr("lowmere.replica.api.server.keep_notes", nothing)
         monkeypatch.setattr("lowmere.replica.api.connections.gc.freeze", int)
         monkeypatch.setattr(SupervisorClient, "survey", lambda *_: scene.survey())

@@ -45,6 +45,7 @@ from lowmere.store.credentials import (
 )
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Tip, last_outcome, overrides_in
+from lowmere.store.latest_keys import read_undisputed_claims
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes(use_the_clock=True)
@@ -60,7 +61,7 @@ class FeederReview(Struct, frozen=True):
     to_share: bool
     revoked_farms: list[str]
     held_kw: dict[str, float]  # earlier, higher shares that are still taken
-    farms_to_shut_out: list[str]  # Nothing proves that their keys are their own.
+    farms_to_shut_out: list[str]  # Nothing proves that their keys are their own, and their latest.
     farms_with_no_keys: list[str]  # They have yet to join, or a thief has taken their keys out.
     joined_by: dict[str, str]  # the invitation behind each farm's keys: its public key, in hex
     invitations_to_cancel: list[str]
@@ -139,7 +140,8 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     writes += [Put(layout.OPERATORS, encode([login])), Put(layout.REPLICA_LIST, encode(signed))]
     farms = sum(len(each.roster.sites) for each in found.feeders)
     what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
-    await call.commit(AuditEvent(what), *writes, Delete(layout.UNREVIEWED))
+    done = Delete(layout.UNREVIEWED), Delete(layout.DISPUTES, under(layout.DISPUTES).end)
+    await call.commit(AuditEvent(what), *writes, *done)
     kept.offer(signed)
     return Done(
         f"Confirmed. Farms charge again with the first version from round {round} on. "
@@ -182,7 +184,7 @@ async def _review_feeder(call: RequestContext, feeder_id: str) -> tuple[FeederRe
         raise Conflict(
             f"the roster of feeder {feeder_id} names another feeder; restore a backup into an empty store"
         )
-    claims = await read_span(call.client, under(keys.claims))
+    claims = await read_undisputed_claims(call.client, keys)
     kept = kept_enrolments(register, claims, bytes.fromhex(call.config.enrolment_key))
     caps, stored_orders = await call.client.read(Get(keys.caps), Get(keys.orders))
     orders, now = overrides_in(stored_orders), int(now_s // INTERVAL_S)

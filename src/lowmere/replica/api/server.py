@@ -50,6 +50,7 @@ from lowmere.runtime.pki.authority import load_key
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.latest_keys import LatestKeys
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 from lowmere.store.versions import keep_packed
 
@@ -133,7 +134,7 @@ class Api:
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
                 tasks.create_task(keep_notes(self._config, self._monitor))
-                for chore in chores:
+                for chore in (_remember_farms_keys, *chores):
                     tasks.create_task(chore(self._config, self._client, self._clock))
                 if self._copy:
                     tasks.create_task(self._copy.follow())
@@ -217,6 +218,12 @@ class Api:
         else:
             return answer if isinstance(answer, web.StreamResponse) else _json(answer)
         return _json(Failure(text), 503 if caller.may_have_changed else status)  # A 4xx changes nothing.
+
+
+async def _remember_farms_keys(config: ReplicaConfig, client: Client, clock: Clock) -> None:
+    member, kept = config.member, config.replica_list_cache()
+    keys = LatestKeys(client, member.name, Path(member.data_dir) / "farm-keys")
+    await keys.follow(lambda: kept.refresh().holds_charging)
 
 
 async def _with_body(route: Route, request: web.Request, limit_s: float) -> web.Request:

@@ -8,6 +8,7 @@ kept-N/        data from before a recovery. It may hold writes that the recovery
 damaged-N/     data that failed its checks. It is never deleted either
 proof-holder   after a clean stop, the replica that can vouch that this disk is current
 outside-copy   where this replica has written its `outside_copy`
+farm-keys      each farm's latest keys, as this replica has seen them
 signed.json    the last outcome that this replica signed for each feeder
 etcd.log
 db.copy        a database, while it is being checked

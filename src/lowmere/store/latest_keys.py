@@ -1,0 +1,102 @@
+"""Each replica's own memory of the farms' latest keys, which another replica's thief can't rewrite (P7).
+
+A claim proves that keys came from a farm's invitation. But a copy of the farm's folder from before a rotation
+holds that too, so nothing in the store tells its keys from the latest. A replica therefore remembers the keys
+of each invitation, and takes others for the farm's only if the ones that it remembers have signed them. After
+a theft it disputes every other claim, and the confirmation shuts those keys out.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import NoReturn
+
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.key_changes import leads_to
+from lowmere.runtime.files import write_atomically
+from lowmere.store import layout
+from lowmere.store.backup import read_span
+from lowmere.store.client import Client, Get, Put, StoreUnavailable, read_record, unchanged, under
+from lowmere.store.credentials import KeyClaim
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 2.0
+REST_S_PER_CLAIM = 0.001  # that the last look read, if that is longer
+
+Keys = tuple[bytes, bytes]  # the TLS key's fingerprint, and the mask key
+
+
+class LatestKeys:
+    """Follows the stored claims, and keeps what it has seen in `file`. `name` is this replica's."""
+
+    def __init__(self, client: Client, name: str, file: Path) -> None:
+        self._client, self._key, self._file = client, layout.DISPUTES + name, file
+        self._latest: dict[bytes, Keys] = {}  # by invitation
+        with contextlib.suppress(OSError, Malformed):
+            self._latest = decode(file.read_bytes(), dict[bytes, Keys])
+        self._saved = dict(self._latest)
+        self._registers: dict[str, int] = {}  # their revisions, when their claims were last read
+
+    async def follow(self, is_on_hold: Callable[[], bool]) -> NoReturn:
+        """Looks again and again, until cancelled. `is_on_hold` says whether a confirmation is due."""
+        claims = 0
+        while True:
+            await asyncio.sleep(max(LOOK_S, REST_S_PER_CLAIM * claims))
+            try:
+                claims = await self.look(is_on_hold())
+            except StoreUnavailable:
+                pass
+            except Exception:  # Whatever a thief has stored, the API must go on.
+                log.exception("the farms' latest keys could not be noted")
+
+    async def look(self, is_on_hold: bool) -> int:
+        """Reads the claims that may have changed, and counts them. On hold it stores which it disputes."""
+        feeder_ids = await read_record(self._client, layout.FEEDERS, dict[str, int])
+        registers, disputed, count = await self._client.revisions([under(layout.REGISTERS)]), [], 0
+        for keys in map(layout.FeederKeys, feeder_ids or ()):
+            revision = registers.get(keys.register, 0)
+            if is_on_hold or revision != self._registers.get(keys.register):
+                claims = await read_span(self._client, under(keys.claims))
+                disputed += await asyncio.to_thread(self._disputed, claims.values())
+                self._registers[keys.register], count = revision, count + len(claims)
+        if is_on_hold:
+            (stored,) = await self._client.read(Get(self._key))
+            if (value := encode(disputed)) != (stored[0].value if stored else encode([])):
+                await self._client.txn([unchanged(self._key, stored)], [Put(self._key, value)])
+        if self._saved != self._latest:
+            await asyncio.to_thread(write_atomically, self._file, encode(self._latest), 0o600)
+            self._saved = dict(self._latest)
+        return count
+
+    def _disputed(self, claims: Iterable[bytes]) -> list[bytes]:
+        return [_name(each) for each in claims if not self._take(each)]
+
+    def _take(self, stored: bytes) -> bool:
+        """Remembers a claim's keys, unless they don't follow from the last. Returns whether it did."""
+        try:
+            claim = decode(stored, KeyClaim)
+        except Malformed:
+            return False
+        invitation, keys = claim.card.invitation_key, (claim.fingerprint, claim.card.key)
+        last = self._latest.get(invitation, keys)
+        if last != keys and not leads_to(claim.changes, last[0], claim.fingerprint, claim.card):
+            return False
+        self._latest[invitation] = keys
+        return True
+
+
+async def read_undisputed_claims(client: Client, keys: layout.FeederKeys) -> dict[str, bytes]:
+    """A feeder's stored claims by key, without those that any replica disputes."""
+    claims, disputed = await read_span(client, under(keys.claims)), set[bytes]()
+    for value in (await read_span(client, under(layout.DISPUTES))).values():
+        with contextlib.suppress(Malformed):  # A thief wrote it.
+            disputed.update(decode(value, list[bytes]))
+    return {key: value for key, value in claims.items() if _name(value) not in disputed}
+
+
+def _name(claim: bytes) -> bytes:
+    return hashlib.sha256(claim).digest()
