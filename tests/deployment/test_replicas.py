@@ -12,6 +12,7 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import ReplicaProcess
+from lowmere.provision.replicas import CoopFolder
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.checks import expiry_s
 from tests.deployment.coop import SITES, Coop, eventually, running_coop, until
@@ -83,6 +84,9 @@ def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Pat
             assert not {"create", "founding"} & {path.name for path in Path(folder).rglob("*")}
             start(coop, "replica-0")
             assert len(settled(coop)) == 3
+            kept = CoopFolder(coop.operator).lists.list_cache
+            assert kept.signed.body[0] == 1  # which an earlier release can read, after going back
+            assert kept.replicas.revocation[0] == kept.replicas.number
 
             # A renewal ends as an upgrade does: with a restart.
             (certificate,) = coop.ask("replicas", "renew", "second")["written"]

@@ -14,7 +14,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.limits.scales import OPEN
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Ack, SignedOutcome
-from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of
+from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify_earlier
 from lowmere.core.protocol.records import Decided, Evidence, Head
 from lowmere.core.protocol.replica_list import LoneHistory, sign_list
 from lowmere.core.protocol.signer import Digest, Vote, signed_by
@@ -423,3 +423,36 @@ def test_a_quiet_signer_seldom_reads_the_store_but_does_at_once_for_news(cluster
     assert (reads(61), reads(100)) == (61, 5)
     signer._wakeup.set()
     assert reads(61) == 61
+
+
+def test_a_revoked_key_makes_no_majority_with_a_stolen_one_for_a_later_round(cluster):
+    later = credentials(SIGNING, "adc", number=2)[0].replicas  # b is replaced in round 2
+    later = replace(later, revocation=(2, SETTINGS.start_of(2) + 600))
+
+    def signed(round: int, *replicas) -> SignedOutcome:
+        forged = sign(cluster.outcome(round), *(each.key for each in replicas))
+        return replace(forged, replica_list=A.replica_list)
+
+    assert verify_earlier(signed(2, B, THIEF), A.cluster_key, later).version == 2
+    assert verify_earlier(signed(3, A, THIEF), A.cluster_key, later).version == 3
+    with pytest.raises(Malformed):
+        verify_earlier(signed(3, B, THIEF), A.cluster_key, later)
+
+
+@still_open("a founder's first disk takes a feeder for new")
+def test_a_thief_cannot_fork_a_version_through_a_disk_that_has_never_signed(cluster):
+    one, other = cluster.play(2, A), cluster.outcome(2, 1)
+    cluster.erase("/lowmere/")
+    cluster.disks[B.public_key].records.append(SigningRecord(is_complete=True))
+    cluster.write(other)
+    cluster.look(B)
+    assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
+
+
+@still_open("an altered etcd can show two replicas different writes")
+def test_a_thief_cannot_fork_a_version_by_showing_each_replica_its_own_log(cluster):
+    shared, one = dict(cluster.items), cluster.play(2, A)
+    cluster.items = shared
+    cluster.write(other := cluster.outcome(2, 1))
+    cluster.look(B)
+    assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))

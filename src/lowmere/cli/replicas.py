@@ -150,7 +150,9 @@ def replace(
     server = Server.parse(replica, workers) if "=" in replica else old
     signed = coop.lists.draft(name, since := coop.lists.take_number(), is_stolen=stolen)
     try:
-        note, exit_code = _post(coop, api, f"/replacements?stolen={stolen}", server.peer(), signed)
+        note, exit_code = _post(
+            coop, api, f"/replacements?stolen={stolen}", server.peer(), _dated(coop, signed, listed)
+        )
     except Unavailable:
         # A lost quorum comes back only through replacements, and one at the old address needs no change.
         # It brings the new list with it. A cluster with a quorum must be asked, since it may have to refuse.
@@ -159,7 +161,8 @@ def replace(
         if server != old or not ((is_silent and is_outage) or stolen):
             raise
         note, exit_code = NOT_RECORDED, 1
-        coop.adopt(signed)
+        # It has no date, since nobody knows when the cluster will hear of it.
+        coop.adopt(coop.lists.draft(name, since, is_stolen=stolen))
     folder = coop.write_folder(server, list(peers.values()), since)
     coop.point_at(server, instead_of=old)
     copy = " Its replica.toml is new, so add any `outside_copy` or `[openadr]` that the old one had."
@@ -180,8 +183,8 @@ def remove(
     from lowmere.provision.replicas import CoopFolder, server_of
 
     coop = CoopFolder(api.config)
-    peer = _named(name, _peers(_catch_up(coop, api, shun=name)))
-    signed = coop.lists.draft(name, None, is_stolen=stolen)
+    peer = _named(name, _peers(listed := _catch_up(coop, api, shun=name)))
+    signed = _dated(coop, coop.lists.draft(name, None, is_stolen=stolen), listed)
     note, exit_code = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
     coop.retire(name)
     coop.point_at(None, instead_of=server_of(peer, 1))
@@ -279,6 +282,11 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
         raise UserError(f"the folder `keys` beside {api.config} is not this cluster's: {error}") from None
     _keep_member_list(coop, listed)
     return listed
+
+
+def _dated(coop: "CoopFolder", draft: "SignedReplicaList", listed: dict[str, Any]) -> "SignedReplicaList":
+    """By the later of our clock and the cluster's, since too early a date would disown true outcomes."""
+    return coop.lists.dated(draft, max(time.time(), listed.get("now_s", 0.0)))
 
 
 class _Made(NamedTuple):

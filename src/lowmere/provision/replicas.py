@@ -16,8 +16,8 @@ from lowmere.core.protocol.replica_list import (
     UNTIL_CONFIRMED,
     ListedReplica,
     LoneHistory,
-    ReplicaList,
     sign_list,
+    verify_list,
 )
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import Unavailable, UserError
@@ -33,6 +33,7 @@ from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, newest, read_member_list, save_member_list
 
 WAITING = "not-yet-listed"  # a file in a new replica's folder, until it is admitted
+STORED_WITHIN_S = 600.0  # more than a command waits for a change, and than clocks may differ
 
 
 class ListIssuer:
@@ -83,8 +84,14 @@ class ListIssuer:
         `token` is that of the operator who confirms.
         """
         last, login = self.list_cache.replicas, token and token_sha256(login_digest(token))
-        listed = ReplicaList(self.take_number(), last.replicas, charge_from_s, None, last.epochs, login)
-        return sign_list(listed, self._keys.signing)
+        listed = replace(last, number=self.take_number(), charge_from_s=charge_from_s)
+        return sign_list(replace(listed, lone_history=None, confirmed_by=login), self._keys.signing)
+
+    def dated(self, draft: SignedReplicaList, now_s: float) -> SignedReplicaList:
+        """A draft that revokes keys, for a cluster that is to store it now. They then sign no later round."""
+        listed = verify_list(draft, public_key(self._keys.signing))
+        revocation = listed.number, now_s + STORED_WITHIN_S
+        return sign_list(replace(listed, revocation=revocation), self._keys.signing)
 
     def skip(self, last_round: int, timetable: Timetable, now_s: float) -> SignedReplicaList:
         """The next list: the same, with a timetable by which `last_round` is over."""

@@ -87,9 +87,10 @@ def verify_earlier(
     """An outcome that may have been signed before `replicas` was issued.
 
     Raises Malformed unless it has a majority of its own list and `least` signers, one of them still listed.
+    Revoked keys count only for rounds from before their revocation.
     """
     then = verify_list(signed.replica_list, cluster_key) if signed.replica_list else replicas
     outcome, keys = verify(signed, then), signers(signed, then)
     if len(keys) < least or keys.isdisjoint(replicas.signing_keys):
         raise Malformed(f"too few of the outcome's signers count under replica list {replicas.number}")
-    return outcome
+    return verify(signed, replicas) if replicas.had_replaced(then, outcome.start_s) else outcome

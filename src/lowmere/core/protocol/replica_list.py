@@ -62,6 +62,9 @@ class ReplicaList(Struct, frozen=True, array_like=True):
     epochs: tuple[tuple[Number, float], ...] = ()
     # A hash of the login that last confirmed a theft, as it was then. Older backups bring back no other.
     confirmed_by: str = ""
+    # The last list that the cluster stored to revoke keys, and a time by which it had. No round that started
+    # later ran under an earlier list.
+    revocation: tuple[Number, float] = (0, 0.0)
 
     def timetable(self, given: Timetable, round: float = math.inf) -> Timetable:
         """The timetable that is in force, or that this round ran by. `given` is any that there has been."""
@@ -103,6 +106,11 @@ class ReplicaList(Struct, frozen=True, array_like=True):
         """The replicas' public Ed25519 keys."""
         return [each.signing_key for each in self.replicas]
 
+    def had_replaced(self, earlier: "ReplicaList", start_s: float) -> bool:
+        """Whether a revocation had ended the earlier list before a round that started then."""
+        number, by_s = self.revocation
+        return earlier.number < number and start_s > by_s
+
     def may_revoke(self, earlier: "ReplicaList") -> bool:
         """Whether a key has gone since the earlier list, or may have come and gone in between."""
         return self.number > earlier.number + 1 or not set(earlier.signing_keys) <= set(self.signing_keys)
@@ -116,8 +124,12 @@ class SignedReplicaList(Message, frozen=True):
 
 
 def sign_list(replicas: ReplicaList, private_cluster_key: bytes) -> SignedReplicaList:
-    """The list, signed with the cluster key."""
-    body = encode(replicas)
+    """The list, signed with the cluster key.
+
+    It outlasts a return to an earlier release. So it is in format 1 unless it has `epochs`, the one later
+    field that a reader may not pass over.
+    """
+    body = encode(replicas) if replicas.epochs else b"\x01" + encode(replicas)[1:]
     key = Ed25519PrivateKey.from_private_bytes(private_cluster_key)
     return SignedReplicaList(body, key.sign(_PURPOSE + body))
 

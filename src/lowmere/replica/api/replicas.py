@@ -44,6 +44,7 @@ class Replicas(Struct, frozen=True):
     addresses: tuple[Peer, ...]
     replica_list: str  # the highest that the co-op has signed, in base64
     member_list: MemberList
+    now_s: float  # by this replica's clock
 
 
 class ReplicasChanged(Done, frozen=True):
@@ -76,7 +77,16 @@ def outage_of(config: ReplicaConfig, health: Health) -> Outage:
     )
     members, listed = read_member_list(config.member), config.replica_list_cache().headers()[HEADER]
     advice = _advice([peer.name for peer in members.peers], len(members.peers))
-    return Outage(False, advice, replicas, members.peers, listed, members, replace(health, replicas=replicas))
+    return Outage(
+        False,
+        advice,
+        replicas,
+        members.peers,
+        listed,
+        members,
+        health.now_s,
+        replace(health, replicas=replicas),
+    )
 
 
 class ReplicaChange(Struct, frozen=True, forbid_unknown_fields=True):
@@ -111,6 +121,7 @@ async def list_replicas(call: RequestContext) -> Replicas:
         member_list.peers,
         kept.headers()[HEADER],
         member_list,
+        call.clock.now_s(),
     )
 
 
