@@ -341,3 +341,19 @@ def test_among_four_a_replica_restarts_though_another_died_in_its_rejoin() -> No
 def test_two_of_three_wait_for_the_third_after_a_power_cut():
     """Either disk may be an old one, and the silent replica may hold the last write."""
     assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == ""
+
+
+@still_open("no disk can prove that it is current after a power cut")
+def test_a_majority_with_current_disks_goes_on_after_a_power_cut():
+    assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == "ab"
+
+
+@still_open("only the failing etcd may hold the last write")
+def test_two_sound_replicas_go_on_though_the_longest_log_is_on_a_failing_etcd():
+    assert doing(Action.START, replica("a", 9), replica("b", 9), replica("c", 10, is_failing=True))
+
+
+@still_open("a voter loses its log while another rejoins")
+def test_a_replica_that_lost_its_log_rejoins_though_another_was_leaving():
+    members = membership("abc", leaving=IDS["c"])
+    assert decide(Observation(tuple("abc"), replica("a", None), {}, members)).action is not Action.WAIT
