@@ -28,6 +28,7 @@ from lowmere.store import layout
 from lowmere.store.audit import agreed_time_s
 from lowmere.store.client import (
     Client,
+    Delete,
     Get,
     Item,
     Operation,
@@ -133,6 +134,8 @@ class FailureDetector:
         `is_new` says, of a key and its changed heartbeat, whether that can only have been stored just now.
         """
         leads_s: dict[str, float] = {}
+        for key in self.last.keys() - {item.key for item in items}:
+            del self.last[key]
         for item in items:
             if not (last := self.last.get(item.key)) or last.revision != item.revision:
                 beat = decode(item.value, Heartbeat)
@@ -207,7 +210,7 @@ class HeartbeatSender:
         """Store a heartbeat. Returns the cluster as of that write; None if it has no settings yet."""
         me, seen = self._worker, self._detector.last
         mine = Heartbeat(me, time.time(), has_given_up, resigned, strays, is_slow, gives_way, lacks_witness)
-        put = Put(f"{layout.WORKERS}{me.replica}/{me.index}", encode(mine))
+        put = Put(_key_of(me), encode(mine))
         gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
         operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
         if not (result := await self._writer.txn((), operations, (), deadline_s)).succeeded:
@@ -238,6 +241,16 @@ class HeartbeatSender:
             self._detector.giving_way,
             errors_s.get(me.replica, 0.0),
         )
+
+
+async def forget_former_workers(client: Client, view: ClusterView, replica: str, workers: int) -> None:
+    """Delete the heartbeats of workers that a replica no longer has, or farms are sent to their ports."""
+    if former := [each for each in view.missed if each.replica == replica and each.index >= workers]:
+        await client.txn((), [Delete(_key_of(each)) for each in former])
+
+
+def _key_of(worker: WorkerId) -> str:
+    return f"{layout.WORKERS}{worker.replica}/{worker.index}"
 
 
 async def assign(

@@ -18,7 +18,13 @@ from lowmere.replica.coordinator.clock_judge import AFRESH_BEATS, ClockJudge
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.replica.coordinator.fence_reader import FenceReader
 from lowmere.replica.coordinator.gateway import frame
-from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, HeartbeatSender, assign
+from lowmere.replica.coordinator.heartbeat import (
+    DEAD_AFTER_BEATS,
+    ClusterView,
+    HeartbeatSender,
+    assign,
+    forget_former_workers,
+)
 from lowmere.replica.coordinator.meters import MeterServer
 from lowmere.replica.coordinator.owner import Owner, read_clocks
 from lowmere.replica.coordinator.ownership import (
@@ -173,6 +179,7 @@ class Worker:
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._resignations.review(view, self.owners())
             await self._take_and_leave(view, tasks)
+            await forget_former_workers(self._client, view, self._id.replica, self._config.workers)
         except StoreUnavailable as error:
             if self._view and _now_s() - self._view_got_s > store_patience_s(self._view):
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
