@@ -14,10 +14,12 @@ from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import HISTORY, CapChange, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.runtime.tables.cells import BadInput
 from tests.cluster.runs import Run, simulate
+from tests.open_bugs import still_open
 
 FARMS, ON_BRANCH, BRANCH_KW, EXPORT_KW = 24, 12, 500.0, 700.0
 
@@ -155,6 +157,13 @@ def test_sound_meters_are_not_taken_to_read_low_because_curtailment_offsets_a_cu
     assert [alarm for row in run.rows("rounds") for alarm in row["alarms"]] == []
 
 
+def test_sound_meters_are_not_taken_to_read_low_while_batteries_take_their_neighbours_sun(tmp_path):
+    fleet = like_farms(True, export_cap_kw=EXPORT_KW)
+    fleet.solar_kw[:14] = 6.5 * fleet.demand_kw[-1]
+    run = study(fleet, tmp_path)
+    assert peak(run) < 1 and [alarm for row in run.rows("rounds") for alarm in row["alarms"]] == []
+
+
 @pytest.mark.parametrize("how", ["silent", "stuck", "half", "high"])
 def test_the_export_cap_is_held_when_one_meter_fails(tmp_path, how):
     faults = {"events": [{"round": 2, "do": "meter", "how": how, "rounds": 3}]}
@@ -178,19 +187,19 @@ def sunny_with_a_large_farm():
 
 
 @pytest.mark.parametrize("liars", [0, 1])
-def test_a_large_import_connection_costs_no_solar_and_hides_no_export(tmp_path, liars):
+def test_a_large_import_connection_hides_no_export_and_takes_no_farms_share(tmp_path, liars):
     fleet = sunny_with_a_large_farm()
     faults = events(fleet, "spoil", 1, how="overstate") if liars else None
-    assert 0.7 < peak(study(fleet, tmp_path, faults)) < 1
+    assert 0.97 * 16 / FARMS < peak(study(fleet, tmp_path, faults)) < 1
 
 
-def test_a_feeder_with_a_branch_keeps_its_signal_while_a_large_farms_range_is_narrowed(tmp_path):
+def test_a_feeder_with_a_branch_keeps_its_signal_under_an_export_cap(tmp_path):
     fleet = sunny_with_a_large_farm()
     (feeder,) = fleet.feeders
     sites = tuple(replace(site, branch_id="mill" * (n % 2)) for n, site in enumerate(feeder.sites))
     feeder = replace(feeder, sites=sites, branches=(Branch("mill", BRANCH_KW),))
     run = study(dataclasses.replace(fleet, feeders=(feeder,)), tmp_path)
-    assert peak(run) < 1 and run.rows("signal")[-1]["reserve_above_ranges_kw"]
+    assert peak(run) < 1
     assert all(row["signalled"] > 0.9 for row in run.rows("signal"))
 
 
@@ -224,6 +233,55 @@ def test_the_same_shares_hold_both_caps_whoever_is_cut_off_and_whether_or_not_pu
     fleet = pumping_on_their_neighbours_sun()
     fleet.demand_kw[:8, HISTORY + 6 :] *= 1.0 if pumps else 0.01
     assert peak(study(fleet, tmp_path, events(fleet, "cut_off", farms))) < 1
+
+
+def living_on_its_sun(export_cap_kw, on_branch=16, metered=False):
+    """Eight farms' pumps have run all week, and are over the import cap without the other farms' solar."""
+    fleet = like_farms(
+        metered, export_cap_kw=export_cap_kw, branches=(Branch("mill", 640.0),) * bool(on_branch)
+    )
+    fleet.demand_kw[:8] *= 6
+    fleet.solar_kw[8:] = 5.5 * fleet.demand_kw[-1]
+    (feeder,), battery = fleet.feeders, Battery(20.0, 10.0, 0.95, 0.01)
+    sites = tuple(
+        replace(site, battery=battery, import_kw=130.0 if n < 8 else 70.0, branch_id="mill" * (n < on_branch))
+        for n, site in enumerate(feeder.sites)
+    )
+    feeder = replace(feeder, sites=sites, cap_kw=1600.0 if on_branch else 960.0)
+    return dataclasses.replace(fleet, feeders=(feeder,))
+
+
+def from_round_2(run, name):
+    """The highest quarter-hour under a cap. The first leases are given in round 1."""
+    read = read_run(run.path, run.fleet)
+    return max(
+        each.over_cap[4:].max() for each in read.accounts().caps(read.powers.added_kw) if each.name == name
+    )
+
+
+@pytest.mark.parametrize("how", ["silent", "stuck", "half", "high", "reversed"])
+def test_no_fault_of_one_meter_makes_curtailment_overload_the_feeder(tmp_path, how):
+    faults = {"events": [{"round": 2, "do": "meter", "how": how, "rounds": 3}]}
+    run = study(living_on_its_sun(100.0, on_branch=0, metered=True), tmp_path, faults)
+    assert from_round_2(run, "import") < 1 and from_round_2(run, "export") < 1
+
+
+@pytest.mark.parametrize(("export_cap_kw", "farms"), [(200.0, 3), (200.0, 5), (60.0, FARMS)])
+@pytest.mark.parametrize(("on_branch", "name"), [(16, "branch mill"), (0, "import")])
+def test_load_that_lives_on_its_neighbours_sun_keeps_it_whoever_is_cut_off(
+    tmp_path, export_cap_kw, farms, on_branch, name
+):
+    fleet = living_on_its_sun(export_cap_kw, on_branch)
+    run = study(fleet, tmp_path, events(fleet, "cut_off", farms))
+    assert from_round_2(run, name) < 1 and from_round_2(run, "export") < 1
+    assert any(kind.endswith("needs_solar") for kind in run.rows("rounds")[0]["alarm_kinds"])
+
+
+@still_open("an import cap needs more solar than the export cap allows")
+def test_the_export_cap_is_held_if_that_load_stops_while_farms_are_cut_off(tmp_path):
+    fleet = living_on_its_sun(60.0)
+    fleet.demand_kw[:8, HISTORY + 8 :] /= 6
+    assert from_round_2(study(fleet, tmp_path, events(fleet, "cut_off", FARMS)), "export") < 1
 
 
 def test_verify_finds_the_breach_of_a_branch_and_of_an_export_cap():
@@ -267,6 +325,6 @@ def test_a_wrong_layout_in_the_files_is_refused(tmp_path, file, old, new, words)
 def test_a_simulation_holds_the_cap_while_its_owner_is_killed_and_is_verified(tmp_path, make):
     faults = {"events": [{"round": 2, "do": "kill", "replica": "owner", "phase": "live", "at_s": 1800}]}
     run = simulate(make(), tmp_path, faults, rounds=3, farms_per_process=12)
-    assert 0.7 < peak(run) < 1
+    assert (0.97 * 16 / FARMS if make is sunny_with_a_large_farm else 0.7) < peak(run) < 1
     report = verify_run(run.path, run.fleet, 1)
     assert (report.examples, +report.gaps) == ({}, {})

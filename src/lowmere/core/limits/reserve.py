@@ -148,7 +148,7 @@ def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
 
 @lru_cache(64)
 def _floors_kw(feeder: Feeder, sunless: tuple[str, ...]) -> Floats:
-    if feeder.guard == "declared":
+    if feeder.guard == "declared" or feeder.export_cap_kw is not None:
         return -_connections_kw(feeder)[1, :]
     import_kw, export_kw = _connections_kw(feeder, sunless)
     guards_kw = np.array(

@@ -23,7 +23,7 @@ from lowmere.core.limits.reserve import live_limits
 from lowmere.core.live.checking_meters import Answer, CheckingMeters, Question, tolerated_kw
 from lowmere.core.live.constraint import ConstraintLog, breach_alarms, possible_draw, slot_at
 from lowmere.core.live.farms_sum import FarmsSum
-from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundNews
+from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import Flow, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
@@ -92,7 +92,7 @@ class FeederController:
         for each in news:
             if isinstance(each, CapsInForce):
                 self._feeder, self._cap_kw = each.feeder, caps_kw(each.outlook).tolist()
-            else:
+            elif isinstance(each, RoundChecked):
                 self._merge_state = each.merge_state
         if news and (feeder := self._feeder) and was != (feeder, self._merge_state):
             bounds, sold_kw, allowance_kw = live_limits(feeder, self._merge_state, self.branch)
@@ -312,6 +312,13 @@ class FeederController:
         releases_awards = reading.meters >= METERS_NEEDED and not check.withholds_awards
         age_s = now_s - reading.oldest_s
         return seen, Decision(cut, increment, discharge, age_s, response_s, pause_s, releases_awards)
+
+    def last_import(self, now_s: float) -> tuple[float, dict[str, float], float]:
+        """The draw and the reserves that the last decision rested on, and the cap that they must soon fit."""
+        assert self._sent
+        soon_s = now_s + self._sent.decision.response_s + PERIOD_S
+        cap_kw = min(self._cap_kw[slot_at(now_s)], self._cap_kw[slot_at(soon_s)])
+        return self._sent.seen.draw_kw, self._sent.reserves_kw, cap_kw
 
     def _pause_s(self, seen: Measurement, slot: int, cap_kw: float) -> float:
         """All farms may lose the signal at once, so they may climb only if the reading has room for all."""

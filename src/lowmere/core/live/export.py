@@ -2,27 +2,40 @@
 
 Increments are shared out by export connection, and `control/export.py` has what a farm makes of them. It
 steers by the meter that shows more export, or by the live sum with a reserve for what that can't see.
+
+Export and import pull against each other in two ways. Curtailment raises the import, so it must fit every
+import cap above a farm: see `sparing`. Charging that ends raises the export, so all that a signal or an order
+ends is reserved for in the same signal.
 """
+
+import math
+from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
-from lowmere.core.limits.export import hidden_export_kw
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.export import hidden_export_kw, unleased_shares
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.live.interface import Decision
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
-from lowmere.core.live.means import Intervals
+from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
-from lowmere.core.live.narrowing import Narrowing, narrowed
-from lowmere.core.live.regulator import Measurement, Regulator
-from lowmere.core.live.status import LiveStatus
-from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
+from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
+from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
-SPARED = 0.05  # of a branch's cap: what curtailment leaves free, for the noise in its sum
+SPARED = 0.05  # of an import cap: what curtailment leaves free, for the noise in its reading
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
+
+
+class Lease(NamedTuple):
+    """The export part of a `Decision`."""
+
+    export_cut: float
+    export_increment: float
+    withholds_export_shares: bool
 
 
 class ExportController:
@@ -30,30 +43,31 @@ class ExportController:
 
     def __init__(self) -> None:
         self.cap_kw, self._regulator = 0.0, Regulator()
-        self._steered_kw = np.zeros(0)  # by farm: its export connection, if it curtails
+        self._steered_kw = np.zeros(0)  # by farm: its export connection, if it may take a lease
         self._ledger: Ledger | None = None
-        self.narrowing = Narrowing()
+        self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
+        self._used = 1.0  # the part of that which batteries were last measured to take
+        self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
+        self._withheld_in = -1  # the last interval in which the shares failed to hold the cap
 
     def follow(self, feeder: Feeder, state: CheckState) -> None:
         """Take the roster, and the shares that its farms may hold."""
         farms, curtails = farm_bounds(feeder, state), [site.curtails for site in feeder.installed_sites]
         self.cap_kw, self._hidden_kw = feeder.export_cap_kw or 0.0, hidden_export_kw(feeder, farms)
-        shares = np.where(curtails, [state.export_shares.get(each, 1.0) for each in farms.site_ids], 1.0)
+        self._farms, shares = farms, unleased_shares(feeder, state)
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
-        ranges = Ranges.of_draws(farms.floor_kw, farms.import_kw)
-        if feeder.branches:
-            ranges = ranges._replace(sections=np.array(feeder.sections, np.int64))
-        self._span_kw, self.narrowing.narrow = ranges.high_kw - ranges.low_kw, narrowed(feeder, ranges)
+        self._stated = ["absent_kw", "beyond_listings_kw", "meter_excess_kw"]
+        self._stated += ["uninstalled_kw"] * (feeder.uninstalled_peak_kw is not None)
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
-            self._steered_kw, self._ledger = steered_kw, None
+            self._steered_kw, self._ledger, self._granted_kw = steered_kw, None, farms.battery_kw.copy()
 
     def inherit(self, now_s: float, intervals: Intervals) -> None:
         """Make up for any excess so far in what the last owner measured."""
         self._regulator.inherit(now_s, intervals)
 
     def by_meters(self, now_s: float, reading: MeterReading, gain: float, response_s: float) -> Measurement:
-        """The export by two meters that agree. Their own error, and any low `gain`, are reserved for."""
+        """The export by the meters that are usable. Their own error, and any low `gain`, are reserved for."""
         counted_s = response_s + rounding_s(now_s, reading.oldest_s)
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
@@ -68,46 +82,67 @@ class ExportController:
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         unseen_kw, present_kw, leased_kw, _, _ = ledger.account(reading, counted_s, self._above_share_kw)
         is_carried = absent & (reading.age != NOT_COUNTED)
-        reserve_kw = (
-            self._hidden_kw
-            - self.freed_kw(reading)
-            + leased_kw
-            + float(self._absent_kw @ absent + self._carried_kw @ is_carried)
-        )
+        reserve_kw = self._hidden_kw + leased_kw
+        reserve_kw += float(self._absent_kw @ absent + self._carried_kw @ is_carried)
         seen_kw = -reading.total_kw, 0.0, reserve_kw, reading.noise_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen_kw, unseen_kw, present_kw)
-
-    def freed_kw(self, reading: SumReading) -> float:
-        """How much less export one farm can hide from this sum than from one over whole ranges."""
-        if not (len(reading.above_kw) and self.narrowing.narrow):
-            return 0.0
-        return float(self._span_kw.max() - (self._span_kw - reading.above_kw).max())
 
     @property
     def exporters(self) -> Bools:
         """The farms whose export the signal steers."""
         return self._steered_kw > 0
 
+    def note_charging(self, batteries: SumReading) -> None:
+        """Take a sum of the charging from the grid, which is usually far less than was granted."""
+        most_kw = max(batteries.total_kw, 0.0) + self._granted_kw @ batteries.absent
+        self._used = min(float(most_kw / max(self._granted_kw.sum(), 1.0)), 1.0)
+
+    def note_grants(self, now_s: float, farms: Bools, cut: float, increment: float) -> None:
+        """Take what is about to be done to these farms' charging."""
+        if ended_kw := cut * self._used * float(self._granted_kw @ farms):
+            self._ended.append((now_s, ended_kw))
+        battery_kw = self._farms.battery_kw[farms]
+        granted_kw = (1 - cut) * self._granted_kw[farms] + increment * battery_kw
+        self._granted_kw[farms] = np.minimum(granted_kw, battery_kw)
+
     def decide(
-        self, now_s: float, seen: Measurement, response_s: float, recipients: Bools
-    ) -> tuple[float, float]:
-        """The cut and the increment of export."""
-        cut, increment, _ = self._regulator.decide(now_s, seen, self.cap_kw, GROSS * self.cap_kw, response_s)
+        self, now_s: float, seen: Measurement, intervals: Intervals, recipients: Bools, response_s: float
+    ) -> Lease:
+        """The lease that the export cap allows. `intervals` has the measured export so far."""
+        interval = int(now_s // INTERVAL_S)
+        self._ended = [each for each in self._ended if each[0] > seen.taken_s - response_s]
+        seen = seen._replace(reserve_kw=seen.reserve_kw + sum(kw for _, kw in self._ended))
+        gross_kw = GROSS * self.cap_kw
+        cut, increment, beyond = self._regulator.decide(now_s, seen, self.cap_kw, gross_kw, response_s)
         self._ledger_at(now_s).note(now_s, increment, recipients)
-        return float(cut), float(increment)
+        # A whole cut has shown, and has left an excess. Some farm is not keeping to its share.
+        if beyond > 0 and self._is_clearly_over(seen, intervals, interval):
+            self._withheld_in = interval
+        return Lease(float(cut), float(increment), self._withheld_in == interval)
 
-    def sparing(self, branch: LiveStatus, farms: Bools, decision: Decision) -> Decision:
-        """The decision for a branch's `farms`, with no more curtailment than that branch can import.
+    def _is_clearly_over(self, seen: Measurement, intervals: Intervals, interval: int) -> bool:
+        if (so_far := intervals.get(interval)) and so_far.covered_s > PERIOD_S:
+            noise_kw = seen.noise_kw / math.sqrt(so_far.covered_s / PERIOD_S)
+            if so_far.mean_kw - NOISE_SIGMAS * noise_kw > max(so_far.cap_kw, self.cap_kw):
+                return True
+        return seen.draw_kw - NOISE_SIGMAS * seen.noise_kw > self.cap_kw
 
-        It gives extra leave only while the branch imports half its cap, so the feeder exports none of that.
+    def sparing(
+        self, lease: Lease, farms: Bools, draw_kw: float, reserves_kw: dict[str, float], cap_kw: float
+    ) -> Lease:
+        """The lease for the `farms` under an import cap, with no more curtailment than it has room for.
+
+        Load that was measured or stated counts in full. Other reserves take at most half the cap, so they
+        give extra leave only while that much is imported.
         """
-        reserve_kw = min(sum(branch.reserves_kw.values()) + SPARED * branch.cap_kw, branch.cap_kw / 2)
-        spare = (branch.cap_kw - reserve_kw - (branch.draw_kw or 0.0)) / max(
-            float(self._steered_kw @ farms), 1.0
-        )
-        return decision._replace(
-            export_cut=min(decision.export_cut, max(spare, 0.0)),
-            export_increment=max(decision.export_increment, min(-spare, 1.0)),
+        stated_kw = sum(reserves_kw.get(name, 0.0) for name in self._stated)
+        other_kw = min(sum(reserves_kw.values()) - stated_kw + SPARED * cap_kw, cap_kw / 2)
+        room_kw, steered_kw = cap_kw - draw_kw - stated_kw - other_kw, float(self._steered_kw @ farms)
+        # Farms export no more than their neighbours' demand and the net export.
+        exported_kw = min(steered_kw, float(self._carried_kw @ farms) + stated_kw + max(-draw_kw, 0.0))
+        return lease._replace(
+            export_cut=min(lease.export_cut, max(room_kw / max(exported_kw, 1.0), 0.0)),
+            export_increment=max(lease.export_increment, min(-room_kw / max(steered_kw, 1.0), 1.0)),
         )
 
     def _ledger_at(self, now_s: float) -> Ledger:

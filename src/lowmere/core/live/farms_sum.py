@@ -89,8 +89,6 @@ class FarmsSum:
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = self._beyond_kw(reading, absent)
-        if len(reading.above_kw):
-            reserves_kw["above_ranges_kw"] = float(reading.above_kw @ ~absent)
         reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)

@@ -12,20 +12,20 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import Bools
-from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.checking_meters import Answer, Question
 from lowmere.core.live.constraint import ConstraintLog
 from lowmere.core.live.controller import BINDS_UNDER, FeederController
 from lowmere.core.live.export import ExportController
-from lowmere.core.live.interface import NO_LEASE, CapsInForce, Decision, RoundChecked, RoundNews
+from lowmere.core.live.interface import CapsInForce, Decision, RoundChecked, RoundNews, SentToShares
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meters import MeterFindings
 from lowmere.core.live.record import Handover
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.live.status import EXPORT, LiveStatus
-from lowmere.core.secagg.live.values import Quantity, Ranges, SumReading
+from lowmere.core.secagg.live.values import Quantity, SumReading
 
 
 class FeederLoop(FeederController):
@@ -37,6 +37,7 @@ class FeederLoop(FeederController):
         self._export: ExportController | None = None
         self._export_log = ConstraintLog(EXPORT)
         self._export_steering = False, 0.0  # at the last signal: whether that cap bound, and its reserve
+        self.is_urgent = False  # An order is ending charging that leases on export count on.
         self._caps: CapsInForce | None = None
         self._sections = np.zeros(0, np.int64)
         self.meters_branch: Mapping[str, str] = {}  # by meter; empty for one at the feeder's head
@@ -51,6 +52,8 @@ class FeederLoop(FeederController):
                 self._sum = None
             self._follow_branches(self._caps)
             self._follow_export(self._caps.feeder)
+        if self._export and self._sent and any(isinstance(each, SentToShares) for each in news):
+            self.is_urgent = self._has_new_reading = True
 
     def _follow_branches(self, caps: CapsInForce) -> None:
         feeder, were = caps.feeder, self._branches
@@ -100,12 +103,6 @@ class FeederLoop(FeederController):
             self._export_log.note(now_s, checked, self._export.cap_kw, self._possible.mirrored())
 
     @property
-    def ranges(self) -> Ranges | None:
-        """The ranges of the live sum, which are narrower while an export cap is near."""
-        narrow = self._export.narrowing.ranges if self._export and not self.is_metered else None
-        return narrow or super().ranges
-
-    @property
     def wants_whole_ranges(self) -> bool:
         """Whether the feeder's own cap or any branch's needs a sum with no floors."""
         return super().wants_whole_ranges or any(own.wants_whole_ranges for own in self._branches.values())
@@ -126,52 +123,47 @@ class FeederLoop(FeederController):
             self._follow_export(self._feeder)
         if not (decision := self.tick(now_s, connected)):
             return []
-        recipients = self.recipients
-        if self._export:
-            recipients, decision = self._with_export(self._export, now_s, connected, decision)
-        return (
-            list(self._by_section(now_s, recipients, decision))
-            if self._branches
-            else [(recipients, decision)]
-        )
+        if not (export := self._export):
+            return [signal for signal, _ in self._by_section(now_s, self.recipients, decision)]
+        seen, reached = self._measure_export(export, now_s, connected, decision)
+        sections = list(self._by_section(now_s, self.recipients | reached, decision))
+        for (farms, own), _ in sections:
+            export.note_grants(now_s, farms, 1.0 if self.is_urgent else own.cut, own.increment)
+        self.is_urgent = False
+        lease = export.decide(now_s, seen, self._export_log.means.intervals, reached, decision.response_s)
+        is_full = lease.export_cut or seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
+        self._export_steering = bool(is_full and seen.draw_kw > 0), seen.reserve_kw
+        lease = export.sparing(lease, reached, *self.last_import(now_s))
+        if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
+            self._meters.gain_check.give_up_test(now_s)
+        signals = []
+        for (farms, own), branch in sections:
+            spared = export.sparing(lease, farms, *branch.last_import(now_s)) if branch else lease
+            signals.append((farms, own._replace(**spared._asdict())))
+        return signals
 
     def _by_section(
         self, now_s: float, recipients: Bools, decision: Decision
-    ) -> Iterator[tuple[Bools, Decision]]:
-        yield recipients & (self._sections == 0), decision
+    ) -> Iterator[tuple[tuple[Bools, Decision], FeederController | None]]:
+        """Each section's farms and the decision on their charging, with its branch's controller."""
+        yield (recipients & (self._sections == 0) if self._branches else recipients, decision), None
         for section, own in enumerate(self._branches.values(), 1):
             is_on_it = self._sections == section
             if its_own := own.tick(now_s, recipients[is_on_it]):
-                tighter = _tighter_of(decision, its_own)
-                if self._export and decision.export_cut != NO_LEASE:
-                    tighter = self._export.sparing(own.status(now_s), recipients & is_on_it, tighter)
-                yield recipients & is_on_it, tighter
+                yield (recipients & is_on_it, _tighter_of(decision, its_own)), own
 
-    def _with_export(
+    def _measure_export(
         self, export: ExportController, now_s: float, connected: Bools, decision: Decision
-    ) -> tuple[Bools, Decision]:
-        """The recipients and the decision, with a lease on export unless the meters are in doubt."""
+    ) -> tuple[Measurement, Bools]:
+        """The export by the reading that the decision rests on, and the farms that may be given a lease."""
         reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
         if summed and not self.is_metered:
-            seen, reached = export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
-            exported_kw = seen.draw_kw + seen.reserve_kw + export.freed_kw(summed)
-            export.narrowing.note(now_s, (exported_kw, export.cap_kw), self._imported_kw(now_s))
-        elif reading and decision.releases_awards and not reading.disputed_kw:
-            reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
-            seen = export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s)
-        else:
-            self._export_steering = False, 0.0
-            return self.recipients, decision
-        cut, increment = export.decide(now_s, seen, decision.response_s, reached)
-        is_full = cut or seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
-        self._export_steering = bool(is_full and seen.draw_kw > 0), seen.reserve_kw
-        return self.recipients | reached, decision._replace(export_cut=cut, export_increment=increment)
-
-    def _imported_kw(self, now_s: float) -> tuple[float, float]:
-        """What the last reading and the reserves of whole ranges take of the feeder's cap, and that cap."""
-        assert self._sent
-        seen, above_kw = self._sent.seen, self._sent.reserves_kw.get("above_ranges_kw", 0.0)
-        return seen.draw_kw + seen.reserve_kw - above_kw, self._cap_kw[int(now_s // INTERVAL_S) % DAY]
+            return export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
+        assert reading
+        if summed:
+            export.note_charging(summed)
+        reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
+        return export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s), reached
 
     @property
     def _logs(self) -> list[ConstraintLog]:

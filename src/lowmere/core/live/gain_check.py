@@ -178,6 +178,11 @@ class GainCheck:
         if not 0 <= now_s - self._tested_s < RETEST_S:
             self._test = self._test or _Test()
 
+    def give_up_test(self, now_s: float) -> None:
+        """End any test, without the probe that is under way."""
+        if self._test:
+            self._end_test(now_s)
+
     def restart_test(self) -> None:
         """Forget the probes of the test that is under way, whose pairs were not of one moment."""
         if self._test:

@@ -27,7 +27,11 @@ class RoundChecked(NamedTuple):
     merge_state: bytes
 
 
-RoundNews = CapsInForce | RoundChecked
+class SentToShares(NamedTuple):
+    """An order has just sent every farm to its share, which ends their awards at once."""
+
+
+RoundNews = CapsInForce | RoundChecked | SentToShares
 
 
 class Measured(NamedTuple):

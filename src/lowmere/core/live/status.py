@@ -17,7 +17,6 @@ EXPORT: Final = "export"
 LIVE_RESERVE_WORDS = {
     "live_grants_kw": "Absent farms' grants, until they lapse",
     "beyond_listings_kw": "Load reported beyond listed connections",
-    "above_ranges_kw": "Large farms' connections, while the export cap is near",
     "meter_excess_kw": "What a meter reads above all that",
 }
 

@@ -364,6 +364,8 @@ class Owner:
         """Pass on what the machine has for the live loop and the farms, and wake the driver."""
         if news := machine.news():
             self.feedback.follow(*news)
+            if self.feedback.is_urgent and self.signals:
+                self.signals.tick()
             self.live_sum.noise_kw = machine.config.noise_kw
             self.live_sum.follow()
         for name, question in machine.relay_outbox():

@@ -140,12 +140,12 @@ class Epoch:
 
     def send_deals(self, now_s: float, most: int) -> int:
         """Ask at most so many of the queued farms for a stock. Returns how many it asked."""
-        site_ids, above_kw = list(islice(self.undealt, most)), self.plan.ranges.above_kw
+        site_ids = list(islice(self.undealt, most))
         for site_id in site_ids:
             del self.undealt[site_id]
             self._dealt.add(site_id)
-            self._progress_s, own_kw = now_s, int(above_kw[self._places[site_id]]) if len(above_kw) else 0
-            self._send([site_id], Deal(self.terms, self._range(site_id), own_kw))
+            self._progress_s = now_s
+            self._send([site_id], Deal(self.terms, self._range(site_id)))
         return len(site_ids)
 
     def awaited(self, now_s: float) -> set[str]:

@@ -124,7 +124,7 @@ class FarmLiveSum:
         _put(
             self._stocks,
             deal.terms.epoch,
-            (shared.name, pads, deal.range.high_kw + deal.above_kw),
+            (shared.name, pads, deal.range.high_kw),
             MAX_EPOCHS,
         )
         return Stock(deal.terms.epoch, shared)

@@ -39,7 +39,6 @@ class Deal(Message, frozen=True):
 
     terms: Terms
     range: Range
-    above_kw: Number = 0  # from the top of that range to its connection: a draw there is told as the top
 
 
 class Stock(Message, frozen=True):

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews
+from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.protocol.messages import (
     FallBack,
     MaskedShare,
@@ -172,7 +172,9 @@ class RoundMachine:
     def set_overrides(self, orders: Overrides) -> None:
         """Take the operator's overrides, and tell the farms at once if they must fall back."""
         if orders != self._publisher.orders:
-            self._publisher.orders = orders
+            was, self._publisher.orders = self._publisher.orders, orders
+            before, after = (each.falls_back_through(self._publisher.round) for each in (was, orders))
+            self._news += [SentToShares()] * (before is None and after is not None)
             self._send_fallback_order(list(self.participants.present))
 
     @property

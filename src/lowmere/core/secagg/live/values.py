@@ -46,17 +46,11 @@ class Ranges(NamedTuple):
     low_kw: Integers
     high_kw: Integers
     sections: Integers = np.zeros(0, np.int64)  # the total that each farm is in; empty if there is only one
-    above_kw: Integers = np.zeros(0, np.int64)  # from its high to its connection; empty if those are equal
 
     @property
     def section_count(self) -> int:
         """How many totals the sum has."""
         return int(self.sections.max()) + 1 if len(self.sections) else 1
-
-    @property
-    def import_kw(self) -> Integers:
-        """Each farm's connection, beyond which it tells of load in the clear."""
-        return self.high_kw + self.above_kw if len(self.above_kw) else self.high_kw
 
     @classmethod
     def of_draws(cls, floor_kw: ArrayLike, import_kw: ArrayLike) -> "Ranges":
@@ -86,7 +80,6 @@ class SumReading(NamedTuple):
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
     beyond_kw: Floats  # load beyond its connection, which is not in the total
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
-    above_kw: Integers = np.zeros(0, np.int64)  # as in the ranges that it was taken over
 
     @property
     def absent(self) -> NDArray[np.bool_]:
@@ -179,9 +172,7 @@ def reading_of(
 
     With sections there is a sum for each, which is 0 if none of its farms is counted.
     """
-    low_kw, rounding, least_kw, beyond_kw = _public_parts(
-        ranges.low_kw, ranges.high_kw, ranges.import_kw, ages, beyond
-    )
+    low_kw, rounding, least_kw, beyond_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages, beyond)
     each = units if isinstance(units, Sequence) else (units,)
     variance, sections_kw = noise_kw**2 + rounding, []
     if len(sections := ranges.sections):
@@ -204,7 +195,6 @@ def reading_of(
         least_kw,
         beyond_kw,
         tuple(sections_kw),
-        ranges.above_kw,
     )
 
 
@@ -225,7 +215,7 @@ class PlainSum:
         fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
         is_open, units, ages, beyond = _plain_tick(
-            tick, kw, dither, *held, *ranges[1:4], ranges.import_kw, fractions, self.noise_kw
+            tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw
         )
         if not is_open:
             return None
@@ -245,7 +235,6 @@ def _plain_tick(  # type: ignore[no-untyped-def]
     low_kw,
     high_kw,
     sections,
-    import_kw,
     fractions,
     noise_kw,
 ):
@@ -259,7 +248,7 @@ def _plain_tick(  # type: ignore[no-untyped-def]
             low, high, section = low_kw[farm], high_kw[farm], sections[farm] if len(sections) else 0
             is_open[section] = True
             units[section] += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
-            beyond[farm] = steps_beyond(held_kw[farm], import_kw[farm])
+            beyond[farm] = steps_beyond(held_kw[farm], high)
     for section in np.flatnonzero(is_open):
         for group in fractions[section]:
             units[section] += noise_units((group * 2**31).astype(np.int64), noise_kw)
@@ -267,11 +256,11 @@ def _plain_tick(  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True)
-def _public_parts(low_kw, high_kw, import_kw, ages, beyond):  # type: ignore[no-untyped-def]
+def _public_parts(low_kw, high_kw, ages, beyond):  # type: ignore[no-untyped-def]
     least_kw, beyond_kw, rounding = np.zeros(len(ages)), np.zeros(len(ages)), 0.0
     for farm in range(len(ages)):
         if ages[farm] != NOT_COUNTED:
-            least_kw[farm], beyond_kw[farm] = low_kw[farm], kw_beyond(beyond[farm], import_kw[farm])
+            least_kw[farm], beyond_kw[farm] = low_kw[farm], kw_beyond(beyond[farm], high_kw[farm])
             rounding += ((high_kw[farm] - low_kw[farm]) / TOP_LEVEL) ** 2 / 6
     return least_kw.sum(), rounding, least_kw, beyond_kw
 
