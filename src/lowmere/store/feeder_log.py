@@ -72,6 +72,11 @@ class FeederLog:
         self._orders_revision, self._absences = 0, OrderedWriter(client)
         self._same_list: list[RevisionIs] = []
 
+    @property
+    def decided_round(self) -> int:
+        """The last round whose outcome is stored."""
+        return self._tip.decided_round
+
     async def load(self) -> tuple[Head | None, list[Entry]]:
         """The last decided round's head, and the log's entries from the round before that on.
 

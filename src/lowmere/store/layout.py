@@ -33,6 +33,7 @@ openadr/turn          which replica polls the network operator's server; likewis
 openadr/links/R       each replica's link to that server; likewise
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
+notes/named/F         its farms that have sent a bad message since its last outcome; likewise
 absences/F            when its live sum lacked each farm, until that farm has been told
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
@@ -138,6 +139,7 @@ class FeederKeys:
         self.report_counts = REPORT_COUNTS + name
         self.live = LIVE + name
         self.absences = f"{ROOT}absences/{name}"
+        self.named = f"{NOTES}named/{name}"
         self.tip = TIPS + name
         self.head = HEADS + name
         self.digest = DIGESTS + name

@@ -12,9 +12,10 @@ from lowmere.store.client import Client, Condition, NoneNewer, Operation, Put, T
 class OrderedWriter:
     """Runs one writer's transactions, one at a time, so that a late one changes nothing."""
 
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, fence: int = 0) -> None:
+        """A `fence`, after which no other has written the keys, saves the first write a try."""
         self._client = client
-        self._revision = 0  # of the store, in the last answer
+        self._revision = fence  # of the store, in the last answer
 
     async def txn(self, conditions: Sequence[Condition], then: Sequence[Operation], *rest: Any) -> TxnResult:
         """As `Client.txn`. A request is void once any key that it puts is written after the last answer."""

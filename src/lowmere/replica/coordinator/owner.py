@@ -37,6 +37,7 @@ from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, is
 from lowmere.replica.coordinator.fence_reader import FenceReader
 from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.live_sum import LiveSum
+from lowmere.replica.coordinator.named_farms import NamedFarms
 from lowmere.replica.coordinator.operator_changes import OperatorChanges
 from lowmere.replica.coordinator.peer import Peer, ShareHolder
 from lowmere.replica.coordinator.roster_sync import RosterSync
@@ -100,6 +101,7 @@ class Owner:
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock = client, own, clock
         self._log, self._fences = FeederLog(client, feeder_id, fence), fences or FenceReader(client)
+        self._named = NamedFarms(client, self._log, feeder_id, fence)
         self.connections: dict[str, Peer] = {}
         self.unheard: set[str] = set()  # farms that answer no ping
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
@@ -131,6 +133,9 @@ class Owner:
             await self._changes.take_orders(machine)
             await self._begin(machine)
             await self._changes.take(machine)
+            for site_id, reason in (await self._named.inherit()).items():
+                machine.reject(site_id, Rejected(0, reason))
+                self._flush(machine)  # before that farm connects, since it has been told
             self.live_sum.absences = await self._log.absences()
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.feedback.inherit(self._clock.now_s(), last.loop)
@@ -148,6 +153,7 @@ class Owner:
                 self._on_change()
                 tasks.create_task(self.live_sum.run())
                 tasks.create_task(self.live_sum.keep_absences(self._log.put_absences))
+                tasks.create_task(self._named.keep_stored())
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._driver.run(machine, counting))
                 tasks.create_task(signals.run())
@@ -380,6 +386,7 @@ class Owner:
             framed = frame(message)
             for site_id in site_ids:
                 if (connection := self.connections.get(site_id)) and isinstance(message, Rejected):
+                    self._named.note(site_id, message.reason)
                     connection.reject(message)
                 elif connection:
                     connection.write(framed)
