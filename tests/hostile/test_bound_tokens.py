@@ -18,6 +18,7 @@ from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import UserError
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.operator import read_operator_config, write_operator
+from lowmere.replica.api.login import SESSIONS
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.runtime.pki.tokens import bind
 from lowmere.store import layout
@@ -111,12 +112,13 @@ async def test_the_pages_cookie_works_only_at_the_replica_that_set_it(scene, mon
     ) as session:
         token = {"Authorization": f"Bearer {await run(scene, 'tokens', 'a')}"}
         async with session.post(url, headers=token) as response:
-            cookie = {"Cookie": f"lowmere={response.cookies['lowmere'].value}"}
+            ((name, given),) = response.cookies.items()
+            cookie = {"Cookie": f"{name}={given.value}"}
         assert (await session.get(url, headers=cookie)).status == 200
         monkeypatch.setattr("lowmere.replica.api.login.TLS_KEY", "another replica's")
-        monkeypatch.setattr(
-            "aiohttp.web.Request.app", {"another replica's": scene.keys.of_replica("b", 1).tls}
-        )
+        monkeypatch.setattr("lowmere.replica.api.login.cookie_name", lambda request: name)
+        other = {"another replica's": scene.keys.of_replica("b", 1).tls, SESSIONS: [given.value]}
+        monkeypatch.setattr("aiohttp.web.Request.app", other)
         assert (await session.get(url, headers=cookie)).status == 401
 
 

@@ -83,17 +83,19 @@ async def test_nothing_in_a_backup_or_on_a_replicas_disk_is_a_login(coop):
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls), cookie_jar=jar) as session:
 
         async def statuses(secret: str) -> list[int]:
-            ways = {"Authorization": f"Bearer {secret}"}, {"Cookie": f"lowmere={secret}"}
+            ways = {"Authorization": f"Bearer {secret}"}, {"Cookie": f"{name}={secret}"}
             return [(await session.get(url, headers=headers)).status for headers in ways]
 
         async with session.post(url, headers={"Authorization": f"Bearer {token}"}) as response:
-            cookie = response.cookies["lowmere"].value
+            (name,) = response.cookies
+            cookie = response.cookies[name].value
         assert (await statuses(token), await statuses(cookie)) == ([200, 401], [401, 200])
 
         backup = unpack(ask(coop.operator, "GET", "/api/v1/backup", into=bytes))
         data_dir = Path(read_replica_config(coop.configs["r0"]).member.data_dir)
         await until((data_dir / "operators").exists)
         files = [each.read_bytes() for each in data_dir.iterdir() if each.is_file()]
+        files += [each.name.encode() + each.read_bytes() for each in (data_dir / "sessions").iterdir()]
         stored = b" ".join([*backup.values.values(), *files])
         assert token.encode() not in stored and cookie.encode() not in stored
         digests = set(re.findall(rb"[0-9a-f]{48,64}", stored))

@@ -8,7 +8,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed
-from lowmere.replica.api.login import COOKIE, cookie_for, shown_digest
+from lowmere.replica.api.login import SESSIONS, begin_session, cookie_name
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.api.status import MONITOR
 
@@ -68,15 +68,16 @@ async def session(call: RequestContext) -> LoginSession:
 
 @routes.post("/api/v1/session", role="viewer")
 async def log_in(call: RequestContext) -> web.Response:
-    """Set the page's cookie, which is good for reading only, at this replica, for as long as the token is."""
-    response, cookie = web.Response(), cookie_for(call.request, shown_digest(call.request))
-    response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
+    """Set the page's cookie. It can only read, at this replica, until logout or the token's end."""
+    response, name, cookie = web.Response(), cookie_name(call.request), begin_session(call.request)
+    response.set_cookie(name, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
     return response
 
 
 @routes.delete("/api/v1/session", role=None)
 async def log_out(call: RequestContext) -> web.Response:
-    """Clear the page's cookie."""
-    response = web.Response()
-    response.del_cookie(COOKIE)
+    """End the page's session, so that no copy of its cookie works."""
+    response, name = web.Response(), cookie_name(call.request)
+    call.request.app[SESSIONS].end(call.request.cookies.get(name, ""))
+    response.del_cookie(name)
     return response

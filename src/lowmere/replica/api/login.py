@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import hmac
 import itertools
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -17,16 +18,17 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import fingerprint
+from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, value_of
 from lowmere.store.credentials import Operator, Role, login_digest
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 
-COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
 REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
+SESSIONS = web.AppKey("sessions", Sessions)
 NOT_OURS = "this token is bound to another replica's keys; `lowmere tokens` prints one for each"
 
 
@@ -45,13 +47,24 @@ def shown_digest(request: web.Request) -> str:
     return login_digest(bearer_token(request), own_fingerprint(request))
 
 
-def cookie_for(request: web.Request, digest: str) -> str:
-    """The page's cookie for a login. Only this replica can make it, and no other takes it.
+def cookie_name(request: web.Request) -> str:
+    """Each replica's cookie has a name of its own, since all ports of a host share a browser's cookies."""
+    return f"lowmere-{own_fingerprint(request)[:4].hex()}"
 
-    It is not a token, since a browser sends its cookies to every port of a host.
+
+def begin_session(request: web.Request) -> str:
+    """A new cookie for the request's login. Only this replica can make it, and no other takes it.
+
+    It is not a token, and is good for reading only, so another site can't make a browser change things.
     """
+    cookie = _signed_cookie(request, shown_digest(request), secrets.token_hex(16))
+    request.app[SESSIONS].begin(cookie)
+    return cookie
+
+
+def _signed_cookie(request: web.Request, digest: str, nonce: str) -> str:
     secret = request.app[TLS_KEY].private_numbers().private_value.to_bytes(32)
-    return hmac.digest(secret, f"lowmere page {digest}".encode(), "sha256").hex()
+    return nonce + "." + hmac.digest(secret, f"lowmere page {digest} {nonce}".encode(), "sha256").hex()
 
 
 class Logins:
@@ -132,13 +145,15 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
 
 def _sender(operators: Iterable[Operator], request: web.Request, role: Role) -> Operator | None:
     token = bearer_token(request)
-    shown = (shown_digest(request) if token else _cookie(request, role)).encode(errors="replace")
+    shown = shown_digest(request) if token else _cookie(request, role)
+    nonce = shown.partition(".")[0]
     for each in operators:
-        expected = each.token_sha256 if token else cookie_for(request, each.token_sha256)
-        if shown and hmac.compare_digest(expected.encode(), shown):
+        expected = each.token_sha256 if token else _signed_cookie(request, each.token_sha256, nonce)
+        if shown and hmac.compare_digest(expected.encode(), shown.encode(errors="replace")):
             return each
     return None
 
 
 def _cookie(request: web.Request, role: Role) -> str:
-    return request.cookies.get(COOKIE, "") if (request.method, role) == ("GET", "viewer") else ""
+    cookie = request.cookies.get(cookie_name(request), "")
+    return cookie if (request.method, role) == ("GET", "viewer") and cookie in request.app[SESSIONS] else ""

@@ -36,7 +36,7 @@ from lowmere.replica.api import (
 )
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
-from lowmere.replica.api.login import TLS_KEY, Logins, bearer_token
+from lowmere.replica.api.login import SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.replica.coordinator.config import ReplicaConfig
@@ -47,6 +47,7 @@ from lowmere.replica.outside_copy import OutsideCopy
 from lowmere.replica.start_gate import until_all_have_compared
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.pki.authority import load_key
+from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
@@ -109,6 +110,7 @@ class Api:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
         app.router.add_get("/api/v1/openapi.json", _description)
         app[status.MONITOR] = self._monitor
+        app[SESSIONS] = Sessions(Path(self._config.member.data_dir) / "sessions")
         app[TLS_KEY] = load_key(Path(self._config.member.tls.key))
         log.addFilter(_is_our_fault)
         app.on_response_prepare.append(self._close_if_anonymous)
