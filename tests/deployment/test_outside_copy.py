@@ -152,3 +152,15 @@ def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp
             replica.roll_back(1)
         coop.start_all()
         assert {first_answer(coop, token, number) for number in reversed(range(replicas))} == {401}
+
+
+def test_a_replacement_that_is_made_but_not_confirmed_still_writes_its_folder(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        coop.keys.save(tmp_path / "keys")
+        coop.ask("replicas", "list", "--wait", 120)
+        coop.replicas[2].stop()
+        coop.await_quorum()
+        (tmp_path / "elsewhere").rename(tmp_path / "unmounted")
+        done = coop.run("replicas", "replace", "replica-2")
+        assert done.returncode == 3 and "made, but was not confirmed" in done.stdout, done.stderr
+        assert (tmp_path / "replicas/replica-2/replica.toml").exists()

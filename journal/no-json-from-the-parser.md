@@ -1,0 +1,11 @@
+# With `--json`, a bad argument printed no JSON
+
+**How it showed.** Found by an independent check of the operator's tools. Standard output was empty.
+
+**Cause.** Only Lowmere's own errors were printed as JSON.
+
+**Fix.** The parser's errors and an unanswered question are too.
+
+**Test.** The last two of `tests/deployment/test_commands_files.py`.
+
+**Cost.** None.
