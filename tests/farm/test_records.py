@@ -11,9 +11,11 @@ from pytest import approx
 
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.protocol.messages import HealthReport
 from lowmere.devices.batteries.guard import GuardedDriver
+from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
-from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
+from tests.farm.rig import CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 from tests.one_farm import read_sum
 
@@ -155,3 +157,68 @@ async def test_the_status_asks_about_solar_until_the_config_answers(tmp_path, so
     rig.config = replace(rig.config, driver={"kind": "sunspec", "host": "inverter", **solar})
     await rig.boot()
     assert ("config" in (await rig.program.describe()).troubles) == (not solar)
+
+
+async def test_a_clock_that_is_behind_the_disk_at_a_boot_idles_the_battery_and_files_nothing(tmp_path):
+    rig = await booted(tmp_path)
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    rig.time_s, rig.stored_kwh = rig.time_s - 8 * 86_400, 200
+    await restart(rig)
+    await rig.run(60, load_kw=60)
+    assert rig.battery_kw == 0 and "clock" in await troubles(rig) and not rig.logbook.last_entries(NOW, 1)
+
+
+async def test_a_clock_that_is_set_right_just_after_a_start_adds_to_the_quarter_hour(tmp_path):
+    rig = await booted(tmp_path)
+    await rig.run(300, load_kw=200)
+    rig.time_s, rig.load_kw = rig.time_s - 3600, 20
+    await restart(rig)
+    await rig.run(3)
+    rig.time_s += 3600
+    for _ in range(4):
+        await rig.run(153)
+        await rig.program.describe()
+    assert rig.logbook.accounts([NOW, NOW + 1], shadow=False)[0].demand_kwh == approx(20, abs=0.3)
+
+
+async def test_going_back_to_shadow_mode_keeps_the_live_record_of_the_quarter_hour(tmp_path):
+    rig = await booted(tmp_path)
+    rig.publish()
+    await rig.run(300)
+    rig.config, rig.battery_kw = replace(rig.config, shadow=True), 0.0
+    await restart(rig)
+    (before,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+    await rig.run(300)
+    await rig.program.describe()
+    (after,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+    assert (after.saving, after.charged_kwh) == approx((before.saving, before.charged_kwh)) and after.saving
+
+
+async def test_the_statement_does_not_count_a_batterys_own_charging_as_the_farms_use(tmp_path):
+    rig = await booted(tmp_path, shadow=True)
+    rig.battery_kw = 45
+    await rig.run(903)
+    await rig.program.describe()
+    assert rig.logbook.accounts([NOW, NOW + 1], shadow=True)[0].demand_kwh == approx(USUAL_KW / 4, abs=0.1)
+
+
+async def test_assumed_sun_is_in_no_statement_and_does_not_outlive_the_week_that_it_came_from(tmp_path):
+    rig = await booted(tmp_path)
+    noons = {NOW + days * 96 - 30: (USUAL_KW + 1, 10.0) for days in (0, 1)}
+    rig.logbook.add_history(noons | {NOW - 7 * 96: (USUAL_KW + 1, 15.0)}, True)
+    rig.read = GuardedDriver(SilentSolar(rig), False, rig).read
+    for interval, assumed_kw in (NOW, 15), (NOW + 96, 0):
+        rig.time_s = interval * 900.0
+        await rig.boot()
+        await rig.run(903)
+        await rig.program.describe()
+        assert rig.logbook.accounts([interval, interval + 1], shadow=False)[0].solar_kwh == 0
+        assert rig.logbook.readings(interval, interval + 1)[interval][1] == approx(assumed_kw, abs=0.1)
+
+
+@pytest.mark.parametrize("kind", ["Hello", "HealthReport"])
+async def test_a_greeting_and_a_health_report_are_on_the_disk_before_they_leave(tmp_path, kind):
+    rig = await booted(tmp_path)
+    message = rig.program.round_client.hello() if kind == "Hello" else HealthReport("1.0", ())
+    assert await BufferedWriter(rig.logbook, rig).note_sent("host:1", message)
+    assert [each.kind for each in rig.logbook.messages(None)] == [kind]

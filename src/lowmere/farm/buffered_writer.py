@@ -27,7 +27,8 @@ from lowmere.core.protocol.messages import (
     Sketch,
     Update,
 )
-from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
+from lowmere.farm.database import FarmDatabase, SentMessage
+from lowmere.farm.measured import ENOUGH_S, IntervalRecord
 from lowmere.learning.update import PARAMETERS
 from lowmere.runtime.clock import Clock
 
@@ -44,24 +45,23 @@ class BufferedWriter:
     def __init__(self, database: FarmDatabase, clock: Clock) -> None:
         self.trouble = ""  # with the last write
         self._database, self._clock = database, clock
-        self._entries: dict[int, IntervalRecord] = {}
+        self._entries: dict[tuple[int, float], IntervalRecord] = {}  # by interval and first sample
         self._messages: list[SentMessage] = []
         self._tallies: dict[tuple[str, str], SentMessage] = {}  # by address and kind, since the last write
         self._lock = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
 
     def note(self, entry: IntervalRecord) -> None:
-        """Hold an interval's record for the next write, unless a clock that was set back has met it again."""
-        if not (held := self._entries.get(entry.means.interval)) or entry.replaces(held):
-            self._entries[entry.means.interval] = entry
+        """Hold the latest state of a part of an interval for the next write."""
+        self._entries[entry.means[:2]] = entry
         if len(self._entries) > MOST_UNWRITTEN:
             del self._entries[next(iter(self._entries))]
 
     async def note_sent(self, address: str, message: FromFarm) -> bool:
         """Record a message, and say whether it may be sent: only once that record is on the disk.
 
-        Those of greetings, pings and health reports wait for the next write. So do the live sum's messages of
-        every tick, which share one record.
+        A greeting or health report leaves even if the disk has failed, to tell of that. A ping's record
+        waits for the next write. So do the live sum's messages of every tick, which share one record.
         """
         kind, size_bytes = type(message).__name__, len(encode(message))
         if isinstance(message, Report | TickAnswer):
@@ -69,13 +69,15 @@ class BufferedWriter:
             return True
         sent = SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message))
         self._messages.append(sent)
-        if isinstance(message, Hello | Ping | HealthReport):
+        if isinstance(message, Ping):
             return True
         await self.write(SEND_WAIT_S)
         if any(each is sent for each in self._messages):
             try:
                 await asyncio.to_thread(self._database.set_aside, sent)
             except OSError as error:
+                if isinstance(message, Hello | HealthReport):
+                    return True
                 log.error("not sending a %s, since it can't be recorded: %s", kind, error)
                 return False
         return True
@@ -112,8 +114,8 @@ class BufferedWriter:
             # First, so that an import in between is not taken for one that these readings hold.
             imports = await asyncio.to_thread(self._database.mark_of_imports)
             readings = await asyncio.to_thread(self._database.readings, first, now)
-            means = [entry.means for entry in self._entries.values()]
-        readings |= {means.interval: means.mean[:2] for means in means if means.covered_s >= ENOUGH_S}
+            held = [entry for entry in reversed(self._entries.values()) if entry.means.covered_s >= ENOUGH_S]
+        readings |= {entry.means.interval: entry.reading for entry in held}
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
         return first, kw[:, 0], kw[:, 1], imports
 
@@ -157,8 +159,8 @@ class BufferedWriter:
             self.trouble = ""
             del self._messages[: len(messages)]
             for entry in entries:
-                if self._entries.get(entry.means.interval) is entry:
-                    del self._entries[entry.means.interval]
+                if self._entries.get(entry.means[:2]) is entry:
+                    del self._entries[entry.means[:2]]
 
 
 def in_plain(message: FromFarm) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import secrets
 from pathlib import Path
 
 from lowmere.core.control import tracking
@@ -14,7 +15,7 @@ from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
-from lowmere.farm.database import IntervalRecord
+from lowmere.farm.measured import IntervalRecord, PartRecorder
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -44,6 +45,8 @@ class ControlLoop:
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.backup = BackupGuard(driver, data_dir)
         self._cross_check = CrossCheck()
+        self._recorder = PartRecorder()
+        self._run = secrets.token_hex(8)
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
@@ -61,7 +64,8 @@ class ControlLoop:
             last = records[0]
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
-                tracking.resume(state, last.means if last.shadow == self._shadow else idle)
+                tracking.resume(state, resumed := last.means if last.shadow == self._shadow else idle)
+                self._recorder = PartRecorder(resumed)
             self.battery.stored_kwh = last.stored_kwh
         await self.recall()
 
@@ -114,7 +118,10 @@ class ControlLoop:
         self.command = command = self._allowed(self._round_client.turn(cautious))
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
-            self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
+            part, assumed = self._recorder.part(self._clock.now_s(), each, sample)
+            self._writer.note(
+                IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run)
+            )
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         if self._is_commanding:

@@ -18,18 +18,24 @@ from lowmere.core.control.tracking import Flows, IntervalMean
 from lowmere.core.grid.history import EQUAL_KW, STUCK
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.errors import UserError
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.farm.measured import (
+    ENOUGH_S,
+    KEPT_PARTS,
+    TABLES,
+    IntervalRecord,
+    Readings,
+    add_part,
+    with_assumptions,
+)
 from lowmere.runtime.files import write_atomically
 
 FORMAT = 2
-ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading
 # Old rows are dropped by their count, not by their age, so that a wrong clock deletes nothing.
 KEPT_READINGS = 5 * 366 * DAY
 KEPT_MESSAGES = 100_000  # two months
 LOCK_WAIT_S = 5.0
 
 S = TypeVar("S", bound=msgspec.Struct)
-Readings = dict[int, tuple[float, float]]  # interval: demand and solar in kW
 
 # A damaged file can give a value of any type, and text that is not UTF-8.
 _DAMAGE = (sqlite3.Error, ValueError, TypeError, IndexError, MemoryError, msgspec.DecodeError)
@@ -46,32 +52,6 @@ COMMIT;
 _EVERY_SENT = """CREATE TEMP VIEW every_sent AS SELECT * FROM sent UNION ALL
     SELECT coalesce((SELECT max(number) FROM sent WHERE time_s <= aside.time_s), 0) + 0.5, * FROM aside
     WHERE (time_s, kind) NOT IN (SELECT time_s, kind FROM sent)"""
-# The measured intervals that were dated by the farm's clock alone. It is made at a write, since a logbook
-# of this format may lack it.
-_UNCONFIRMED = "CREATE TABLE IF NOT EXISTS unconfirmed (interval INTEGER PRIMARY KEY)"
-_MISDATED = "DELETE FROM measured WHERE interval = ? AND interval IN unconfirmed"
-# A clock that is set back meets old intervals again, and must not overwrite their readings.
-_MEASURE = f"""
-INSERT OR REPLACE INTO measured SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9 WHERE NOT EXISTS (
-    SELECT 1 FROM measured WHERE interval = ?1
-    AND (covered_s >= ?3 OR began_s != ?2 AND covered_s >= {ENOUGH_S}))
-"""
-
-
-class IntervalRecord(NamedTuple):
-    """One interval's measured means, and the battery's charge at its last sample."""
-
-    means: IntervalMean
-    stored_kwh: float
-    shadow: bool  # Taken in shadow mode, so the battery's power and the saving are simulated.
-    is_clock_confirmed: bool = True  # by the coordinator's, when it was taken
-
-    def replaces(self, earlier: "IntervalRecord") -> bool:
-        """Whether it takes the place of an earlier record of its interval, by the logbook's own rule."""
-        new, old = self.means, earlier.means
-        if self.is_clock_confirmed and not earlier.is_clock_confirmed and new.covered_s >= ENOUGH_S:
-            return True
-        return new.covered_s >= old.covered_s and (new.began_s == old.began_s or old.covered_s < ENOUGH_S)
 
 
 class SentMessage(msgspec.Struct, frozen=True):
@@ -122,12 +102,14 @@ class FarmDatabase:
     def write(self, entries: Iterable[IntervalRecord], messages: Sequence[SentMessage]) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
-            database.execute(_UNCONFIRMED)
+            for table in TABLES:
+                database.execute(table)
             for entry in entries:
-                _measure(database, entry)
+                add_part(database, entry)
                 if entry.means.interval % DAY == 0:
                     _prune(database, "measured")
                     _prune(database, "unconfirmed")
+                    _prune(database, "parts", KEPT_PARTS)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(
@@ -173,9 +155,11 @@ class FarmDatabase:
         return Imported(len(new) - len(again), differing, len(again) - differing, len(readings) - len(new))
 
     def readings(self, first: int, end: int) -> Readings:
-        """Demand and solar kW from interval `first` until before `end`: as measured, or else imported."""
+        """Demand and solar kW from interval `first` until before `end`: as the cap check counts them."""
         with self._open() as database:
-            return _imported(database, first, end) | _measured(database, first, end)
+            known = _imported(database, first - 7 * DAY, end) | _measured(database, first - 7 * DAY, end)
+            measured = with_assumptions(database, _measured(database, first, end), known)
+            return _imported(database, first, end) | measured
 
     def mark_of_imports(self) -> bytes:
         """Bytes that change when the imported readings do."""
@@ -259,17 +243,6 @@ def _row(sent: SentMessage) -> tuple[object, ...]:
     return *msgspec.structs.astuple(sent)[:-1], msgspec.json.encode(sent.contents).decode()
 
 
-def _measure(database: sqlite3.Connection, entry: IntervalRecord) -> None:
-    """Add a record. One under a confirmed clock replaces one that a fast clock had filed in its place."""
-    (interval, began_s, covered_s, mean, saving), stored_kwh, shadow, is_clock_confirmed = entry
-    if is_clock_confirmed and covered_s >= ENOUGH_S:
-        database.execute(_MISDATED, [interval])
-    if database.execute(_MEASURE, (interval, began_s, covered_s, *mean, saving, stored_kwh, shadow)).rowcount:
-        database.execute("DELETE FROM unconfirmed WHERE interval = ?", [interval])
-        if not is_clock_confirmed:
-            database.execute("INSERT INTO unconfirmed VALUES (?)", [interval])
-
-
 def _measured(database: sqlite3.Connection, first: int, end: int) -> Readings:
     query = "SELECT interval, demand_kw, solar_kw FROM measured WHERE interval >= ? AND interval < ?"
     rows = database.execute(f"{query} AND covered_s >= {ENOUGH_S}", [first, end])
@@ -313,6 +286,7 @@ def _built(kind: type[S], *values: object) -> S:
     return msgspec.convert(dict(zip(kind.__struct_fields__, values, strict=True)), kind)
 
 
-def _prune(database: sqlite3.Connection, table: str) -> None:
-    newest_surplus = f"SELECT interval FROM {table} ORDER BY interval DESC LIMIT 1 OFFSET {KEPT_READINGS}"
+def _prune(database: sqlite3.Connection, table: str, kept: int = 0) -> None:
+    kept = kept or KEPT_READINGS
+    newest_surplus = f"SELECT interval FROM {table} ORDER BY interval DESC LIMIT 1 OFFSET {kept}"
     database.execute(f"DELETE FROM {table} WHERE interval <= ({newest_surplus})")

@@ -105,7 +105,12 @@ class RoundClient:
     @property
     def clock_is_wrong(self) -> bool:
         """Whether our clock is too far from the coordinator's for the battery to run."""
-        return abs(self.skew_s) > MAX_SKEW_S
+        return bool(self._clock_trouble())
+
+    def _clock_trouble(self) -> str:
+        if self._true_boot_s is None and self.machine.limits.holds_a_future_outcome(self.moment()):
+            return f"it is earlier than round {self.machine.heard_round}, whose outcome this farm has saved"
+        return f"{self.skew_s:+.0f} s from the coordinator's" if abs(self.skew_s) > MAX_SKEW_S else ""
 
     @property
     def is_clock_confirmed(self) -> bool:
@@ -131,8 +136,7 @@ class RoundClient:
     def turn(self, sample: DeviceSample) -> BatteryCommand:
         """The battery controller's answer to a sample taken now."""
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
-        trouble = f"{self.skew_s:+.0f} s from the coordinator's" if self.clock_is_wrong else ""
-        command = self.machine.battery.turn(self.moment(), sample, trouble)
+        command = self.machine.battery.turn(self.moment(), sample, self._clock_trouble())
         if command.is_tracked and not (state := self.machine.battery.control_state)["is_shadow"]:
             for each in interval_means(state):
                 self.machine.round.savings.note(each.interval, each.saving)

@@ -10,7 +10,7 @@ from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
-from lowmere.farm.database import ENOUGH_S, Readings
+from lowmere.farm.measured import ENOUGH_S, Readings
 from lowmere.farm.meter_files.columns import likeness, listed, read_columns
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
