@@ -1,15 +1,20 @@
 """The layer above every driver: what it sends after a command has failed, or while one is late."""
 
 import asyncio
+import math
+from contextlib import suppress
 
+import numpy as np
 import pytest
 
-from lowmere.devices.batteries import guard
+from lowmere.devices.batteries import DeviceSample, guard
 from tests.drivers.test_kinds import SetClock
 
 
 class Inverter(SetClock):
     """A driver with only the three methods that every one has, and its clock."""
+
+    any_request_renews = True
 
     def __init__(self):
         self.calls, self.refuses, self.may_answer = [], False, asyncio.Event()
@@ -21,6 +26,10 @@ class Inverter(SetClock):
         await self.may_answer.wait()
         if self.refuses:
             raise OSError("busy")
+
+    async def read(self):
+        self.calls.append("read")
+        return DeviceSample(None, 0, np.float32(50), 80)
 
     async def close(self):
         self.calls.append("closed")
@@ -54,3 +63,21 @@ async def test_a_setpoint_whose_grant_is_ending_is_lowered_before_its_timer_is_l
     await inverter.guarded.command(50, 4)
     await inverter.guarded.command(10, 15)
     assert inverter.calls == [(50, 4), (10, 4), (10, 15)]
+
+
+async def test_a_battery_that_runs_on_and_takes_no_zero_is_sent_nothing_until_its_timer_has_run_out():
+    inverter = Inverter()
+    await inverter.guarded.command(50, 15)
+    inverter.refuses, asked_s = True, []
+    for inverter.seconds in range(3, 30, 3):
+        inverter.calls.clear()
+        for request in inverter.guarded.read, lambda: inverter.guarded.command(50, 15):
+            with suppress(OSError):
+                await request()
+        asked_s += [inverter.seconds] * bool(inverter.calls)
+    assert asked_s == [3, 6, 24, 27]
+
+
+async def test_figures_of_any_type_become_floats():
+    sample = await Inverter().guarded.read()
+    assert math.isnan(sample.grid_kw) and {type(each) for each in sample[:4]} == {float}

@@ -129,11 +129,13 @@ async def http_battery():
     ("unit", "payload", "kwh"),
     [
         ("%", b" 25\n", 50),
-        ("%", b"101", math.nan),
+        ("%", b"100.4", 200),
+        ("%", b"-0.4", 0),
+        ("%", b"121", math.nan),
         ("Wh", b"80000", 80),
         ("kWh", b"205", 200),
         ("kWh", b"80000", math.nan),
-        ("kWh", b"-1", math.nan),
+        ("kWh", b"-11", math.nan),
     ],
 )
 def test_stored_energy_in_each_unit(unit, payload, kwh):

@@ -1,11 +1,13 @@
 """Devices that are described by a profile, on a pymodbus server. Registers are encoded by pymodbus."""
 
+import asyncio
 import math
 import re
 import tomllib
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 from pymodbus.client import ModbusTcpClient
 from pymodbus.constants import ExcCodes
 from pymodbus.simulator import DataType, SimData, SimDevice
@@ -13,12 +15,13 @@ from pytest import approx
 
 from lowmere.core.control.grant import LIFE_S
 from lowmere.core.live.ledger import GRANT_LIFE_S
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, open_driver
 from lowmere.devices.batteries.modbus import PROFILES, Profile, read_profile
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import ModbusServer
-from tests.drivers.rig import blocks, driver_for, opened
+from tests.drivers.rig import SITE, blocks, driver_for, opened, read_until
 
 ACME, BENCH = blocks("adding-a-modbus-device.md", "toml")
 HOLDING, INPUT, WRITE_ONE, WRITE_MANY = 3, 4, 6, 16
@@ -274,3 +277,34 @@ async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(
                 await driver.command(-4, 15)
             assert {address: each for _, _, address, each in device.writes} == told
             assert [address for _, _, address, _ in device.writes].count(next(iter(told))) == 1
+
+
+def test_a_farm_whose_connection_would_overflow_the_registers_is_refused(tmp_path):
+    farm = DriverContext(replace(SITE, import_kw=250.0), tmp_path, True, WallClock())
+    with pytest.raises(BadConfig, match=r"`grid` registers of victron-ess end at 98.3 kW"):
+        open_driver({"kind": "modbus", "profile": "victron-ess", "host": LOOPBACK}, farm)
+
+
+async def test_an_sma_inverter_in_standby_reads_as_idle():
+    held = {30865: int32(9000), 30867: int32(0), 30775: int32(-(2**31)), 30845: int32(40)}
+    with Registers({(1, HOLDING, address): each for address, each in held.items()}) as device:
+        async with opened(
+            {"kind": "modbus", "profile": "sma-storage", "host": LOOPBACK, "port": device.port}
+        ) as driver:
+            assert tuple(await driver.read()) == (9, 0, 0, 80, "")
+
+
+async def test_a_dongle_that_drops_the_first_request_of_each_connection_is_read(acme, tmp_path):
+    async def relay(reader, writer):
+        answers, requests = await asyncio.open_connection(LOOPBACK, acme.port)
+        await reader.read(256)
+        while request := await reader.read(256):
+            requests.write(request)
+            writer.write(await answers.read(256))
+        requests.close()
+        writer.close()
+
+    async with await asyncio.start_server(relay, LOOPBACK, 0) as dongle:
+        table = table_for(acme, tmp_path) | {"port": dongle.sockets[0].getsockname()[1]}
+        async with opened(table, folder=tmp_path) as driver:
+            await read_until(driver, lambda sample: sample.grid_kw == 41)

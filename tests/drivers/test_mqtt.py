@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import math
 import signal
@@ -295,3 +296,27 @@ async def test_a_solar_limit_says_when_it_lapses_or_else_keeps_to_its_fallback(f
     leased, bare = (json.loads(message.payload) for message in heard_on(farm, "panels/limit"))
     assert leased == {"power": 100, "fallback": 20, "hold_s": 15, "expires_s": approx(time.time(), abs=60)}
     assert bare == 10_200
+
+
+async def test_a_charge_that_is_sent_only_on_change_outlasts_a_broker_that_forgets_it(broker, farm):
+    farm.publish("soc", "25", retain=True)
+    async with opened(farm.driver_table | {"stored": {"topic": "soc", "unit": "%"}}) as driver:
+        await read_until(driver, all_heard)
+        broker.kill()
+        farm.demand_kw = 33
+        broker.start()
+        assert (await read_until(driver, lambda sample: sample.grid_kw == 33)).stored_kwh == 50
+
+
+async def test_readings_from_a_broker_whose_receipts_are_late_count_only_once_one_is_prompt(broker, farm):
+    async with opened(farm.driver_table) as driver:
+        await read_until(driver, all_heard)
+        broker.pause()
+        with pytest.raises(OSError, match="did not take the setpoint"):
+            await driver.command(50, 15)
+        with pytest.raises(OSError, match=r"answers late|no connection"):
+            await driver.read()
+        broker.resume()
+        with contextlib.suppress(OSError):  # A new connection will do as well.
+            await driver.command(0, 15)
+        await read_until(driver, all_heard)

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 import random
 import shutil
 from collections import deque
@@ -18,6 +19,7 @@ from lowmere.errors import UserError
 from lowmere.farm.commissioning import check_installation
 from lowmere.farm.commissioning_readings import Failed, Undecided
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.going_live import edit_config
 from lowmere.farm.status import claim
 from lowmere.runtime.config import BadConfig
 from tests.farm.rig import farm_toml
@@ -261,3 +263,17 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
     claim(config.parent / "data")
     with pytest.raises(UserError, match="stop it first"):
         run("check")
+
+
+def test_an_edit_of_the_config_that_does_not_reach_the_disk_leaves_it_whole(tmp_path, monkeypatch):
+    whole = (config := farm_toml(tmp_path)).read_text()
+    monkeypatch.setattr("os.fsync", Mock(side_effect=OSError(5, "Input/output error")))
+    assert CliRunner().invoke(farm, ["page", str(config)]).exit_code and config.read_text() == whole
+
+
+@pytest.mark.tools
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_a_config_that_root_edits_keeps_its_owner(tmp_path):
+    os.chown(config := farm_toml(tmp_path), 1234, 1234)
+    edit_config(config, str.strip)
+    assert config.stat().st_uid == 1234

@@ -116,6 +116,7 @@ def check(
     from lowmere.farm.commissioning import check_installation
     from lowmere.farm.commissioning_readings import Failed, Undecided
     from lowmere.farm.going_live import (
+        FastClock,
         Installation,
         least_load_kw,
         leave_shadow_mode,
@@ -131,7 +132,7 @@ def check(
         raise UserError("--go-live needs the whole check, so leave out --read-only")
     settings, folder, clock = read_config(config, Installation), config.resolve().parent, WallClock()
     with naming(config):
-        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, clock))
+        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, FastClock()))
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):
             raise UserError(
@@ -168,12 +169,11 @@ def page(config: FarmToml, json: Json = False) -> None:
     import socket
 
     from lowmere.farm.config import PageConfig, read_farm_config
+    from lowmere.farm.going_live import edit_config
     from lowmere.farm.page.login import new_password
-    from lowmere.runtime.files import writing
 
     if is_new := not read_farm_config(config).page:
-        with writing(config), config.open("a") as file:
-            file.write(f"\n[page]\nport = {PageConfig().port}\n")
+        edit_config(config, lambda text: f"{text}\n[page]\nport = {PageConfig().port}\n")
     settings = read_farm_config(config).page
     assert settings
     host = (

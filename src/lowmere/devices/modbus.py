@@ -1,26 +1,33 @@
 """One SunSpec device on Modbus TCP: finding its models, and reading and writing their registers."""
 
+import asyncio
 import logging
 import math
+import time
 from collections.abc import Awaitable, Callable
 from typing import Literal
 
 from pymodbus.client import AsyncModbusTcpClient
 from pymodbus.pdu import ModbusPdu, PDUexception
 
-from lowmere.devices.sunspec import COMMON, METER_W, Point
+from lowmere.devices.sunspec import COMMON, INVERTER_STATE, INVERTER_W, METER_W, Point
 
 TIMEOUT_S = 2.0
 _BASES: tuple[int, ...] = (40_000, 0, 50_000)
 _MARKER = [0x5375, 0x6E53]  # "SunS"
 _END_OF_CHAIN = (0xFFFF, 0)  # The standard says 0xFFFF; a zero is no model either.
 _LAST_ADDRESS = 0xFFFF
+_BUSY_CODES = 5, 6, 10, 11
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It would log every failure that we also raise.
 
 
 class Refused(OSError):
     """The device is there, and answered with a Modbus exception."""
+
+
+class Busy(Refused):
+    """A refusal that says nothing of the address: the device is busy, or a gateway can't reach it."""
 
 
 class NoAnswer(OSError):
@@ -37,23 +44,36 @@ class ModbusClient:
     def __init__(self, host: str, port: int) -> None:
         self.host, self.port = host, port
         self._client: AsyncModbusTcpClient | None = None
+        self._lock = asyncio.Lock()
 
     async def ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
         """The registers in the answer to a request. It connects first if need be. Raises OSError."""
+        async with self._lock:
+            return await self._ask(request)
+
+    async def _ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
+        is_new = False
         if not (self._client and self._client.connected):
+            is_new = True
             self.close()
             self._client = AsyncModbusTcpClient(
                 self.host, port=self.port, timeout=TIMEOUT_S, retries=0, reconnect_delay=0
             )
             if not await self._client.connect():
                 raise NoConnection("accepts no connection")
+        asked_s = time.monotonic()
         try:
             response = await request(self._client)
         except Exception:  # After a hang-up as it connected, pymodbus takes a dead transport for a live one.
-            self.close()
+            # Some dongles drop the requests of a connection's first second, so it is kept for one more.
+            if not (is_new and time.monotonic() - asked_s > 0.9 * TIMEOUT_S):
+                self.close()
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError from None  # which pymodbus turns into an error of its own
             raise NoAnswer("does not answer") from None
         if isinstance(response, PDUexception):
-            raise Refused(f"refuses a request, with Modbus exception {response.exception_code}")
+            kind = Busy if response.exception_code in _BUSY_CODES else Refused
+            raise kind(f"refuses a request, with Modbus exception {response.exception_code}")
         return list(response.registers)
 
     async def read(
@@ -88,9 +108,10 @@ class Device:
 
     def __init__(self, role: str, connection: ModbusClient, unit: int) -> None:
         self.name = f"the {role} at {connection.host}:{connection.port}, unit {unit},"
-        self._connection, self._unit = connection, unit
+        self.connection, self._unit = connection, unit
         self._models: dict[int, range] = {}  # the addresses of each, by its id
         self._bases, self._has_found_base = _BASES, False  # The likeliest is first.
+        self._chain: list[tuple[int, range]] = []  # as far as a scan has come
 
     async def measure(self, points: dict[int, Point]) -> float:
         """The point's value, from the first of these models in which the device implements it."""
@@ -99,6 +120,11 @@ class Device:
                 value = point.value(await self.model(model_id, point))
                 if not math.isnan(value):
                     return value
+        for model_id, point in points.items():
+            state, resting = INVERTER_STATE.get(model_id, (point, ()))
+            is_power = point == INVERTER_W.get(model_id) and await self.has(model_id, state)
+            if is_power and state.value(await self.model(model_id, state)) in resting:
+                return 0.0  # It gives no power in standby, and only a setpoint would end that.
         self._models = {}  # A device that is starting up may show more later.
         name = next(iter(points.values())).name
         raise OSError(f"gives no {name} in any of the models {', '.join(map(str, points))}")
@@ -125,7 +151,7 @@ class Device:
         address = self._models[model[0]][next(iter(values)).offset]
         registers = [each for point, value in values.items() for each in point.registers(value, model)]
         try:
-            await self._connection.write(self._unit, address, registers)
+            await self.connection.write(self._unit, address, registers)
         except Refused as error:
             raise Refused(f"{error}, to set {', '.join(point.name for point in values)}") from None
 
@@ -139,12 +165,22 @@ class Device:
         return dict(reversed(chain))
 
     async def _scan(self) -> list[tuple[int, range]]:
-        """The id and addresses of each model in the chain."""
-        base, chain = await self._base(), []
-        address = base + len(_MARKER)
+        """The id and addresses of each model in the chain. A scan that was cancelled is taken up again."""
+        try:
+            await self._scan_on(await self._base(), chain := self._chain)
+        except OSError:
+            self._chain = []
+            raise
+        self._chain = []
+        return chain
+
+    async def _scan_on(self, base: int, chain: list[tuple[int, range]]) -> None:
+        address = chain[-1][1].stop if chain else base + len(_MARKER)
         while address < _LAST_ADDRESS:
             try:
                 model_id, length = await self._read(address, 2)
+            except Busy:
+                raise
             except Refused:
                 break  # The chain stops short of its end mark.
             except NoAnswer:
@@ -155,7 +191,6 @@ class Device:
                 break
             chain.append((model_id, range(address, end)))
             address = end
-        return chain
 
     async def _base(self) -> int:
         """Where the chain starts.
@@ -178,7 +213,7 @@ class Device:
         raise OSError("shows no SunSpec marker: check the unit, and that SunSpec is switched on")
 
     async def _read(self, address: int, count: int) -> list[int]:
-        return await self._connection.read(self._unit, address, count)
+        return await self.connection.read(self._unit, address, count)
 
 
 class Meter(Device):

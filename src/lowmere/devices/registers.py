@@ -17,6 +17,10 @@ _FORMATS = {"int16": ">h", "uint16": ">H", "int32": ">i", "uint32": ">I", "int64
 _FORMATS |= {"float32": ">f", "float64": ">d"}
 
 
+class NoValue(OSError):
+    """The register holds the device's mark for "no value"."""
+
+
 async def read_number(
     client: ModbusClient, unit: int, address: int, kind: NumberType, table: Table, word_order: WordOrder
 ) -> float:
@@ -29,6 +33,11 @@ def size_of(kind: NumberType) -> int:
     return struct.calcsize(_FORMATS[kind]) // 2
 
 
+def largest(kind: NumberType) -> float:
+    """The largest number that a type can hold."""
+    return math.inf if kind.startswith("float") else 2.0 ** (16 * size_of(kind) - kind.startswith("int")) - 1
+
+
 def number_in(words: list[int], address: int, kind: NumberType, word_order: WordOrder) -> float:
     """The number at the start of `words`, read from `address`. Raises OSError if they hold "no value"."""
     words = words[: (count := size_of(kind))]
@@ -38,7 +47,7 @@ def number_in(words: list[int], address: int, kind: NumberType, word_order: Word
     end = 2 ** (16 * count)
     markers = {"f": (), "u": (end - 1,), "i": (-end // 2, end // 2 - 1)}[kind[0]]
     if not math.isfinite(number) or number in markers:
-        raise OSError(f"holds 0x{data.hex()} at address {address}, which means that it has no value")
+        raise NoValue(f"holds 0x{data.hex()} at address {address}, which means that it has no value")
     return float(number)
 
 

@@ -73,6 +73,11 @@ INVERTER_W = {  # generation is positive
     **dict.fromkeys((101, 102, 103), Point("W", 14, INT16, 15)),
     **dict.fromkeys((111, 112, 113), Point("W", 22, FLOAT32)),
 }
+INVERTER_STATE = {  # with the values for "sleeping" and "standby"
+    701: (Point("InvSt", 4, UINT16), (1, 7)),
+    **dict.fromkeys((101, 102, 103), (Point("St", 38, UINT16), (2, 8))),
+    **dict.fromkeys((111, 112, 113), (Point("St", 48, UINT16), (2, 8))),
+}
 BATTERY_DC_W = {802: Point("W", 47, INT16, 63)}  # discharging is positive
 BATTERY_W = INVERTER_W | BATTERY_DC_W
 STORED_PERCENT = {

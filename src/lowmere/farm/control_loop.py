@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
+from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
@@ -118,9 +119,9 @@ class ControlLoop:
         self.command = command = self._allowed(self._round_client.turn(cautious))
         is_confirmed = self._round_client.is_clock_confirmed
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
-            part, assumed = self._recorder.part(self._clock.now_s(), each, sample)
+            means, assumed = self._recorder.part(self._clock.now_s(), each, sample)
             self._writer.note(
-                IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run)
+                IntervalRecord(means, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run)
             )
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
@@ -160,6 +161,9 @@ class ControlLoop:
             sample = await self._driver.read()
         except Exception as error:  # A driver may be anyone's.
             sample = DeviceSample(math.nan, math.nan, math.nan, math.nan, str(error) or repr(error))
+        if sample.solar_kw < -NIGHT_DRAW_KW:  # A check after dark could not see this.
+            trouble = sample.trouble or f"solar reads {sample.solar_kw:.1f} kW: reverse its sign"
+            sample = SampleWithoutSolar(*sample._replace(solar_kw=0.0, trouble=trouble))
         return sample if self.battery.site.battery.kwh else sample._replace(battery_kw=0.0, stored_kwh=0.0)
 
     def _checked(self, sample: DeviceSample) -> DeviceSample:

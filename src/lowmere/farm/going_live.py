@@ -4,8 +4,10 @@ The pass is kept beside the config, since the data folder may be lost, or put ba
 """
 
 import hashlib
+import os
 import re
 import tomllib
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -15,7 +17,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.site import DAY, Site
 from lowmere.farm.database import FarmDatabase
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, WallClock
 from lowmere.runtime.config import BadConfig, read_config
 from lowmere.runtime.files import sync_folder, write_atomically, writing
 
@@ -26,6 +28,17 @@ class Installation(Struct, frozen=True):
     site: Site
     driver: dict[str, Any]
     data_dir: str = "data"
+
+
+class FastClock(WallClock):
+    """The clock of a driver under check: as far ahead as a live farm's may be.
+
+    A device that ends its commands only by a time of day would then run on, and so fails.
+    """
+
+    def now_s(self) -> float:
+        """Unix time, and that much more."""
+        return super().now_s() + MAX_SKEW_S
 
 
 def least_load_kw(data_dir: Path, now_s: float) -> float:
@@ -80,6 +93,13 @@ def _fingerprint(config: Path) -> bytes:
 
 def leave_shadow_mode(path: Path) -> None:
     """Set `shadow = false` in a farm.toml, and leave the rest of the file as it is."""
+    edit_config(path, lambda text: re.sub(r"(?m)^(\s*shadow\s*=\s*)true", r"\1false", text, count=1))
+
+
+def edit_config(path: Path, edit: Callable[[str], str]) -> None:
+    """Change a farm.toml, all or nothing. It keeps its owner, so that the controller can still read it."""
     with writing(path):
-        text = re.sub(r"^(\s*shadow\s*=\s*)true", r"\1false", path.read_text(), count=1, flags=re.MULTILINE)
-        write_atomically(path, text.encode(), path.stat().st_mode & 0o777)
+        was = path.stat()
+        write_atomically(path.resolve(), edit(path.read_text()).encode(), was.st_mode & 0o777)
+        if os.geteuid() == 0:
+            os.chown(path, was.st_uid, was.st_gid)

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+NIGHT_DRAW_KW = 2.0  # at most, of a solar inverter
+
 
 class FeederSample(NamedTuple):
     """The feeder's draw; import is positive."""

@@ -18,6 +18,7 @@ from lowmere.runtime.clock import Clock
 PATIENCE_S = 10.0  # for which a caller waits
 ABANDON_S = 30.0  # after which a command that is still in flight is taken for lost
 SHORTEST_HOLD_S = 1
+IDLE_KW = 0.5
 
 T = TypeVar("T")
 
@@ -37,10 +38,20 @@ class GuardedDriver:
         self._confirmed: tuple[float, float] | None = 0.0, 0.0  # the setpoint and its hold; None in doubt
         self._flight: asyncio.Future[None] | None = None  # the last command or stop
         self._sent_s = -math.inf  # the uptime at which that began
+        # Where any request renews the timer, only silence stops a battery that takes no zero.
+        self._any_request_renews = bool(getattr(driver, "any_request_renews", False))
+        self._silence_s = 0.0  # that would end every power that the device may still hold
+        self._ran_in_doubt = False  # whether the last reading, taken in doubt, failed to show it idle
+        self._silent_until_s = -math.inf
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
-        sample: DeviceSample = await _in_time(self._driver.read())
+        self._keep_silent()
+        self._ran_in_doubt = not self._confirmed
+        given = await _in_time(self._driver.read())
+        grid_kw, solar_kw, battery_kw, kwh = (math.nan if each is None else float(each) for each in given[:4])
+        sample = DeviceSample(grid_kw, solar_kw, battery_kw, kwh, str(given.trouble or ""))
+        self._ran_in_doubt &= not abs(battery_kw) < IDLE_KW
         # Solar inverters sleep at night, when batteries charge. The meter sees the whole draw without them.
         return SampleWithoutSolar(*sample._replace(solar_kw=0.0)) if math.isnan(sample.solar_kw) else sample
 
@@ -58,6 +69,7 @@ class GuardedDriver:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
         if self._shadow or not (set_reserve := getattr(self._driver, "set_reserve", None)):
             return 0.0
+        self._keep_silent()
         reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
         return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
 
@@ -68,6 +80,7 @@ class GuardedDriver:
         if not self.can_curtail:
             raise OSError("the [driver] table sets up no way to curtail it")
         if not self._shadow:
+            self._keep_silent()
             await _in_time(self._driver.limit_solar(limit_kw, fallback_kw, hold_s))
 
     async def close(self) -> None:
@@ -81,6 +94,7 @@ class GuardedDriver:
     async def _send(self, command: tuple[float, float] | None) -> None:
         if self._shadow:
             return
+        self._keep_silent()
         if self._flight and not self._flight.done():
             if (waited_s := self._clock.uptime_s() - self._sent_s) < ABANDON_S:
                 raise TimeoutError(f"the device has yet to answer a command of {waited_s:.0f} s ago")
@@ -109,14 +123,25 @@ class GuardedDriver:
     async def _run(self, battery_kw: float, hold_s: float) -> None:
         if (left_s := hold_s - math.floor(self._clock.uptime_s() - self._sent_s)) <= 0:
             raise TimeoutError("the command ran out while the device was busy")
+        if battery_kw:
+            self._silence_s = max(self._silence_s, min(hold_s + SHORTEST_HOLD_S, ABANDON_S))
         await self._driver.command(battery_kw, left_s)
         self._refuse_if_late()
 
     async def _stop(self) -> None:
         self._confirmed = None
-        await stop_battery(self._driver)
+        try:
+            await stop_battery(self._driver)
+        except OSError:
+            if self._any_request_renews and self._ran_in_doubt:
+                self._silent_until_s, self._silence_s = self._clock.uptime_s() + self._silence_s, 0.0
+            raise
         self._refuse_if_late()
-        self._confirmed = 0.0, 0.0
+        self._confirmed, self._silence_s, self._ran_in_doubt = (0.0, 0.0), 0.0, False
+
+    def _keep_silent(self) -> None:
+        if self._clock.uptime_s() < self._silent_until_s:
+            raise OSError("the battery takes no zero, so it is sent nothing until its timer has run out")
 
     def _refuse_if_late(self) -> None:
         if (took_s := self._clock.uptime_s() - self._sent_s) > PATIENCE_S:

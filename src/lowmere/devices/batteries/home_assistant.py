@@ -24,6 +24,7 @@ from lowmere.runtime.config import BadConfig
 COMMAND_EVENT = "lowmere_command"
 POWER_STALE_S = LAG_S  # at most, for the grid: an older figure could hide a load over the connection
 _LOOKS, _LOOK_GAP_S = 20, 0.05  # An automation may take a moment to start.
+_FINE_STEP = 0.002  # of a number's range
 _THIS_COMPUTER = ("localhost", "127.0.0.1", "::1")
 _UNGUARDED = "nothing would end a command, so none is given"
 _POWER_UNITS, _CHARGE_UNITS = ("W", "kW"), ("%", "Wh", "kWh")
@@ -145,7 +146,7 @@ class HomeAssistantDriver:
         if not (reserve := self._config.reserve):
             return 0.0
         number = await self._entity(reserve.entity)
-        unit, step = _unit(reserve, number, _CHARGE_UNITS), number.step or 1.0
+        unit, step = _unit(reserve, number, _CHARGE_UNITS), _step(number) or 1.0
         wanted = backup_kwh * (100 / self._battery_kwh if unit == "%" else PER_KILO[unit])
         wanted = _within(round(math.ceil(round(wanted / step, 6)) * step, 6), number)
         if number.max is not None and _number(reserve, number) != wanted:  # A sensor can only be read.
@@ -255,8 +256,16 @@ def _settable(value: float, entity_id: str, number: Entity) -> float:
     """The value within the number's range and on its steps. It is rounded toward zero."""
     if _within(0, number):
         raise OSError(f"{entity_id} goes from {number.min} to {number.max}, so it can't be set to 0")
-    value = _within(value, number)
-    return round(int(round(value / number.step, 6)) * number.step, 6) if number.step else value
+    value, step = _within(value, number), _step(number)
+    return round(int(round(value / step, 6)) * step, 6) if step else value
+
+
+def _step(number: Entity) -> float | None:
+    """Home Assistant converts a number and its range to the unit that the user picks, but not its step."""
+    span = (number.max or 0.0) - (number.min or 0.0)
+    if number.step and number.unit_of_measurement in ("kW", "kWh") and number.step > _FINE_STEP * span:
+        return number.step / 1000  # If it really is that coarse, the device rounds.
+    return number.step
 
 
 KIND = DriverFactory(HomeAssistantConfig, HomeAssistantDriver)

@@ -11,16 +11,28 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import NIGHT_DRAW_KW, DeviceSample
+from lowmere.core.grid.site import UNSTATED_KW, Site
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, DriverFactory
 from lowmere.devices.config import Host, ModbusUnit, NoSolar, Port
 from lowmere.devices.modbus import ModbusClient, NoAnswer, NoConnection, Refused
-from lowmere.devices.registers import Address, NumberType, Table, WordOrder, number_in, size_of, words_for
+from lowmere.devices.registers import (
+    Address,
+    NoValue,
+    NumberType,
+    Table,
+    WordOrder,
+    largest,
+    number_in,
+    size_of,
+    words_for,
+)
 from lowmere.devices.units import stored_kwh
 from lowmere.runtime.config import BadConfig, read_config
 
 PROFILES = Path(__file__).with_name("profiles")
 _POWERS = ("power", "charge_power", "discharge_power")
+_ROUNDING_KW = 1.0  # by which a device may change a power that it is given
 _LAST_ZERO_S = 60  # for which a clean stop holds the battery idle
 
 
@@ -38,6 +50,7 @@ class Reading(Register, frozen=True):
     scale: float  # kW, or percent, for each 1 in the register; negative if the device counts the other way
     table: Table = "holding"
     exponent_address: Address | None = None  # of a power of ten that it is multiplied by, as in SunSpec
+    no_value_is_zero: bool = False  # for a power that the device gives as "no value" while it is in standby
 
     def __post_init__(self) -> None:
         _check_scale(self.scale)
@@ -148,6 +161,8 @@ class ModbusConfig(Struct, frozen=True, forbid_unknown_fields=True):
 class ModbusDriver:
     """A `Driver` that reads and writes the registers that a `Profile` lists."""
 
+    any_request_renews = True
+
     def __init__(self, config: ModbusConfig, farm: DriverContext) -> None:
         self._config, self._profile = config, read_profile(config.profile, farm.folder)
         if not (farm.shadow or self._profile.stops_in_time):
@@ -156,8 +171,10 @@ class ModbusDriver:
                 "battery would charge on for too long if the controller died (going live needs a timeout "
                 f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less)"
             )
+        _check_range(config.profile, self._profile, farm.site)
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded = False
+        self._told_kw = 0.0, 0.0  # the last two setpoints
         self._modbus_lock = asyncio.Lock()
 
     async def read(self) -> DeviceSample:
@@ -173,6 +190,8 @@ class ModbusDriver:
                 try:
                     total += await self._measure(reading)
                 except OSError as error:
+                    if isinstance(error, NoValue) and reading.no_value_is_zero:
+                        continue
                     troubles.append(f"no {name} reading: {self._explained(reading, error)}")
                     silent_units.update([unit] if isinstance(error, NoAnswer | NoConnection) else [])
                     return math.nan
@@ -181,7 +200,12 @@ class ModbusDriver:
         async with self._modbus_lock:
             solar_kw = 0.0 if self._config.solar else math.nan
             if profile.solar and not self._config.solar:
-                solar_kw = max(await figure("solar", profile.solar), 0.0)  # At night an inverter draws.
+                solar_kw = await figure("solar", profile.solar)
+                # At night an inverter draws, and a hybrid's sum has its losses. Far less is a wrong sign.
+                is_night = solar_kw < 0 and (
+                    bool({*profile.solar} & {*profile.battery}) or solar_kw > -NIGHT_DRAW_KW
+                )
+                solar_kw = 0.0 if is_night else solar_kw
             grid_kw = await figure("grid", profile.grid)
             battery_kw = await figure("battery", profile.battery)
             percent = await figure("stored", profile.stored)
@@ -194,8 +218,10 @@ class ModbusDriver:
         """Run the battery at `battery_kw`, charging if positive, for `hold_s` or the profile's watchdog."""
         self._commanded = True
         async with self._modbus_lock:
+            await self._confirm_last_change()
             for step in self._profile.command:
                 await self._write(step, step.number(battery_kw, math.ceil(hold_s)), step.is_setting)
+            self._told_kw = self._told_kw[1], battery_kw
 
     async def stop_battery(self) -> None:
         """Write a command of 0 kW, without its timeout. Each zero is tried, even if one before it fails."""
@@ -215,6 +241,7 @@ class ModbusDriver:
             if errors:
                 raise errors[0]
             await self._confirm_zeros()
+            self._told_kw = 0.0, 0.0
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Set the reserve, rounded up, unless it is right already. Returns the kWh read back, or 0."""
@@ -267,6 +294,15 @@ class ModbusDriver:
             return await self._measure(Reading(address=step.address, type=step.type, unit=step.unit, scale=1))
         return None
 
+    async def _confirm_last_change(self) -> None:
+        """Raise OSError if the device acknowledged a lower power, and a turn later still shows the old."""
+        was_kw, now_kw = self._told_kw
+        for step in self._profile.command if was_kw * (was_kw - now_kw) > 0 else ():
+            was, now = step.number(was_kw, 0), step.number(now_kw, 0)
+            is_plain = step.value in _POWERS and was and abs((was - now) * (step.scale or 0)) > _ROUNDING_KW
+            if is_plain and (held := await self._shown(step)) and abs(held - was) < min(abs(held - now), 1):
+                raise self._explained(step, OSError(f"keeps an old power at address {step.address}"))
+
     async def _confirm_zeros(self) -> None:
         """Raise OSError if the device shows a power that it has just been told to clear."""
         for step in self._profile.command:
@@ -297,6 +333,24 @@ def read_profile(name: str, folder: Path) -> Profile:
         return read_config(path, Profile)
     except BadConfig as error:
         raise BadConfig(f"`driver.profile`: {error}") from None
+
+
+def _check_range(name: str, profile: Profile, site: Site) -> None:
+    """Raise BadConfig for a farm whose power would overflow the registers, and so wrap to a wrong figure."""
+    stated_kw = [kw for kw in (site.share_kw, site.import_kw, site.export_kw) if kw < UNSTATED_KW]
+    for key, readings, needed_kw in (
+        ("grid", profile.grid, max(stated_kw, default=0)),
+        ("battery", profile.battery, site.battery.kw),
+    ):
+        most_kw = max(
+            sum(largest(each.type) * abs(each.scale) for each in readings if each.scale * way > 0)
+            for way in (1, -1)
+        )
+        if needed_kw > most_kw and all(each.exponent_address is None for each in readings):
+            raise BadConfig(
+                f"`driver.profile`: the `{key}` registers of {name} end at {most_kw:.1f} kW, and this farm "
+                f"can reach {needed_kw:g}; use a copy of the profile with wider registers"
+            )
 
 
 def _check_function(function: int, kind: NumberType) -> None:

@@ -21,6 +21,7 @@ from lowmere.devices.batteries.mqtt_discovery import HomeAssistant
 from lowmere.devices.config import NoSolar
 from lowmere.devices.mqtt import (
     POWER_STALE_S,
+    TIMEOUT_S,
     Broker,
     BrokerConnection,
     Power,
@@ -120,10 +121,13 @@ class MqttDriver:
         self._tried = asyncio.Event()
         self._client: Client | None = None  # while connected
         self._last_error = ""
+        self._is_backed_up = False  # whether the last setpoint's receipt was late, as readings then are too
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
         await self._connected()
+        if self._is_backed_up:
+            raise OSError(f"{self._config.name} answers late, so its readings may be of any age")
         return self._sample()
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
@@ -201,7 +205,11 @@ class MqttDriver:
         expires_s = math.floor(self._farm.clock.now_s()) + hold_s
         setpoint = self._config.setpoint
         text = setpoint.text(battery_kw, hold_s, expires_s) if hold_s > 0 else setpoint.text(0, 0, 0)
-        await client.publish(setpoint.topic, text, qos=1, properties=_expiry(hold_s))
+        sent_s = (loop := asyncio.get_running_loop()).time()
+        try:
+            await client.publish(setpoint.topic, text, qos=1, properties=_expiry(hold_s))
+        finally:
+            self._is_backed_up = self._client is client and round(loop.time() - sent_s) >= TIMEOUT_S
 
     async def _connected(self) -> Client:
         self._connection.start()
@@ -228,14 +236,16 @@ class MqttDriver:
             birth = [self._home.birth_topic] if self._home else []
             await client.subscribe([(topic, 0) for topic in (*self._topics, *birth)])
             await self._announce(client)
-            self._client = client
+            self._client, self._is_backed_up = client, False
             self._tried.set()
             async for message in client.messages:
                 await self._hear(client, message)
         finally:
             self._client, self._last_error = None, "it was lost"
             for figure in self._figures.values():
-                figure.forget()
+                # A broker may lose what it retained, and an idle battery's charge would not be sent again.
+                if figure.name != "stored" or self._config.stored.stale_s:
+                    figure.forget()
             if not self._farm.shadow:  # A polite goodbye cancels the will, so we send it ourselves.
                 with suppress(MqttError):
                     setpoint = self._config.setpoint

@@ -11,7 +11,8 @@ from lowmere.devices import sunspec as models
 from lowmere.devices.batteries import DriverContext
 from lowmere.devices.batteries.sunspec_controls import OutputLimit, PowerSetpoint, RateLimits, write_reserve
 from lowmere.devices.config import DriverFactory, Host, MeterIndex, ModbusUnit, NoSolar, Port, Sign
-from lowmere.devices.modbus import Device, Meter, ModbusClient
+from lowmere.devices.modbus import Device, Meter, ModbusClient, NoAnswer, NoConnection
+from lowmere.devices.units import stored_kwh
 from lowmere.runtime.config import BadConfig
 
 Module = Annotated[int, Meta(ge=1, le=6)]  # of model 160; one request reaches no further
@@ -74,6 +75,8 @@ class SunSpecConfig(Struct, frozen=True, forbid_unknown_fields=True):
 class SunSpecDriver:
     """A `Driver` that runs a battery through model 704 or 124, once its timer has been seen to work."""
 
+    any_request_renews = True
+
     def __init__(self, config: SunSpecConfig, farm: DriverContext) -> None:
         solar = config.solar if isinstance(config.solar, ModbusAddress) else None
         if solar and config.where(solar) == config.where(ModbusAddress()):
@@ -98,6 +101,8 @@ class SunSpecDriver:
         self._controls = [each for each in controls if wanted in (None, each.NUMBER)]
         self.can_curtail, self._charging_kw = config.curtail, 0.0
         self._modbus_lock = asyncio.Lock()
+        self._solar_silence = ""  # why the solar inverter gave no answer, until it gives one
+        self._waking: asyncio.Task[None] | None = None  # a request to it meanwhile
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -105,8 +110,12 @@ class SunSpecDriver:
 
         async def measure(device: Device, points: dict[int, models.Point]) -> float:
             try:
+                if device is self._solar and self._is_solar_asleep():
+                    raise NoAnswer(self._solar_silence)
                 return math.nan if device in troubles else await device.measure(points)
             except OSError as error:
+                if device is self._solar and isinstance(error, NoAnswer | NoConnection):
+                    self._solar_silence = str(error)
                 troubles[device] = f"{device.name} {error}"
                 return math.nan
 
@@ -124,15 +133,12 @@ class SunSpecDriver:
             else:
                 charging_w = -await measure(self._battery, models.BATTERY_DC_W)
             percent = await measure(self._battery, models.STORED_PERCENT)
-        if percent > 100:
-            troubles[self._battery], percent = f"{self._battery.name} says it is {percent:g}% full", math.nan
-        stored_kwh = self._battery_kwh * percent / 100
+        if math.isnan(kwh := stored_kwh(percent, "%", self._battery_kwh)) and not math.isnan(percent):
+            troubles[self._battery] = f"{self._battery.name} says it is {percent:g}% full"
         solar_kw = 0.0 if self._config.solar == "none" else solar_w / 1e3
         if hybrid:  # Its panels gave what the battery did not. At night that is the inverter's loss.
-            solar_kw = (0.0 if math.isnan(solar_kw) else solar_kw) + max(out_w + charging_w, 0.0) / 1e3
-        return DeviceSample(
-            grid_w / 1e3, solar_kw, charging_w / 1e3, stored_kwh, "; ".join(troubles.values())
-        )
+            solar_kw = (solar_kw if self._solar else 0.0) + max(out_w + charging_w, 0.0) / 1e3
+        return DeviceSample(grid_w / 1e3, solar_kw, charging_w / 1e3, kwh, "; ".join(troubles.values()))
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
@@ -174,6 +180,8 @@ class SunSpecDriver:
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
         inverter = self._solar or self._battery
+        if self._solar_silence:
+            raise OSError(f"{inverter.name} {self._solar_silence}")
         if not self._solar:  # A hybrid limits what is left after its battery has charged.
             limit_kw = max(limit_kw - self._charging_kw, 0.0)
         async with self._modbus_lock:
@@ -190,8 +198,30 @@ class SunSpecDriver:
             if self._commanded:
                 await self.stop_battery()
         finally:
+            if self._waking:
+                self._waking.cancel()
             for connection in self._connections.values():
                 connection.close()
+
+    def _is_solar_asleep(self) -> bool:
+        """Whether a read must go without it. On a connection of its own, it is asked in the background."""
+        if not (self._solar and self._solar_silence):
+            return False
+        if self._solar.connection in (self._battery.connection, self._meter.connection):
+            self._solar_silence = ""
+            return False
+        if not self._waking or self._waking.done():
+            self._waking = asyncio.create_task(self._wake(self._solar))
+        return True
+
+    async def _wake(self, solar: Device) -> None:
+        try:
+            await solar.measure(models.INVERTER_W)
+        except (NoAnswer, NoConnection):
+            return
+        except OSError:
+            pass  # It answers, so the next read will say what is wrong.
+        self._solar_silence = ""
 
     async def _control(self) -> PowerSetpoint | RateLimits:
         """The first that the battery has; or else the first, whose use then says that it is missing."""

@@ -1,0 +1,169 @@
+"""Stand-ins behind the real drivers, on a `Rig`'s clock. Any request can be delayed, frozen or refused."""
+
+import json
+import math
+from types import SimpleNamespace
+
+from lowmere.devices import home_assistant, modbus
+from lowmere.devices.batteries.modbus import ByDirection, read_profile
+from lowmere.devices.registers import number_in, words_for
+from tests.devices.sunspec import StorageFarm, SunSpecFarm
+from tests.drivers.rig import blocks
+
+
+class Device:
+    """A subclass has a driver's `table`, and the true `battery_kw`."""
+
+    def __init__(self, rig):
+        self.rig, self.load_kw = rig, 20.0
+        self.faults, self.answers = {}, {}  # by request; `answers` has the last sound one to each
+        self.set_kw, self.until_s = 0.0, 0.0
+
+    @property
+    def battery_kw(self):
+        return self.set_kw if self.rig.time_s < self.until_s else 0.0
+
+    @property
+    def demand_kw(self):
+        return self.load_kw + 0.1 * math.sin(self.rig.time_s)
+
+    async def serve(self, request, act, refusal, silence):
+        """A delayed request is carried out, but answered too late. A frozen one is only answered."""
+        match self.faults.get(request):
+            case "refuse":
+                raise refusal
+            case "delay":
+                self.rig.time_s += modbus.TIMEOUT_S
+                await act()
+                raise silence
+            case None:
+                self.answers[request] = await act()
+        return self.answers[request]
+
+
+class OnModbus(Device):
+    def __init__(self, rig, patch):
+        def ask(request, *what):
+            return self.serve(
+                request, lambda: self.act(*what), modbus.Busy("is busy"), modbus.NoAnswer("late")
+            )
+
+        super().__init__(rig)
+        patch.setattr(
+            modbus.ModbusClient,
+            "read",
+            lambda _, unit, at, count, *more: ask(("read", unit, at, count), unit, at, count, None),
+        )
+        patch.setattr(
+            modbus.ModbusClient,
+            "write",
+            lambda _, unit, at, words, *more: ask(("write", unit, at), unit, at, len(words), words),
+        )
+
+
+class Profiled(OnModbus):
+    """It obeys each register at once. Its timeout's write renews its timer; or any, if that is a setting."""
+
+    def __init__(self, name, rig, patch, folder):
+        super().__init__(rig, patch)
+        (folder / "acme.toml").write_text(blocks("adding-a-modbus-device.md", "toml")[0])
+        self.profile, self.held = read_profile(name, folder), {}
+        self.table = {"kind": "modbus", "profile": name, "host": "127.0.0.1", "solar": "none"}
+
+    async def act(self, unit, address, count, words):
+        profile = self.profile
+        steps = {step.address: step for step in profile.command}
+        if words:
+            self.held[address] = number_in(words, address, steps[address].type, profile.word_order)
+            return self._obey(steps[address])
+        figures = (profile.grid, self.demand_kw + self.battery_kw), (profile.battery, self.battery_kw)
+        for (first, *_), value in *figures, (profile.stored, 10):
+            if first.address == address:
+                exponent = [0, 0, 0, 1] * bool(first.exponent_address)
+                return (
+                    words_for(value / first.scale / 10 ** sum(exponent), first.type, profile.word_order)
+                    + exponent
+                )
+        return (
+            words_for(self.held[address], steps[address].type, profile.word_order)
+            if address in self.held
+            else [0] * count
+        )
+
+    def _obey(self, written):
+        held = {
+            step.value: self.held.get(step.address, 0) * (step.scale or 1) for step in self.profile.command
+        }
+        self.set_kw = held.get("power", 0.0)
+        for mode in (each for each in held if isinstance(each, ByDirection)):
+            self.set_kw = {mode.charge: held["charge_power"], mode.discharge: -held["discharge_power"]}.get(
+                held[mode], 0.0
+            )
+        if written.value == "hold_s" or self.profile.command[0].is_setting:
+            self.until_s = self.rig.time_s + (self.profile.watchdog_s or held["hold_s"])
+
+
+class SunSpec(OnModbus):
+    def __init__(self, model, rig, patch, folder):
+        async def sleep(seconds):
+            rig.time_s += seconds
+
+        super().__init__(rig, patch)
+        patch.setattr("tests.devices.sunspec.time", SimpleNamespace(monotonic=rig.now_s))
+        patch.setattr("lowmere.devices.batteries.sunspec_controls.asyncio", SimpleNamespace(sleep=sleep))
+        self.farm = SunSpecFarm() if model == 704 else StorageFarm()
+        self.farm.port = 502  # Nothing connects to it.
+        self.table = self.farm.driver_table
+
+    @property
+    def battery_kw(self):
+        return self.farm.battery_kw
+
+    async def act(self, unit, address, count, words):
+        self.farm.demand_kw = self.demand_kw
+        self.farm._run_timer()
+        return (
+            self.farm._write(unit, address, words)
+            if words
+            else self.farm._registers(unit)[address - 40_000 :][:count]
+        )
+
+
+class Home(Device):
+    """Home Assistant, with its watchdog, in front of a battery whose own stops it 5 s after a write."""
+
+    def __init__(self, rig, patch, folder):
+        def ask(_, path, body, timeout_s):
+            return self.serve(
+                (path, *body.get("variables", {}).get("ids", ())),
+                lambda: self.act(path, body),
+                OSError("answers 500"),
+                TimeoutError(),
+            )
+
+        super().__init__(rig)
+        patch.setattr(home_assistant.HomeAssistant, "_exchange", ask)
+        (folder / "token").write_text("moo")
+        self.table = {
+            "kind": "home_assistant",
+            "url": "http://127.0.0.1",
+            "token_file": "token",
+            "solar": "none",
+        }
+        self.table |= {name: {"entity": f"sensor.{name}"} for name in ("grid", "battery", "stored")}
+        self.table["setpoint"] = {"entity": "number.setpoint", "has_watchdog": True}
+
+    async def act(self, path, body):
+        if path.startswith("services"):
+            self.set_kw, self.until_s = body["value"], self.rig.time_s + 5
+        states = {
+            "sensor.grid": self.demand_kw + self.battery_kw,
+            "sensor.battery": self.battery_kw,
+            "number.setpoint": self.set_kw,
+        }
+        found = {
+            name: {"state": str(kw), "age_s": 0, "unit_of_measurement": "kW"} for name, kw in states.items()
+        }
+        found["sensor.stored"] = {"state": "10", "age_s": 0, "unit_of_measurement": "%"}
+        found["automation.lowmere_watchdog"] = {"state": "on", "age_s": 0, "current": 1}
+        return 200, json.dumps(found).encode()
