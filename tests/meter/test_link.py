@@ -201,3 +201,23 @@ async def test_a_meter_keeps_its_readings_from_an_owner_that_sums_draws_and_tell
     rig.live_sum.wants_readings = True
     rig.server.tell("north", None)
     assert await rig.deliver(802)
+
+
+@pytest.mark.parametrize(
+    ("readings_kw", "answers"),
+    [((801, 802, 803, 804), True), ((0, 0, 0, 0), False), ((8e5, 9e5, 8e5, 9e5), False)],
+)
+async def test_a_meter_that_is_stuck_or_reads_the_impossible_says_nothing_of_the_sum(
+    rig, monkeypatch, readings_kw, answers
+):
+    heard, rig.live_sum.wants_readings = [], False
+    rig.server.tell("north", None)
+    for kw in readings_kw:
+        rig.advance(5)
+        await rig.deliver(kw, within_s=0.05)
+    monkeypatch.setattr(server_module, "from_meter", lambda data: heard.append(from_meter(data)) or heard[-1])
+    rig.server.tell("north", Compare(900.0, 1000.0, 850.0))
+    async with asyncio.timeout(30):
+        while not (said := [each for each in heard if not isinstance(each, FeederReading)]):
+            await asyncio.sleep(0.01)
+    assert said == [Excess(0, True) if answers else MeterPing()]

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from lowmere.core.protocol.meter_messages import MEMORY_S, PostedAges, StampedAges
+from lowmere.core.protocol.meter_messages import PostedAges, StampedAges
 from lowmere.devices.meters import samples
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.meter.commissioning import Observed, findings
@@ -274,7 +274,26 @@ def test_forgetting_a_refused_stamp_forgets_no_other_lead():
 def test_a_clock_that_was_set_right_is_believed_again():
     ages = StampedAges()
     ages.age_s(0, 1000, 1090)
-    seen_s = [
-        ages.age_s(after_s, 1000 + after_s, 1000 + after_s) for after_s in range(1, 2 * int(MEMORY_S) + 1)
+    assert [ages.age_s(after_s, 1000 + after_s, 1000 + after_s) for after_s in range(1, 6)] == [
+        90,
+        90,
+        90,
+        0,
+        0,
     ]
-    assert (seen_s[int(MEMORY_S)], seen_s[-1]) == (90, 0)
+
+
+@pytest.mark.tools
+async def test_an_mqtt_payload_whose_time_is_an_hour_ahead_is_refused(opened, publisher):
+    source = opened(publisher.table | {"time_path": "at"})
+    await publisher.first_sample(source, kw=1, at=time.time())
+    await publisher.send(kw=2, at=time.time() + 3600)
+    with pytest.raises(OSError, match="s ahead, but may be 120 s ahead at most"):
+        while not await source.read():
+            await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize(("held_s", "is_refused"), [(5, False), (14, True)])
+def test_the_check_refuses_a_value_that_holds_for_so_long_that_it_counts_as_stuck(held_s, is_refused):
+    readings = [Observed(500.0 + second // held_s, 0.1, second) for second in range(30)]
+    assert any("stuck" in each for each in findings(readings, "", 30, 1000.0, None)) == is_refused

@@ -18,6 +18,7 @@ from typing import NoReturn
 import aiohttp
 
 from lowmere.core.grid.samples import FeederSample
+from lowmere.core.live.meter_monitor import IMPOSSIBLE, FeederMeterMonitor
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.meter_messages import (
     Compare,
@@ -81,6 +82,7 @@ class MeterSession:
         self._replicas, self._tls, self._clock = tuple(replicas), tls, clock
         self._workers: dict[str, _Worker] = {}  # by address, once they have admitted us
         self._recent: deque[FeederSample] = deque(maxlen=256)
+        self._monitor = FeederMeterMonitor()  # An owner that gets no readings can't judge them.
         self._offered_until_s = -math.inf  # our uptime
         self._given = self._taken = 0  # the numbers of the latest reading, and of the last that was taken
         self._certificate: bytes | None = None
@@ -95,6 +97,7 @@ class MeterSession:
         if not (math.isfinite(sample.taken_s) and math.isfinite(sample.kw)):
             raise ValueError(f"{sample} is not finite")
         self._recent.append(sample)
+        self._monitor.note(self._clock.uptime_s(), *sample, math.inf)
         self._given += 1
         self._offered_until_s = self._clock.uptime_s() + OFFER_S
         self._notify()
@@ -204,9 +207,11 @@ class MeterSession:
                 self._notify()
 
     def _excess(self, compare: Compare) -> Excess | MeterPing:
-        """With no recent reading it has nothing to say."""
+        """With no recent reading, or one that is stuck or impossible, it has nothing to say."""
         recent_kw = [each.kw for each in self._recent if each.taken_s >= self._clock.uptime_s() - COMPARED_S]
-        return answer_to(compare, min(recent_kw)) if recent_kw else MeterPing()
+        is_possible = max(map(abs, recent_kw), default=math.inf) <= IMPOSSIBLE * compare.cap_kw
+        is_usable = is_possible and self._monitor.is_fresh(self._clock.uptime_s())
+        return answer_to(compare, min(recent_kw)) if is_usable else MeterPing()
 
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:
         """Whether the worker took a reading or an excess. Raises TimeoutError if it doesn't answer."""

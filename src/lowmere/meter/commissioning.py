@@ -5,7 +5,7 @@ import contextlib
 import math
 import statistics
 from collections.abc import Callable, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from lowmere.devices.meters import MeterSource, samples
@@ -58,9 +58,13 @@ def findings(
         found.append(f"No reading came for {gap_s:.0f} s{why}; expected one at least every {MOST_GAP_S:g} s.")
     if (age_s := statistics.median(each.age_s for each in readings)) > MOST_AGE_S:
         found.append(f"Readings are {age_s:.0f} s old; expected under {MOST_AGE_S:g} s. Check both clocks.")
-    if seconds >= STUCK_S and len(readings) > 1 and len({each.kw for each in readings}) == 1:
+    runs = ([each.after_s for each in run] for _, run in groupby(readings, lambda each: each.kw))
+    held_s = max(run[-1] - run[0] for run in runs)
+    is_constant = seconds >= STUCK_S and len(readings) > 1 and len({each.kw for each in readings}) == 1
+    if is_constant or held_s >= STUCK_S:
+        what = "never changed" if is_constant else f"held for {held_s:.0f} s"
         found.append(
-            "The value never changed, and the cluster would take the meter for stuck. "
+            f"The value {what}, and the cluster would take the meter for stuck. "
             "Use an instantaneous value, with no deadband or coarse rounding."
         )
     return found

@@ -436,7 +436,7 @@ class FeederController:
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
         found += [
-            Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading")
+            Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
             for meter_id in sorted(self._meters.enrolled)
             if summed_s - max(self._checking.answered_s(meter_id), self._began_s) >= NO_SUM_AFTER_S
         ]

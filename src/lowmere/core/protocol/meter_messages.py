@@ -16,6 +16,7 @@ from lowmere.core.protocol.codec import Message, decode
 from lowmere.core.protocol.messages import Address
 
 MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this.
+SET_BACK_AFTER = 3  # stamps that go on from an earlier time. No delay does that, so the clock has been set.
 EXCESS_STEP = 0.02  # of the cap
 MOST_EXCESS_STEPS = 100
 
@@ -138,9 +139,14 @@ class StampedAges:
     def __init__(self) -> None:
         # In each stretch of MEMORY_S: the greatest lead over our wall clock, and over our uptime.
         self._leads_s: dict[int, tuple[float, float]] = {}
+        self._newest_s, self._last_s, self._behind = -math.inf, -math.inf, 0
 
     def age_s(self, uptime_s: float, now_s: float, stamp_s: float) -> float:
         """How old a reading that arrives at Unix time `now_s` is."""
+        self._behind = self._behind + 1 if self._last_s < stamp_s < self._newest_s else 0
+        if self._behind == SET_BACK_AFTER:
+            self._leads_s, self._newest_s = {}, stamp_s
+        self._last_s, self._newest_s = stamp_s, max(self._newest_s, stamp_s)
         stretch, lead_s = int(uptime_s // MEMORY_S), stamp_s - now_s
         over_wall_s, over_uptime_s = self._leads_s.get(stretch, (-math.inf, -math.inf))
         self._leads_s[stretch] = max(over_wall_s, lead_s), max(over_uptime_s, stamp_s - uptime_s)

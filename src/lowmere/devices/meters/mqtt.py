@@ -14,7 +14,8 @@ from typing import Literal, NoReturn
 from aiomqtt import Client, Message, MqttError
 
 from lowmere.core.grid.samples import FeederSample
-from lowmere.core.protocol.meter_messages import StampedAges
+from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.devices.config import DriverFactory, Sign, check_scale
 from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, lacks_key, value_at
 from lowmere.runtime.clock import Clock
@@ -56,7 +57,7 @@ class MqttSource:
         # Its sessions are clean, so the broker keeps no backlog.
         self._connection = BrokerConnection(config.connector("source", folder), self._listen, self._on_error)
         self._power = Power(config.unit, config.sign, topic=config.topic, path=config.path)
-        self._ages = StampedAges()
+        self._ages = PostedAges()
         self._unread: FeederSample | None = None
         self._has_had_power = False
         self._trouble, self._heard_s = "", clock.uptime_s()
@@ -106,6 +107,12 @@ class MqttSource:
             return
         if config.time_path:
             age_s = self._ages.age_s(self._heard_s, self._clock.now_s(), stamp_s)
+            if age_s is None:
+                ahead_s = stamp_s - self._clock.now_s()
+                self._trouble = (
+                    f"its time is {ahead_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most"
+                )
+                return
             taken_s = min(taken_s, self._heard_s - age_s)
         self._unread, self._trouble, self._has_had_power = FeederSample(taken_s, kw), "", True
 
