@@ -14,6 +14,12 @@ import pytest
 _SYSTEM_URANDOM = os.urandom
 _stream = random.Random()
 _seeded_pid = os.getpid()
+_draw = 0
+
+
+def drawn(seed: int) -> int:
+    """A seed for NumPy's noise or a study's, which differs with `--draw`."""
+    return seed + 1000 * _draw
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -21,6 +27,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    global _draw
+    _draw = config.option.draw
     os.urandom = random._urandom = _urandom
     if hasattr(config, "workerinput"):
         os.environ.pop("PYTHONHASHSEED", None)

@@ -10,6 +10,7 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.hard_fleets.cases import CUT_OFF, HOSTILE, ROOMY, Case, at
+from tests.seeding import drawn
 
 pytestmark = pytest.mark.slow
 
@@ -18,7 +19,9 @@ FARMS = 24
 
 class Result:
     def __init__(self, case, out, must_charge=True):
-        summary = Study(with_connections(case.fleet), out, StudyOptions(processes=1), case.faults).run()
+        summary = Study(
+            with_connections(case.fleet), out, StudyOptions(processes=1, seed=drawn(0)), case.faults
+        ).run()
         dispatch = pq.read_table(out / "dispatch.parquet")
         self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
         self.ledger = Accounting(case.fleet, self.battery_kw.shape[1])

@@ -28,6 +28,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from tests.seeding import drawn
 
 CAP_KW, FIRST, BOTH = 1000.0, 20_000 * DAY, ("main", "second")
 CARRYING = -1.0  # as a `want`: the battery covers its farm's load
@@ -55,7 +56,7 @@ class FeederModel:
         seed=0,
     ):
         """Figures in kW are the whole feeder's. `meters` report, and by default are those `enrolled`."""
-        self.rng, self.now_s, self.cap_kw = np.random.default_rng(seed), FIRST * 900.0, CAP_KW
+        self.rng, self.now_s, self.cap_kw = np.random.default_rng(drawn(seed)), FIRST * 900.0, CAP_KW
         self.load_kw, self.other_kw = np.full(farms, load_kw / farms), 0.0  # the second is no member's
         self.battery_kw = np.full(farms, 1.1 * CAP_KW / farms)
         self.import_kw = np.full(farms, 2.5 * CAP_KW / farms)

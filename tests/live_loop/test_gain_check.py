@@ -1,10 +1,15 @@
 """Two meters that read low together, found by the live sum of battery power."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
-from tests.live_loop.feeder_model import BOTH, CARRYING, FeederModel, sound
+from tests.live_loop.feeder_model import BOTH, CARRYING, FIRST, FeederModel, sound
+from tests.open_bugs import still_open
+
+ONE_FARM_OR_BOTH_METERS = still_open("one farm's false battery power looks just like meters that read low")
 
 
 def reading_low(feeder, gain):
@@ -128,3 +133,39 @@ def test_meters_that_read_four_percent_low_are_found_and_corrected_within_a_days
     feeder.run(6 * 3600)
     assert is_found(feeder) and feeder.releases_awards
     assert all(0.95 < feeder.run(900).mean() < 1 for _ in range(8))
+
+
+@pytest.mark.slow
+@ONE_FARM_OR_BOTH_METERS
+@pytest.mark.parametrize(
+    ("scenario", "figure"),
+    [
+        (test_an_error_that_one_of_20_farms_could_fake_is_corrected_and_causes_no_breach, 100),
+        (test_one_farms_false_battery_power_does_not_convict_sound_meters, 30),
+    ],
+)
+def test_a_lie_is_told_from_low_meters_whatever_the_noise(scenario, figure, monkeypatch):
+    for seed in range(1, 41):
+        monkeypatch.setitem(globals(), "FeederModel", partial(FeederModel, seed=seed))
+        scenario(figure)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 21))
+def test_meters_that_have_always_read_a_tenth_low_are_found_at_once_whatever_the_noise(seed):
+    feeder = reading_low(FeederModel(seed=seed), 0.9)
+    feeder.want[:] = 0
+    feeder.run(900)
+    feeder.want[:] = 1
+    feeder.run(300)
+    assert is_found(feeder)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_error_that_one_farm_could_fake_is_in_the_recorded_bounds_whole(seed):
+    feeder = FeederModel(seed=seed)
+    feeder.run(900)
+    reading_low(feeder, 0.85).other_kw += 100
+    feeder.run(1810)
+    for interval, true_kw in enumerate(np.reshape(feeder.draws_kw[:2700], (3, 900)).mean(1), FIRST):
+        assert feeder.live.intervals[interval].bounds.most >= true_kw

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from lowmere.core.live.gain_check import GainCheck, Pair
+from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 
 CAP_KW, LOAD_KW, CHARGING_KW, NOISE_KW = 13_450.0, 6_800.0, 5_500.0, 200.0  # as on 269 homes in autumn
@@ -40,3 +41,13 @@ def test_meters_that_read_15_percent_low_are_convicted_within_three_tests():
 def test_tests_of_sound_meters_never_stop_charging_for_a_tenth_of_a_quarter_hour():
     convicted_after_h(1.0, hours=300, cuts=(cuts := []))
     assert 0 < np.reshape(cuts, (-1, 90)).mean(1).max() < 0.1
+
+
+@pytest.mark.parametrize("lead_ticks", [1, 2, 3])
+def test_meters_that_are_ahead_of_the_sum_are_not_taken_for_late_when_probes_repeat(lead_ticks):
+    lag, ages, zeros = MeterLag(), np.zeros(1, np.uint8), np.zeros(1)
+    charging_kw = CHARGING_KW * np.r_[np.ones(10), np.tile([0, 0, 1, 1, 1, 1], 8)]
+    for tick, (summed_kw, kw) in enumerate(zip(charging_kw, charging_kw[lead_ticks:], strict=False)):
+        summed = SumReading(Quantity.BATTERY, tick, tick * TICK_S, summed_kw, NOISE_KW, ages, zeros, zeros)
+        lag.match(summed, LOAD_KW + kw, CAP_KW)
+        assert not lag.hidden_s

@@ -214,3 +214,21 @@ def test_meters_that_are_found_to_read_low_clear_no_breach():
         feeder.status.constraints[0]
     )
     assert AlarmKind.CAP_BREACHED in {alarm.kind for alarm in feeder.live.measured(FIRST + 2).alarms}
+
+
+def test_an_export_cap_holds_no_farm_back_while_the_feeder_imports():
+    case = Overload("export", uninstalled_kw=900.0)
+    case.tick(np.full(12, -5.0))
+    case.loop.decisions(case.now_s, np.ones(12, bool))
+    assert not case.loop.status(case.now_s).constraints[-1].binds
+
+
+def test_floors_hide_a_large_farm_again_once_the_load_has_long_been_far_from_the_cap():
+    feeder = FeederModel(500.0, 0.0, 0.0, meters=())
+    feeder.import_kw[0], floors_kw = 400.0, []
+    feeder.change_owner()
+    for load_kw, seconds in (500.0, 60), (900.0, 4000), (500.0, 3000), (500.0, 700):
+        feeder.set_load(load_kw)
+        feeder.run(seconds)
+        floors_kw.append(feeder.live.ranges.low_kw[0])
+    assert floors_kw[0] == floors_kw[3] > 200 and floors_kw[1] == floors_kw[2] == 0

@@ -21,6 +21,7 @@ from lowmere.lab.fleet.faults import Faults, Spoil
 from lowmere.lab.fleet.folder import HISTORY, CapChange, Fleet, with_connections
 from lowmere.lab.study.farms import StudyFarm
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.seeding import drawn
 
 FARMS, START = 200, 20_000 * DAY
 CAP_KW, NOW = 50.0 * FARMS, 7 * DAY + 8
@@ -94,7 +95,12 @@ class Night:
     def charging_kw(self):
         """All batteries' power, in each interval that is run."""
         with TemporaryDirectory() as out:
-            study = Study(self._fleet(), Path(out), StudyOptions(self.rounds, processes=1), self._faults())
+            study = Study(
+                self._fleet(),
+                Path(out),
+                StudyOptions(self.rounds, processes=1, seed=drawn(0)),
+                self._faults(),
+            )
             study.run(lambda done: self._before(done + 1, list(study.farms.values())))
             self.outcomes = study.folder.rounds()["outcome"].to_pylist()
             return study.folder.battery_kw.sum(0)

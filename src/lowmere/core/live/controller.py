@@ -137,7 +137,7 @@ class FeederController:
         if self._feeder and self.is_metered and meter_id in self._meters.enrolled:
             self._meters.read(now_s, meter_id, measured_s, kw, self._feeder.cap_kw)
             if reading := self._meters.reading:
-                self._note(now_s, *self._meters.flows(reading, self._connection_kw, self._possible))
+                self._note(now_s, *self._meters.flows(reading, self._possible))
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
@@ -151,9 +151,9 @@ class FeederController:
             self._choose_ranges(now_s, self._sums, seen.draw_kw)
         else:
             check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
-            was_kw, was_gain = self._corrected_kw(cap_kw), check.gain
+            was_kw, was_gain = check.corrected_kw(cap_kw, self._connection_kw), check.gain
             self._meters.compare(now_s, reading, self._battery_kw, cap_kw)
-            self._regulator.make_up(now_s, max(self._corrected_kw(cap_kw) - was_kw, 0.0))
+            self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
             for log in self._logs if check.gain < was_gain == 1 else ():  # Nobody knows when that began.
                 log.means.doubt_gain(check.gain)
 
@@ -189,11 +189,6 @@ class FeederController:
         if self.log.over_cap_s(now_s) < NEW_RANGES_S:
             seen = seen._replace(unsure_kw=seen.unsure_kw + sums.lifted_kw(summed))
         return seen, reserves_kw, freed_kw
-
-    def _corrected_kw(self, meter_kw: float) -> float:
-        """The draw that the signal takes a meter's reading to stand for."""
-        check = self._meters.gain_check
-        return meter_kw if check.takes_their_word else check.most_kw(meter_kw, self._connection_kw)
 
     # What it decides.
 
@@ -298,7 +293,7 @@ class FeederController:
         sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
         is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
         sure_kw += is_alone * ALONE_MARGIN * cap_kw
-        draw_kw = self._corrected_kw(sure_kw)
+        draw_kw = check.corrected_kw(sure_kw, self._connection_kw)
         sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw)
         battery_kw = float(self._battery_kw @ self.recipients)
         figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
@@ -401,7 +396,7 @@ class FeederController:
     def _fresh_flows(self, now_s: float) -> tuple[float, Flow, Flow] | None:
         """When the latest reading was taken, and its import and export; None if it is too old."""
         if self.is_metered and (reading := self._meters.look(now_s)):
-            return reading.newest_s, *self._meters.flows(reading, self._connection_kw, self._possible)
+            return reading.newest_s, *self._meters.flows(reading, self._possible)
         if not self.is_metered and self._summed_flows and (summed := self._fresh_sum(now_s)):
             return summed.taken_s, *self._summed_flows
         return None

@@ -31,6 +31,7 @@ DRIFT_TICKS, DRIFT_MEMORY = 3, 30  # that a jump spans, and over which that move
 # In standard deviations: a steady level, what the meters missed of a suspicious jump, the least charging that
 # is worth a probe, and a jump that can show an error of 15%.
 STEADY_SIGMAS, SUSPECT_SIGMAS, PROBE_SIGMAS, TELLING_SIGMAS = 2.0, 3.0, 5.0, 10.0
+HINT_SIGMAS = 1.5  # in place of the second, for meters that have never been probed
 SURPRISE_SIGMAS, FOUND_SIGMAS = 2.0, 4.0  # of a gain: to probe again, and to raise the alarm
 FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
 LONGEST_JUMP_S = 8 * TICK_S
@@ -149,18 +150,13 @@ class GainCheck:
         self._found, sigma_kw = _Estimate(gain, error, dip_kw), error * dip_kw
         self._probes.appendleft(_Probe(gain * dip_kw, dip_kw, sigma_kw, dip_kw / sigma_kw**2))
 
-    def most_kw(self, meter_kw: float, connection_kw: float) -> float:
-        """The most flow that a reading stands for. `connection_kw` is the largest of any farm."""
-        if not self._found or meter_kw < 0:
+    def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
+        """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
+        if not self._found or meter_kw < 0 or (self.is_gross and self._test):
             return meter_kw
         return min(
             meter_kw / self.gain, math.inf if self.is_gross else meter_kw / self.sure_gain + connection_kw
         )
-
-    @property
-    def takes_their_word(self) -> bool:
-        """Whether the signal goes by readings as they are, though those are far too low, for a test."""
-        return self.is_gross and bool(self._test)
 
     def wants_a_cut(self, now_s: float, response_s: float) -> bool:
         """Whether this signal must cut all charging, for a probe."""
@@ -233,6 +229,8 @@ class GainCheck:
         if not 0 < after.oldest_s - before.oldest_s <= LONGEST_JUMP_S:
             return False
         missed = self._believed - (after.meter_kw - before.meter_kw) / jump_kw
+        if not self._probes and missed * abs(jump_kw) > HINT_SIGMAS * sigma_kw:
+            return True  # Nothing has yet shown these meters to be sound, and one probe can.
         if abs(missed) <= 1 - GROSS_GAIN:
             self._untold_s *= abs(jump_kw) < TELLING_SIGMAS * sigma_kw
             return False

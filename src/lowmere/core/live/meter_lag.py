@@ -2,15 +2,20 @@
 
 Each change in the batteries' summed charging shows in the meters once that delay has passed. So every delay
 is scored by the changes that the two have in common at that distance. journal/gain-check.md has the trials.
+
+Sound meters are often ahead of the sum, since farms' figures are late. Probes repeat, so that also looks like
+a delay of one probe less the lead. Leads are therefore scored too, and a delay must clearly beat them all.
 """
 
 import math
 from collections import deque
+from itertools import pairwise
 
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 MOST_TICKS = 12
 SKEW_TICKS = 1  # Sound meters can be this far behind, since they and the farms are not read at one instant.
+LEAD_TICKS = 3  # and this far ahead
 LEAST_MOVE = 0.02  # of the cap: a smaller change is mostly noise
 PLAIN_MOVE = 0.1  # of the cap: a larger change counts no more, since load may match it by chance
 LEAST_SCORE = 3.0  # in such changes
@@ -22,9 +27,10 @@ class MeterLag:
 
     def __init__(self) -> None:
         self._ticks = 0
-        self._scores = [0.0] * (MOST_TICKS + 1)  # by delay; negative if the meters move the other way
+        # By delay; negative if the meters move the other way.
+        self._scores = dict.fromkeys(range(-LEAD_TICKS, MOST_TICKS + 1), 0.0)
         self._sums: deque[SumReading] = deque(maxlen=MOST_TICKS + 2)  # newest first, with no tick missing
-        self._meter_kw = 0.0
+        self._meter_kw: deque[float] = deque(maxlen=LEAD_TICKS + 2)  # at the same ticks
         self._scored_tick = 0
 
     @property
@@ -39,21 +45,40 @@ class MeterLag:
 
     def match(self, reading: SumReading, meter_kw: float, cap_kw: float) -> SumReading | None:
         """Take a tick's sum and the meters' reading. Returns the sum of the moment that the meters show."""
-        sums, moved, self._meter_kw = self._sums, (meter_kw - self._meter_kw) / cap_kw, meter_kw
+        sums, meters_kw = self._sums, self._meter_kw
         if sums and reading.tick != sums[0].tick + 1:
             sums.clear()
+            meters_kw.clear()
         sums.appendleft(reading)
-        if abs(moved) > LEAST_MOVE:
-            fade, self._scored_tick = FADE ** abs(reading.tick - self._scored_tick), reading.tick
-            scores = self._scores = [fade * score for score in self._scores]
-            for ticks in range(len(sums) - 1):
-                charged = (sums[ticks].total_kw - sums[ticks + 1].total_kw) / cap_kw
-                common = min(abs(moved), abs(charged), PLAIN_MOVE) / PLAIN_MOVE
-                scores[ticks] += math.copysign(common**2, moved * charged)
-            best = scores.index(max(scores))
-            present = scores[max(self._ticks - SKEW_TICKS, 0) : self._ticks + SKEW_TICKS + 1]
-            if best <= SKEW_TICKS and scores[best] > max(1.0, 2 * max(present)):
-                self._ticks = 0  # One probe of their gain is enough to clear them.
-            elif scores[best] > max(LEAST_SCORE, 2 * max(map(abs, present))):
-                self._ticks = best
+        meters_kw.appendleft(meter_kw)
+        moves = [(later - earlier) / cap_kw for later, earlier in pairwise(meters_kw)]
+        if max(map(abs, moves), default=0.0) > LEAST_MOVE:
+            charges = [(later.total_kw - earlier.total_kw) / cap_kw for later, earlier in pairwise(sums)]
+            self._score(reading.tick, moves, charges)
+            self._judge()
         return sums[self._ticks] if self._ticks < len(sums) else None
+
+    def _score(self, tick: int, moves: list[float], charges: list[float]) -> None:
+        """Add what the newest change of each has in common with the other's changes, newest first."""
+        fade, self._scored_tick = FADE ** abs(tick - self._scored_tick), tick
+        self._scores = {ticks: fade * score for ticks, score in self._scores.items()}
+        for ticks in range(1 - len(moves), len(charges)):
+            moved, charged = moves[max(-ticks, 0)], charges[max(ticks, 0)]
+            if abs(moved) > LEAST_MOVE:
+                common = min(abs(moved), abs(charged), PLAIN_MOVE) / PLAIN_MOVE
+                self._scores[ticks] += math.copysign(common**2, moved * charged)
+
+    def _judge(self) -> None:
+        scores, first = self._scores, self._ticks - SKEW_TICKS if self._ticks else -LEAD_TICKS
+        best = max(scores, key=scores.__getitem__)
+        # A lead that is negative shows only that the loop answers the meters.
+        present = [
+            score if ticks >= 0 else max(score, 0.0)
+            for ticks, score in scores.items()
+            if first <= ticks <= self._ticks + SKEW_TICKS
+        ]
+        if best <= SKEW_TICKS:
+            if scores[best] > max(1.0, 2 * max(present)):
+                self._ticks = 0  # One probe of their gain is enough to clear them.
+        elif scores[best] > max(LEAST_SCORE, 2 * max(map(abs, present))):
+            self._ticks = best

@@ -160,11 +160,11 @@ class FeederMeters:
             )
         return self.reading
 
-    def flows(self, reading: MeterReading, connection_kw: float, possible: Bounded) -> tuple[Flow, Flow]:
-        """The import and the export that a reading stands for. `connection_kw` is the largest of any farm."""
+    def flows(self, reading: MeterReading, possible: Bounded) -> tuple[Flow, Flow]:
+        """The import and the export that a reading stands for."""
         check, (least_kw, most_kw), doubt = self.gain_check, reading.span, "the meters differ"
         if check.gain < 1:
-            least_kw, most_kw = -check.most_kw(-least_kw, math.inf), check.most_kw(most_kw, connection_kw)
+            least_kw, most_kw = min(least_kw, least_kw / check.gain), max(most_kw, most_kw / check.gain)
             doubt = "the meters read low"
         bounds = Bounded(least_kw, most_kw)
         # Late readings show all of an interval but its last seconds.
