@@ -8,7 +8,7 @@ from pathlib import Path
 from lowmere.provision.keys import CoopKeys
 
 DATA = Path(__file__).parent
-FOLDERS = "0.4.1", "format-2", "format-3"  # one for each stored format
+FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0"  # one for each release, and each format between them
 _create = CoopKeys.create
 
 
