@@ -338,3 +338,15 @@ def test_the_page_names_a_replica_that_cant_sign_and_calls_no_unsigned_round_pub
         expect(page.locator("#replicas")).to_contain_text("not signing")
         expect(page.locator("#safety")).to_contain_text("too few replicas sign")
         expect(page.locator("#safety")).to_contain_text("was left unsigned")
+
+
+def test_nobody_is_sent_to_check_the_line_of_a_revoked_farm(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        coop.ask("farms", "revoke", "farm-3")
+        log_in(page, coop, coop.token)
+        expect(page.locator("#farms li", has_text="until invited again").locator(".names")).to_have_text(
+            "farm-3"
+        )
+        silent = page.locator("#farms li", has_text="power and line").inner_text()
+        assert "farm-2" in silent and "farm-3" not in silent
+        assert "farm-3 (revoked)" in coop.run("status", "--feeder", "feeder").stdout

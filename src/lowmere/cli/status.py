@@ -232,7 +232,9 @@ def _signal_in_words(now: "DrawNow") -> str:
 
 def _detail_lines(detail: "FeederDetail", is_charging_held: bool) -> Iterator[str]:
     yield from _feeder_lines(detail.feeder, is_charging_held)
-    for what, farms in ("late", detail.late), ("silent", detail.silent), ("in fallback", detail.in_fallback):
+    revoked = set(detail.revoked)
+    silent = tuple(f"{farm} (revoked)" if farm in revoked else farm for farm in detail.silent)
+    for what, farms in ("late", detail.late), ("silent", silent), ("in fallback", detail.in_fallback):
         yield f"{what}: {', '.join(farms) or 'none'}"
     faults = [f"{farm} ({', '.join(flags)})" for farm, flags in detail.faults.items()]
     yield f"faults: {', '.join(faults) or 'none'}"

@@ -36,6 +36,7 @@ from lowmere.replica.monitoring.listings import Listings
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, under, value_of
+from lowmere.store.credentials import read_register
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
 
@@ -159,8 +160,18 @@ class FeederReader:
         measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
         rounds = (missing.behind.get(site_id, missing.round) for site_id in missing.silent)
         since_s = tuple(settings.start_of(round) if round else None for round in rounds)
+        register = await read_register(client, feeder.feeder_id) if missing.silent else None
+        revoked = tuple(each for each in missing.silent if register and register.of(each).revoked)
         return FeederDetail(
-            feeder, missing.late, missing.silent, tuple(fallen), faults, software, tuple(measured), since_s
+            feeder,
+            missing.late,
+            missing.silent,
+            tuple(fallen),
+            faults,
+            software,
+            tuple(measured),
+            since_s,
+            revoked,
         )
 
     def _with_live(self, feeder: FeederHealth, owner: tuple[WorkerId, int] | None) -> FeederHealth:

@@ -118,6 +118,7 @@ class FeederDetail(Struct, frozen=True):
     other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
     measured: tuple[MeasuredMean, ...] = ()  # the last two hours' draw, with this interval so far
     silent_since_s: tuple[float | None, ...] = ()  # the start of the last round that each `silent` farm had
+    revoked: tuple[str, ...] = ()  # those of `silent` that the operator has shut out
 
 
 class Health(Struct, frozen=True):

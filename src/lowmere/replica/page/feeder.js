@@ -188,7 +188,7 @@ function softwareInWords({ farms, reports }) {
   return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
 }
 
-function showFarms({ feeder, why, latest, late, silent, silent_since_s, in_fallback, faults, other_software }, { now_s }) {
+function showFarms({ feeder, why, latest, late, silent, silent_since_s, revoked, in_fallback, faults, other_software }, { now_s }) {
   const heard = (round_s) => (round_s === null ? "never heard" : `last in the round of ${since(round_s, now_s)}`);
   const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
   const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
@@ -227,10 +227,11 @@ function showFarms({ feeder, why, latest, late, silent, silent_since_s, in_fallb
       group(faulty, "Faulty", "by what they last reported; the farm's own status says more"),
       group(late, "Late", "in touch, but missed the last uploads"),
       group(
-        silent.map((farm, index) => `${farm} (${heard(silent_since_s[index])})`),
+        silent.flatMap((farm, index) => (revoked.includes(farm) ? [] : `${farm} (${heard(silent_since_s[index])})`)),
         "Silent",
         "ask the farmer to check the controller's power and line",
       ),
+      revoked.length > 0 && group(revoked, "Revoked", "and so silent, until invited again"),
       group(in_fallback, "In fallback", "by what they last acknowledged"),
       outdated.length > 0 && group(outdated, "Other software", "than the replicas'"),
       h("li", h("h3", "Software"), h("p.note", softwareInWords(feeder) || "None.")),
