@@ -9,6 +9,7 @@ from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.scales import CLOSED
 from tests.limits.coop import CAP_KW, FEEDER, Coop, changed
+from tests.open_bugs import still_open
 
 RUNS = pytest.mark.parametrize(
     "run", [{}, {"left_out": [0]}, {"has_sum": False}], ids=["in the sum", "absent", "no sum"]
@@ -42,9 +43,9 @@ def test_an_excess_over_the_cap_that_was_declared_in_a_sum_refuses_rounds_and_as
 
 
 @RUNS
-def test_a_new_excess_over_the_cap_refuses_the_round_unless_its_farm_is_absent_and_closes_every_slot(run):
+def test_a_new_excess_over_the_cap_refuses_the_round_and_closes_every_slot(run):
     coop = declaring(10 * CAP_KW, **run)
-    assert bool(coop.published) == ("left_out" in run)
+    assert not coop.published
     assert (coop.allowance == CLOSED).all() and coop.charging_kw(1) == (0, 0)
     assert not unpack(coop.limit.required_discharge).any()
 
@@ -59,10 +60,18 @@ def absent_with_peaks(peak_kw, rows, is_summed_with_them=False, metered=False):
 
 @pytest.mark.parametrize("metered", [False, True])
 @pytest.mark.parametrize("peak_kw", [0.8 * CAP_KW, CAP_KW, 10 * CAP_KW])
-def test_one_absent_farms_new_peaks_stop_charging_but_refuse_no_round(peak_kw, metered):
+def test_one_absent_farms_new_peaks_stop_charging_and_refuse_the_round(peak_kw, metered):
     coop = absent_with_peaks(peak_kw, [0], metered=metered)
-    assert coop.published and coop.charging_kw(1) == (0, 0)
-    assert coop.terms.absent_load_kw.min() >= 30  # what it declared when it was last in a sum
+    assert not coop.published and coop.charging_kw(1) == (0, 0)
+    assert coop.terms.absent_load_kw.min() >= min(peak_kw, CAP_KW)
+    assert not unpack(coop.limit.required_discharge).any()
+
+
+@still_open("one farm that declares load beyond its connection stops its feeder's rounds")
+def test_a_meter_that_gives_watts_for_kilowatts_stops_no_round():
+    coop = Coop()
+    coop.demand_kw[0] *= 1000
+    assert coop.run(hours=2).published
 
 
 def test_peaks_that_were_declared_in_a_sum_or_by_two_farms_still_refuse_the_round():

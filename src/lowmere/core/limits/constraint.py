@@ -61,7 +61,6 @@ class ConstraintCheck:
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
-        self._closed = self._less_one_farms_word(self.load_alone)
 
     def fallback(self, has_grown: bool, at_most: Floats | float = OPEN) -> tuple[Floats, Floats, Terms]:
         """The fallback allowance, its slope and its terms. It fits each of the last seven days.
@@ -83,7 +82,7 @@ class ConstraintCheck:
         return (
             allowance,
             slope.clip(0),
-            terms.where(allowance > 0, surplus.where(allowance == 0, self._closed)),
+            terms.where(allowance > 0, surplus.where(allowance == 0, self.load_alone)),
         )
 
     def headroom(self, allowance: Floats) -> tuple[Floats, Terms]:
@@ -93,7 +92,7 @@ class ConstraintCheck:
         if self._limit.is_guarded:  # Plans go by this, and must not count on the live loop's guard.
             unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
         headroom = self._per_kwh(unsold, losses, held)
-        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self._closed)
+        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
 
     def sale(
         self, allowance: Floats, now: int, bid_kw: Floats, given_step: Floats | None = None
@@ -116,7 +115,7 @@ class ConstraintCheck:
         step = unpack(pack(step))
         draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
         sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
-        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
+        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)
 
     def idle_terms(self) -> Terms:
         """What must fit under the cap before any fallback allowance does. It explains a closed slot."""
@@ -137,22 +136,6 @@ class ConstraintCheck:
             cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
         )
         return no_sun, cut_off
-
-    def _less_one_farms_word(self, terms: Terms) -> Terms:
-        """The terms less the most that one absent farm declares and no sum has held (P7).
-
-        A farm that is in the sum has evaluated its own traces, so all that it declares counts (P3).
-        """
-        farms, parts = self._farms, np.arange(DAY_PARTS)
-        if not farms.site_ids:
-            return terms
-        rise_kw = self._absent[:, None] * farms.unsummed_rise_kw
-        beyond_kw = self._absent[:, None] * farms.unsummed_beyond_kw
-        most = (rise_kw + beyond_kw).argmax(0), parts
-        return terms._replace(
-            absent_load_kw=terms.absent_load_kw - rise_kw[most].repeat(DAY // DAY_PARTS),
-            over_listing_kw=terms.over_listing_kw - beyond_kw[most].repeat(DAY // DAY_PARTS),
-        )
 
     def needed_solar_kw(self, counts_uninstalled: bool) -> Floats:
         """How far the week's worst day is over the cap with no sun, as far as sun can make that up.

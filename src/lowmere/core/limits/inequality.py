@@ -12,8 +12,7 @@
     cut                  down to the firm cap                   none: the live loop hears of it
 
 A slot in which nothing is allowed has only the awards' first four terms. If they don't fit, load alone is
-over the cap, and the round is refused. Load that one absent farm declares, and that no sum has held, is left
-out of them there: it can close every slot, but refuses no round. See journal/one-farms-word.md.
+over the cap, and the round is refused.
 """
 
 from typing import Literal, NamedTuple

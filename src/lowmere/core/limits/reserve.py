@@ -10,7 +10,7 @@
 A reserve stops charging, and never asks for discharge. journal/the-guard.md has how the guard is sized.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -44,8 +44,6 @@ class FarmBounds(NamedTuple):
     bound_kw: Floats  # farm x slot: the most that it draws while absent, with `beyond_kw`
     beyond_kw: Floats  # how far its declared peak is beyond its connection
     usual_beyond_kw: Floats  # farm x part of the day: how far its usual peaks are
-    unsummed_rise_kw: Floats  # the same: how far `usual_kw` has risen since the farm was last in a sum
-    unsummed_beyond_kw: Floats  # and how far `usual_beyond_kw` has
     guard_kw: float
     losses: float
     uninstalled_kw: float
@@ -77,10 +75,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     is_beyond = (highest_kw > CONNECTION_SLACK * import_kw) & ~np.isin(ids, feeder.overruled)
     beyond_kw = is_beyond * (highest_kw - import_kw).clip(0)
     usual_beyond_kw = is_beyond[:, None] * (usual_kw - import_kw[:, None]).clip(0)
-    unsummed_beyond_kw = np.minimum(usual_beyond_kw, _rise_since(state.peaks_when_summed, ids, usual_kw))
-    usual_kw = np.minimum(usual_kw, import_kw[:, None])
-    unsummed_rise_kw = _rise_since(state.peaks_when_summed, ids, usual_kw)
-    usual_kw = usual_kw.repeat(DAY // DAY_PARTS, 1)
+    usual_kw = np.minimum(usual_kw, import_kw[:, None]).repeat(DAY // DAY_PARTS, 1)
 
     peak_kw = np.minimum(rise * highest_kw, import_kw)
     # The fallback allowance is on top of its usual demand at most. It may not know of a lower connection.
@@ -102,8 +97,6 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         bound_kw + beyond_kw[:, None],
         beyond_kw,
         usual_beyond_kw,
-        unsummed_rise_kw,
-        unsummed_beyond_kw,
         float(bound_kw[~is_unheard].max(initial=0))
         if is_declared
         else float((import_kw - floor_kw).max(initial=0)),
@@ -111,14 +104,6 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         feeder.uninstalled_kw,
         (floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0),
     )
-
-
-def _rise_since(earlier: Mapping[str, bytes], site_ids: Sequence[str], usual_kw: Floats) -> Floats:
-    rise_kw = np.zeros_like(usual_kw)
-    for row, site_id in enumerate(site_ids if earlier else ()):
-        if (peaks := earlier.get(site_id)) is not None:
-            rise_kw[row] = usual_kw[row] - (unpack(peaks) if peaks else 0)
-    return rise_kw.clip(0)
 
 
 def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:

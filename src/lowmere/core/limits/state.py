@@ -18,8 +18,6 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # by farm, as in `Declaration`
     highest_kw: dict[str, float] = {}
-    # By farm whose peaks have changed since it was last in a sum: those that it had then, or none.
-    peaks_when_summed: dict[str, bytes] = {}
     # By farm, the kWh and kW that it may be charging by: the largest listed since it was last in a sum.
     batteries: dict[str, tuple[float, float]] = {}
     daily_fallbacks: dict[int, bytes] = {}  # the highest fallback allowance of each day of the last week
@@ -49,18 +47,15 @@ class CheckState(msgspec.Struct, frozen=True):
         figures_kw = np.column_stack([peaks_kw, [each.highest_kw for each in new.values()]])
         is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
-        has_sun, when_summed = dict.fromkeys(self.sunless, False), dict(self.peaks_when_summed)
+        has_sun = dict.fromkeys(self.sunless, False)
         for site_id, is_taken in zip(new, np.ravel(is_possible), strict=True):
             if is_taken:
-                if new[site_id].peaks != (before := peaks.get(site_id, b"")):
-                    when_summed.setdefault(site_id, before)
                 peaks[site_id], highest_kw[site_id], has_sun[site_id] = new[site_id]
         ids = [site.site_id for site in feeder.installed_sites]
         return replace(
             self,
             peaks={site_id: peaks[site_id] for site_id in ids if site_id in peaks},
             highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
-            peaks_when_summed={site_id: when_summed[site_id] for site_id in ids if site_id in when_summed},
             sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
         )
 
@@ -84,10 +79,7 @@ class CheckState(msgspec.Struct, frozen=True):
             knows_its_listing = site.site_id in checked or site.site_id not in self.peaks
             kwh, kw = (0.0, 0.0) if knows_its_listing else self.batteries.get(site.site_id, (0.0, 0.0))
             batteries[site.site_id] = float(max(kwh, site.battery.kwh)), float(max(kw, site.battery.kw))
-        unsummed = {
-            site_id: each for site_id, each in self.peaks_when_summed.items() if site_id not in checked
-        }
-        return replace(self, batteries=batteries, peaks_when_summed=unsummed)
+        return replace(self, batteries=batteries)
 
     def issuing(self, now: int, allowance: Floats) -> "CheckState":
         """The state once farms may hold this fallback allowance, from interval `now`."""
