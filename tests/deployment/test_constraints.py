@@ -127,7 +127,7 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
         coop.ask("feeders", "set-export-cap", "feeder", "none")
         coop.ask("farms", "change", ids[10], "--share-kw=30")
         shown = coop.run("feeders", "show-constraints", "feeder").stdout
-        assert shown == "branch yard: 500 kW, firm cap 250 kW, 10 site(s)\nexport cap: none\n"
+        assert shown == "branch yard: 500 kW, firm cap 0 kW, 10 site(s)\nexport cap: none\n"
         coop.ask("caps", "add", "feeder", 300, "--branch=yard")
         assert [cap["branch_id"] for cap in coop.ask("caps", "list", "feeder")] == ["yard"]
         assert coop.status()[1]["feeders"][0]["cap_kw"] == FEEDER.cap_kw

@@ -14,7 +14,7 @@ from tests.protocol.world import SETTINGS, World
 def roomy_world() -> World:
     """Its cap leaves room for a fallback allowance, as well as for awards."""
     world = World(import_kw=100, export_kw=100)
-    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000, firm_cap_kw=1500))
     world.take_over()
     return world
 

@@ -8,7 +8,7 @@ REPLICAS, FEEDERS = 1, ["north", "south"]
 
 def test_settings_are_stored_shown_and_recorded(coop):
     before = coop.ask("feeders", "show-check", "north")
-    assert (before["firm_cap_kw"], before["is_firm_cap_stated"]) == (50, False)
+    assert (before["firm_cap_kw"], before["is_firm_cap_stated"]) == (0, False)
     coop.ask("feeders", "set-check", "north", "--safety=1.25", "--design-shift-h=0.75", "--firm-cap-kw=80")
     changed = {"safety": 1.25, "design_shift_h": 0.75, "firm_cap_kw": 80, "is_firm_cap_stated": True}
     assert coop.ask("feeders", "show-check", "north") == before | changed

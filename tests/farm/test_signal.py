@@ -250,3 +250,16 @@ async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_
         controller.hear(pong), controller.hear(sign_signal("feeder", signal, KEY))
         rig.time_s += LIFE_S + 0.01
         assert not controller.machine.battery.fresh_signal(rig.time_s)
+
+
+@pytest.mark.parametrize("has_room_again", [False, True])
+async def test_a_restart_does_not_end_the_pause_that_a_full_feeder_set(rig, has_room_again):
+    hear(rig, signed(rig, **FULL))
+    await rig.run(3)
+    if has_room_again:
+        hear(rig, signed(rig))
+        award(rig, 2)
+    await rig.boot(has_climbed=False)
+    award(rig, 2)
+    await rig.run(120)
+    assert (rig.battery_kw > 0) == has_room_again

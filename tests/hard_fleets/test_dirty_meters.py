@@ -12,6 +12,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.envelope import SafetyLimits, envelope_for
 from lowmere.core.limits.scales import OPEN
 from lowmere.learning.update import flaw
+from tests.limits.coop import Coop
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY
@@ -111,7 +112,11 @@ def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw
     farm = metered(*clean())
     checked(farm)
     farm.history.record(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
-    assert min(checked(farm).load_kw.min(), checked(farm).days_kw.min()) >= 0.99 * MILKING_KW.max()
+    assert checked(farm).days_kw.min() >= 0.99 * MILKING_KW.max()
+    coop = Coop()
+    coop.demand_kw[0] = np.resize(clean()[0][:WEEK], len(coop.demand_kw[0]))
+    coop.run().demand_kw[0] = dead_kw
+    assert (coop.run().award_terms.absent_load_kw >= 0.99 * MILKING_KW).all() and 0 in coop.checked
     assert not unpack(farm.train(POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
 
 

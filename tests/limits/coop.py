@@ -66,7 +66,8 @@ class Coop:
             each_kw = [local.check_vector(self.farms[row], self.now, self.bids[row]) for row in self.checked]
             ids = [self.farms[row].site.site_id for row in self.checked]
             summed_kw = spoil(self._summed(ids, each_kw)) if ids else None
-            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw)
+            unmetered = {farm.site.site_id: local.unmetered(farm, self.now) for farm in self.farms}
+            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw, unmetered=unmetered)
             self.published, self.limit, self.result = decision.policy, decision.limit, decision.verdict
             self.state, self.policy = decision.state, decision.policy or self.policy
             self.held |= dict.fromkeys(rows, (self.policy, self.limit))

@@ -10,6 +10,7 @@ from lowmere.core.grid.site import DAY, Battery
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.protocol.settings import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, Coop, changed, steady_kw
+from tests.open_bugs import still_open
 
 AWAY = range(20)
 
@@ -72,3 +73,19 @@ def test_a_deep_cap_is_kept_from_the_first_round_that_knows_of_it():
     coop.run()
     assert {coop.charging_kw(row) for row in AWAY} == {(0, 0)}
     assert coop.limit.required_discharge == pack(np.ones(DAY))
+
+
+BELOW_A_STATED_FIRM_CAP = pytest.param(
+    CAP_KW, marks=still_open("cut-off farms charge through a cap below the firm cap that was stated")
+)
+
+
+@pytest.mark.parametrize("has_sum", [True, False])
+@pytest.mark.parametrize("firm_cap_kw", [None, 1400.0, BELOW_A_STATED_FIRM_CAP])
+def test_the_true_draw_in_a_roll_out_fits_a_deep_cut_that_some_farms_never_hear(firm_cap_kw, has_sum):
+    feeder = replace(FEEDER, cap_kw=2 * CAP_KW, firm_cap_kw=firm_cap_kw, uninstalled_peak_kw=15 * 30)
+    coop = Coop(changed(range(25, 40), feeder, installed=False)).run(hours=2).run(hours=4, away=AWAY)
+    coop.caps.append(TemporaryCap(coop.now + 4, coop.now + WEEK, 1400.0, 0))
+    coop.run(away=AWAY, has_sum=has_sum).caps.clear()
+    charging_kw = [coop.charging_kw(row, fallback=row in AWAY)[1] for row in range(25)]
+    assert sum(map(coop.load_kw, range(40))) + sum(charging_kw) <= 1400

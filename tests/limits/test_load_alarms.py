@@ -14,6 +14,7 @@ from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.secagg.keepers import GROUPS
 from lowmere.core.secagg.noise import group_noise
 from lowmere.core.secagg.ranges import UNITS_PER_KW
+from tests.limits.coop import Coop, steady_kw
 
 CAP_KW, NOISE_KW, FARMS = 1000.0, 15.0, 20
 SITES = tuple(Site(f"farm-{i:02}", 50.0, Battery(150, 75, 0.95, 0.03), import_kw=2000) for i in range(FARMS))
@@ -44,7 +45,7 @@ def test_a_cap_below_the_load_pages_in_its_first_round():
 
 
 def test_what_is_assumed_for_farms_with_no_readings_is_not_told_as_their_load():
-    assert raised(peaks_kw=()) == set() and not pages(raised(FARMS * 75, peaks_kw=()))
+    assert raised(peaks_kw=()) == set() and not pages(Coop(demand_kw=np.nan * steady_kw()).run().kinds)
 
 
 def test_with_no_sum_declared_peaks_page_only_under_a_temporary_cap():

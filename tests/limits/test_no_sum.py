@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import Branch
 from lowmere.core.limits.check import after_gap
+from lowmere.core.limits.envelope import binding_limits, unchecked_cuts
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.settings import TemporaryCap
-from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop
+from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop, changed
 
 SILENT = range(20)
 
@@ -51,3 +53,62 @@ def test_after_the_store_has_lost_outcomes_absent_farms_may_hold_any_allowance()
     coop = Coop(replace(FEEDER, firm_cap_kw=None)).run()
     coop.state = dump_state(after_gap(coop.feeder, load_state(coop.state), coop.now))
     assert coop.run(away=SILENT).terms.absent_charging_kw == pytest.approx(CAP_KW / 2 / 2)
+
+
+def cut(coop, cap_kw, branch_id=""):
+    coop.caps.append(TemporaryCap(coop.now + 4, coop.now + WEEK, cap_kw, 0, branch_id=branch_id))
+    return coop
+
+
+def keeps_its_share(coop, row):
+    return binding_limits(coop.limit, coop.farms[row].site.branch_id, coop.outlook)[1][coop.slot]
+
+
+@pytest.mark.parametrize("cap_kw", [1000.0, 2000.0])
+def test_farms_keep_their_shares_under_a_new_cap_until_a_round_has_a_sum(cap_kw):
+    coop = cut(Coop().run(), cap_kw)
+    assert keeps_its_share(coop.run(hours=3, has_sum=False), 0)
+    assert not keeps_its_share(coop.run(), 0) and not keeps_its_share(coop.run(has_sum=False), 0)
+
+
+def test_they_do_so_under_a_lower_usual_cap_too():
+    assert keeps_its_share(Coop().run().run(replace(FEEDER, cap_kw=1000.0), has_sum=False), 0)
+
+
+def test_a_branch_with_no_sum_keeps_its_shares_while_the_rest_are_checked():
+    feeder = changed(range(8), replace(FEEDER, branches=(Branch("mill", 800.0),)), branch_id="mill")
+    coop = cut(Coop(feeder).run(), 200.0, "mill").run(left_out=range(8))
+    assert keeps_its_share(coop, 0) and not keeps_its_share(coop, 39)
+
+
+def test_a_sum_that_lacks_the_load_which_overfills_a_new_cap_does_not_end_the_shares():
+    coop = cut(Coop().run(), 1000.0).run(left_out=SILENT)
+    assert keeps_its_share(coop, 39) and not unpack(coop.limit.required_discharge).any()
+
+
+def test_a_feeder_that_is_too_small_for_a_sum_leaves_its_shares_where_its_peaks_fit():
+    small = replace(FEEDER, cap_kw=600.0, sites=SITES[:6], metered=True)
+    kept = [keeps_its_share(cut(Coop(small), kw).run(has_sum=False), 0) for kw in (150.0, 400.0)]
+    assert kept == [True, False]
+
+
+def test_discharge_goes_on_through_rounds_with_no_sum_and_ends_with_the_cap():
+    coop = cut(Coop().run(), 1000.0).run()
+    required = unpack(coop.limit.required_discharge)
+    assert required.min() > 0.3
+    assert unpack(coop.run(hours=2, has_sum=False).limit.required_discharge) == pytest.approx(required)
+    coop.caps.clear()
+    assert not unpack(coop.run(has_sum=False).limit.required_discharge).any() and not keeps_its_share(coop, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_round_without_a_sum_loosens_a_restriction(seed):
+    rng, coop = np.random.default_rng(seed), Coop(replace(FEEDER, cap_kw=1000.0, sites=SITES[:10])).run()
+    for _ in range(12):
+        if rng.random() < 0.4:
+            cut(coop, rng.uniform(150, 600))
+        before, has_sum = coop.limit, rng.random() < 0.4
+        after = coop.run(has_sum=has_sum, away=range(rng.integers(3))).limit
+        if not has_sum:
+            assert (unpack(after.required_discharge) >= unpack(before.required_discharge)).all()
+            assert (unchecked_cuts(after, coop.outlook) >= unchecked_cuts(before, coop.outlook)).all()

@@ -17,7 +17,7 @@ EMPTY = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
 
 def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_hears_an_outcome():
     world = World(import_kw=100, export_kw=0)
-    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # room for an allowance
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000, firm_cap_kw=1500))
     world.take_over()
     world.play(1)
     old = world.disks[ONE]
@@ -36,7 +36,7 @@ def test_a_rebooted_farm_hears_the_prices_before_the_outcome_that_lets_it_run():
     world.play(1)
     world.farms[ONE] = world.boot(ONE)
     world.heard[ONE].clear()
-    world.owner.joined(world.now, world.owner.participants.present[ONE], has_rebooted=True)
+    world.owner.joined(world.now, world.owner.participants.present[ONE])
     world.deliver()
     prices, outcome, opened = world.heard[ONE]
     assert [type(prices), type(outcome), type(opened)] == [NewRoundInputs, SignedOutcome, Open]

@@ -11,7 +11,6 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.core.protocol.messages import Ack, Check, FallBack, MaskTotal, Open, Query, SiteConfig, Unmask
 from lowmere.core.protocol.outcome import Outcome, sign
-from lowmere.core.protocol.owner.round_config import RoundConfig
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721
@@ -115,11 +114,17 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
     return heard
 
 
+def meter_next_month(world: World) -> None:
+    """With no readings, nothing would be published."""
+    for farm in world.farms.values():
+        farm.battery.history.record(FIRST + 29 * DAY, np.linspace(15, 30, DAY), np.zeros(DAY))
+
+
 @pytest.mark.parametrize("reboots", [False, True])
 def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reboots):
     world = after_round_one()
     stored = world.head, list(world.entries), list(world.evidence)
-    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # passes with no history
+    meter_next_month(world)
     assert world.play(NEXT_MONTH).version == NEXT_MONTH
     assert any(disk.keeper_answer[0] == NEXT_MONTH for disk in world.disks.values())
     world.round, (world.head, world.entries, world.evidence) = 2, stored
@@ -131,6 +136,7 @@ def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reb
         for farm in world.farms.values():
             assert (farm.version, farm.limits.running_version(world.moment)) == (NEXT_MONTH, None)
             assert farm.limits.active_limits(world.moment).limit is None
+    meter_next_month(world)
     world.play(NEXT_MONTH + 1)
     world.play(NEXT_MONTH + 2)
     assert is_running(world, NEXT_MONTH + 2)

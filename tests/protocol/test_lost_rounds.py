@@ -69,7 +69,7 @@ def test_a_round_that_may_have_been_lost_is_neither_finished_nor_opened_again():
 def test_the_reserve_covers_limits_that_were_lost():
     world = World(import_kw=100, export_kw=0)
     roomy = world.terms
-    world.terms = type(roomy).of(roomy.settings, replace(roomy.feeder, cap_kw=3000))
+    world.terms = type(roomy).of(roomy.settings, replace(roomy.feeder, cap_kw=3000, firm_cap_kw=1500))
     world.take_over()
     lost = world.play(1).limit
     assert unpack(lost.fallback_allowance).min() > 0

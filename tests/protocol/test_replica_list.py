@@ -16,6 +16,7 @@ from lowmere.core.protocol.messages import (
     Ack,
     FallBack,
     NewerVersion,
+    NewRoundInputs,
     Pong,
     Signal,
     SignedOutcome,
@@ -41,7 +42,7 @@ NEW = credentials(SIGNING, "abd", 2)[-1]
 def signed_world() -> World:
     """Round 1 is published, and the thief is one of its two signers. It has room for a fallback allowance."""
     world = World(import_kw=100, export_kw=0)
-    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000, firm_cap_kw=1500))
     for site_id, identity in world.identities.items():
         world.identities[site_id] = dataclasses.replace(identity, replica_list=A.replica_list)
         world.farms[site_id] = world.boot(site_id)
@@ -242,8 +243,8 @@ def test_a_thiefs_prices_do_not_steer_a_farm_that_is_cut_off_after_the_confirmat
     def prices_in_fallback(thiefs_price: float) -> bytes:
         world = signed_world()
         limits, true = world.farms[ONE].limits, world.farms[ONE].limits.outlook
-        limits.new_outlook = replace(true, import_price=pack(np.full(len(true.import_price), thiefs_price)))
-        limits.new_outlook = replace(limits.new_outlook, export_price=limits.new_outlook.import_price)
+        prices = pack(np.full(len(true.import_price) // 4, thiefs_price))
+        world.tell(ONE, NewRoundInputs(replace(true, import_price=prices, export_price=prices)))
         limits.active_limits(world.moment)
         confirm_from(world, 2)
         world.play(2)

@@ -34,6 +34,7 @@ from lowmere.store.client import Operation, Put
 from tests import one_farm
 from tests.coordinator.attending import attend
 from tests.schedules import workload
+from tests.schedules.booted_copy import assert_a_boot_loosens_nothing
 from tests.schedules.etcd import Client
 from tests.schedules.history import Booted, Committed, Dispatched, FarmSaid, FarmSaved, OwnerSaid
 
@@ -223,6 +224,7 @@ class Farm:
             raise
         if save and not (self._survives() and self._save(save)):
             return
+        assert_a_boot_loosens_nothing(self._machine, self._saves[-1], self._moment())
         if reply and self._survives():
             self._reply(connection, reply)
             self._survives()

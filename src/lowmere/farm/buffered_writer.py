@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
 from lowmere.core.grid.history import KEPT
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
@@ -171,6 +171,8 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
+    if isinstance(message, MaskedShare):
+        fields["unmetered"] = unpack_slots(message.unmetered).nonzero()[0].tolist()
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):

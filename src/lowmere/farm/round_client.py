@@ -1,7 +1,6 @@
 """A farm's `FarmMachine`, joined to its disk, its connection and its clock."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
@@ -17,7 +16,7 @@ from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
-from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
 from lowmere.core.protocol.messages import (
     Check,
@@ -221,13 +220,14 @@ class RoundClient:
             receiver.synchronised(message)
         else:
             try:
-                receiver.heard(uptime_s, message)
+                self.machine.take_signal(uptime_s, message)
             except Malformed as error:
                 if not self.signal_trouble:
                     log.error("ignoring live signals until one is valid: %s", error)
                 self.signal_trouble = str(error)
                 return None
             self.signal_trouble = ""
+            self._save(self.machine.trust.unsaved)
         if receiver.held != was:
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
@@ -271,32 +271,43 @@ class RoundClient:
 
     def _react(self, message: Instruction) -> FromFarm | None:
         """Give the machine a message, save what it asks to, and only then return its reply."""
-        had_refused = bool(self.machine.trust.saved.check_refusal)
         try:
             save, reply = self.machine.received(self.moment(), message)
-            self._log_discarded()
-            if save:
-                self._disk.save(save)
-                self.machine.saved(self.moment(), save)
-                self.save_trouble = ""
-        except (Malformed, OSError) as error:
-            log.error("not answering a %s: %s", type(message).__name__, error)
-            if isinstance(error, OSError):
-                self.save_trouble = str(error)
-            elif isinstance(message, SignedOutcome):
+        except Malformed as error:
+            if isinstance(message, SignedOutcome):
                 self.outcome_trouble = str(error)
-            if isinstance(message, Check):
-                self.machine.limits.check_refusal = str(error)
-                self.news.set()
-            if self.machine.trust.saved.check_refusal and not had_refused:
-                with contextlib.suppress(OSError):  # The next save says why.
-                    self._disk.save(self.machine.trust.saved)
+            self._leave_unanswered(message, str(error))
+            self._save(self.machine.trust.unsaved)
+            return None
+        self._log_discarded()
+        if not self._save(save) and not isinstance(
+            message, Open
+        ):  # An update rests on nothing that is saved.
+            self._leave_unanswered(message, self.save_trouble)
             return None
         if reply and isinstance(message, SignedOutcome):
             self.outcome_trouble = ""
         if save and self.machine.outcome and isinstance(message, SignedOutcome):
             self._on_saved(self.machine.outcome)
         return reply
+
+    def _save(self, saved: Saved | None) -> bool:
+        """Write any new state, and tell the machine. Returns whether nothing failed."""
+        if saved:
+            try:
+                self._disk.save(saved)
+            except OSError as error:
+                self.save_trouble, self.machine.trust.being_saved = str(error), None
+                return False
+            self.machine.saved(self.moment(), saved)
+            self.save_trouble = ""
+        return True
+
+    def _leave_unanswered(self, message: Instruction, why: str) -> None:
+        log.error("not answering a %s: %s", type(message).__name__, why)
+        if isinstance(message, Check):
+            self.machine.limits.check_refusal = why
+            self.news.set()
 
     def _log_discarded(self) -> None:
         if self.machine.trust.discarded:

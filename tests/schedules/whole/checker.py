@@ -173,6 +173,11 @@ class WholeChecker(LiveChecker):
         if evidence.verdict.summed_kw:
             is_stored = set(evidence.checked) <= set(round.passed[evidence.attempts])
             self._expect(Invariant.SUM, is_stored, "not stored")
+        if len(evidence.checked) == len(self._sites):  # No scenario's true week is over a cap.
+            is_over = (
+                "over the cap" in evidence.verdict.reason or unpack(evidence.limit.required_discharge).any()
+            )
+            self._expect(Invariant.SUM, not is_over, "a guess was summed: {}", evidence.verdict.reason)
         feeder, allowance, outlook = (
             self._feeder,
             unpack(evidence.limit.fallback_allowance),

@@ -10,10 +10,11 @@ from unittest.mock import patch
 from lowmere.client.connection import Connection, Connector, dialler
 from lowmere.core.protocol.farm.state import Identity
 from lowmere.core.protocol.farm.trust import Trust
-from lowmere.core.protocol.messages import to_farm
+from lowmere.core.protocol.messages import Instruction, to_farm
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.state_file import StateFile
 from lowmere.replica.coordinator.relayed_session import RelayedSession
+from tests.schedules.booted_copy import assert_a_boot_loosens_nothing
 from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
 from tests.schedules.whole.events import Keyed, Logged
 from tests.schedules.whole.machines import PROCESS
@@ -29,7 +30,10 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
 
     def hear(client: RoundClient, message: object, hear=RoundClient.hear) -> object:
         record(FarmHeard(PROCESS.get().machine.name, message))
-        return hear(client, message)
+        reply = hear(client, message)
+        if isinstance(message, Instruction) and not client.save_trouble:
+            assert_a_boot_loosens_nothing(client.machine, client._disk.load(), client.moment())
+        return reply
 
     def save(file: StateFile, saved: object, save=StateFile.save) -> None:
         save(file, saved)

@@ -23,3 +23,13 @@ def unpack(data: bytes) -> Floats:
 def slots_from(now: int) -> NDArray[np.int64]:
     """The slot of each of the day's intervals from `now`."""
     return _TWO_DAYS[now % DAY : now % DAY + DAY].copy()
+
+
+def pack_slots(slots: Bools) -> bytes:
+    """A set of slots as one bit for each, or no bytes if it is empty."""
+    return np.packbits(slots).tobytes() if slots.any() else b""
+
+
+def unpack_slots(data: bytes) -> Bools:
+    """By slot, whether it is in the packed set."""
+    return np.unpackbits(np.frombuffer(data.ljust(DAY // 8, b"\0"), np.uint8), count=DAY).astype(bool)

@@ -27,7 +27,6 @@ ONE_METER_NOTE = "one meter alone can only lower the grants, so the feeder keeps
 SAFETY_RANGE = 0.5, 3.0
 MAX_DESIGN_RISE = 1.0
 MAX_DESIGN_SHIFT_H = 2.0
-ASSUMED_FIRM_CAP = 0.5  # of the cap, where the network operator has given no word
 ASSUMED_LOSSES = 0.03
 MAX_LOSSES = 0.5
 Losses = Annotated[float, msgspec.Meta(ge=0, le=MAX_LOSSES)]
@@ -142,9 +141,9 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     # by this fraction, and their routines move by this many hours, either way.
     design_rise: DesignRise = 0.28
     design_shift_h: DesignShift = 1.0
-    # Stated above ASSUMED_FIRM_CAP, it lets cut-off farms charge more; that gain was not measured by itself.
-    # Unstated by default, since a farm that is cut off can't hear of a deeper cut. State it once the network
-    # operator has given its word. See journal/a-weeks-fallback.md.
+    # Stated, it lets farms charge from the grid with no signal. Unstated by default, and then 0, since a farm
+    # that is cut off can't hear of a cut. State it once the network operator has given its word.
+    # journal/an-assumed-firm-cap.md has the gain.
     firm_cap_kw: Amount | None = None  # the network operator's word that no temporary cap is lower
     # Stated, it is reserved in place of those sites' connections, which leave no room to charge until most
     # are installed. Unstated by default, since only the operator has the records, and too low a figure
@@ -199,8 +198,7 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     @property
     def lowest_cap_kw(self) -> float:
         """The lowest temporary cap that may come while a farm can't hear of it."""
-        firm_kw = ASSUMED_FIRM_CAP * self.cap_kw if self.firm_cap_kw is None else self.firm_cap_kw
-        return min(firm_kw, self.cap_kw)
+        return min(self.firm_cap_kw or 0.0, self.cap_kw)
 
     @cached_property
     def installed_sites(self) -> tuple[Site, ...]:

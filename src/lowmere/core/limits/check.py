@@ -17,15 +17,22 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from lowmere.alarms import Alarm
-from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
-from lowmere.core.grid.history import assumed_demand_kw
+from lowmere.core.grid.arrays import Bools, Floats, pack, pack_slots, slots_from, unpack, unpack_slots
 from lowmere.core.grid.site import DAY, MAX_AMOUNT, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, absorbs_for, at_step, with_price
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
-from lowmere.core.limits.envelope import CapLimits, SafetyLimits, fallback_life, share_scale, site_tags
+from lowmere.core.limits.discharge import required_discharge, standing_sum
+from lowmere.core.limits.envelope import (
+    ROUNDING,
+    CapLimits,
+    SafetyLimits,
+    fallback_life,
+    share_scale,
+    site_tags,
+)
 from lowmere.core.limits.export import (
     export_alarms,
     export_binds,
@@ -36,11 +43,12 @@ from lowmere.core.limits.export import (
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.state import CheckState
+from lowmere.core.limits.state import CheckState, LastSum
 from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.secagg.noise import NOISE_MEAN
 
-DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
+# Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
+LOST_FIRM_CAP = 0.5
 
 
 class CapResult(msgspec.Struct, frozen=True):
@@ -87,6 +95,7 @@ class _Part(NamedTuple):
     inside: Bools  # the farms that are in its sum
     summed: Summed
     check: ConstraintCheck
+    last_sum: LastSum | None  # before this round
 
 
 class _Sale(NamedTuple):
@@ -103,8 +112,12 @@ def check_round(
     checked: Sequence[str],
     summed_kw: Floats | None,
     noise_kw: float,
+    unmetered: Mapping[str, bytes] | None = None,
 ) -> CheckDecision:
-    """The check, given the `checked` farms' sums by section, or None if there are none."""
+    """The check, given the `checked` farms' sums by section, or None if there are none.
+
+    `unmetered` has, by farm, any packed slots for which it added no load.
+    """
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
     inside = np.isin(farms.site_ids, checked)
@@ -116,7 +129,7 @@ def check_round(
         sums_kw = sums_kw if doubt or not inside.any() else given_kw
     inside &= summed_kw is not None and not doubt
 
-    parts = _parts(feeder, state, outlook, farms, inside, sums_kw)
+    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, unmetered or {})
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
     fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
@@ -156,12 +169,13 @@ def check_round(
         limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state)
     state = replace(
         state.issuing(outlook.now, allowance),
+        last_sums={each: own.last_sum for each, own in ({"": whole} | branches).items()},
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
         branches_usual_price={each: own.limit.usual_price for each, own in branches.items()},
     )
-    passes = bool(inside.any()) and all(
+    passes = parts[0].check.has_readings and all(
         each.checked_peak_kw <= each.cap_kw for each in (whole.result, *results.values())
     )
     result = CheckResult(**asdict(whole.result))
@@ -183,23 +197,33 @@ def check_round(
 
 
 def _parts(
-    feeder: Feeder, state: CheckState, outlook: RoundInputs, farms: FarmBounds, inside: Bools, sums_kw: Floats
+    feeder: Feeder,
+    state: CheckState,
+    outlook: RoundInputs,
+    farms: FarmBounds,
+    inside: Bools,
+    sums_kw: Floats,
+    unmetered: Mapping[str, bytes],
 ) -> list[_Part]:
     """The whole feeder, and then each branch."""
     held, sections = state.held_allowance(), np.array(feeder.sections, int)
 
     def part(
-        own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats, meters: int
+        own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats, meters: int, name: str
     ) -> _Part:
         summed = Summed(**LAYOUT.unpack(kw))
-        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held)
-        return _Part(own, caps, bounds, is_in, summed, check)
+        lacking = np.zeros((len(is_in), DAY), bool)
+        for row, site_id in enumerate(bounds.site_ids):
+            if site_id in unmetered:
+                lacking[row] = unpack_slots(unmetered[site_id])
+        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, lacking)
+        return _Part(own, caps, bounds, is_in, summed, check, state.last_sums.get(name))
 
-    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0), feeder.metered * feeder.meters)]
+    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0), feeder.metered * feeder.meters, "")]
     for section, branch in enumerate(feeder.branches, 1):
         caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
         own, is_in = feeder.on_branch(branch), inside[sections == section]
-        parts.append(part(own, caps, bounds, is_in, sums_kw[section], branch.meters))
+        parts.append(part(own, caps, bounds, is_in, sums_kw[section], branch.meters, branch.branch_id))
     return parts
 
 
@@ -225,11 +249,12 @@ def _sales(parts: Sequence[_Part], allowances: Sequence[Floats]) -> Sequence[_Sa
 
 
 class _Settled(NamedTuple):
-    """One part's limits, its evidence, and by slot its packed room for sale."""
+    """One part's limits, its evidence, by slot its packed room for sale, and the sum that now stands."""
 
     limit: CapLimits
     result: CapResult
     sold_kw: bytes
+    last_sum: LastSum
 
 
 def _settled(
@@ -242,14 +267,14 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, summed, check = part
+    feeder, outlook, farms, inside, summed, check, last_sum = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.
-    sites = feeder.installed_sites
-    assumed_kw = sum(assumed_demand_kw(sites[i]) for i in np.flatnonzero(inside & farms.is_unheard))
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
-    load_kw = summed.load_kw - assumed_kw - totals * NOISE_MEAN * noise_kw
+    load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
+    absent_kw = check.load_alone.absent_load_kw
+    last_sum = standing_sum(last_sum, outlook, load_kw if totals else None, absent_kw, len(inside))
     limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
@@ -262,18 +287,21 @@ def _settled(
         cleared=pack(sale.step) if sale else b"",
         ceiling_kw=farms.guard_kw if feeder.guard == "declared" and not feeder.has_two_meters else None,
         usual_price=with_price(usual_price, sale.step, now) if sale else usual_price,
-        required_discharge=pack((DISCHARGE_GAIN * (load_kw - cap_kw) / load_kw.clip(1e-9)).clip(0, 1)),
+        required_discharge=pack(required_discharge(unpack(last_sum.load_kw), cap_kw)),
+        unchecked=pack_slots(cap_kw < unpack(last_sum.checked_cap_kw) * (1 - ROUNDING)),
     )
     result = _result(terms, sale.terms if sale else award_terms, cap_kw)
     if inside.any():
         raised = alarms.overloads(load_kw, check.load_alone, cap_kw, math.sqrt(totals) * noise_kw)
         raised += alarms.overstated_peaks(summed, farms, inside)
+        if not check.has_readings:
+            result = replace(result, reason="no farm in the sum has a reading of the last week")
     else:
         raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(check.load_alone, outlook)
         result = replace(result, reason=doubt.text if doubt else "no secure sum", summed_kw=b"")
     result = replace(result, alarms=raised, safety=feeder.safety, allowance=limit.fallback_allowance)
     result = replace(result, idle_terms={} if allowance.min() > 0 else check.idle_terms().stored())
-    return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()))
+    return _Settled(limit, result, pack(headroom * farms.battery_kwh.sum()), last_sum)
 
 
 def binding_branches(limit: SafetyLimits, results: Mapping[str, CapResult]) -> dict[str, str]:
@@ -298,7 +326,8 @@ def _sells_less(branch: CapLimits, feeder: SafetyLimits) -> bool:
 def after_gap(feeder: Feeder, state: CheckState, now: int) -> CheckState:
     """The state once the store has lost outcomes: absent farms may then hold any allowance or share."""
     kwh = sum(site.battery.kwh for site in feeder.installed_sites)
-    return replace(state, export_shares={}).issuing(now, np.full(DAY, feeder.lowest_cap_kw / max(kwh, 1.0)))
+    firm_kw = LOST_FIRM_CAP * feeder.cap_kw if feeder.firm_cap_kw is None else feeder.lowest_cap_kw
+    return replace(state, export_shares={}).issuing(now, np.full(DAY, firm_kw / max(kwh, 1.0)))
 
 
 def _result(fallback: Terms, awards: Terms, cap_kw: Floats) -> CapResult:

@@ -46,8 +46,12 @@ class ConstraintCheck:
         checked: Bools,
         summed: Summed,
         held: Floats,
+        unmetered: Bools,
     ) -> None:
-        """`held` is the highest fallback allowance that an absent farm may still have."""
+        """`held` is the highest fallback allowance that an absent farm may still have.
+
+        `unmetered` (farm x slot) is where a checked farm has no reading, so that the sum lacks its mean load.
+        """
         self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
         self._checked, self._missing = limit.members & checked, limit.members & ~checked
         self._absent = self._missing & ~farms.is_unheard
@@ -55,9 +59,12 @@ class ConstraintCheck:
             unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
             uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
         )
+        unsummed = self._missing[:, None] | (self._checked[:, None] & unmetered)
+        self.has_readings = bool((self._checked[:, None] & ~unmetered).any())
+        self._unheard_kw = (farms.usual_kw * unsummed)[farms.is_unheard].sum(0)
         self.load_alone = Terms(
             summed.load_kw,
-            farms.usual_kw[self._absent].sum(0),
+            (farms.usual_kw * unsummed)[~farms.is_unheard].sum(0),
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
@@ -154,12 +161,11 @@ class ConstraintCheck:
 
     def _unsold(self) -> tuple[Terms, float]:
         """The awards' terms with no charging, and the losses. Two meters see all that no farm reports."""
-        idle, unseen = self.load_alone._replace(absent_charging_kw=np.zeros(DAY)), self._unseen
+        idle = self.load_alone._replace(absent_charging_kw=np.zeros(DAY))
         if self._feeder.has_two_meters:
             return idle, 0.0
-        return idle._replace(
-            unheard_kw=unseen.unheard_kw, uninstalled_kw=unseen.uninstalled_kw
-        ), self._farms.losses
+        unseen = idle._replace(unheard_kw=self._unheard_kw, uninstalled_kw=self._unseen.uninstalled_kw)
+        return unseen, self._farms.losses
 
     def _unseen_by_anyone_kw(self) -> float:
         """With all farms cut off, one may be at its connection, and another may have hidden its week."""

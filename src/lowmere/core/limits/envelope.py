@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack
+from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack, unpack_slots
 from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
@@ -52,6 +52,7 @@ class CapLimits(msgspec.Struct, frozen=True):
     required_discharge: bytes = ALL_ZERO  # the part of its import that a battery takes on
     learned_price: bytes = b""  # If the rule learns one, plans count on it in place of `usual_price`.
     penalty: float = 1.0  # the part of that price that training puts on violation
+    unchecked: bytes = b""  # the packed slots with a cut in the cap that no sum was checked against
 
 
 class SafetyLimits(CapLimits, frozen=True):
@@ -70,6 +71,9 @@ class SafetyLimits(CapLimits, frozen=True):
     def closed(self) -> "SafetyLimits":
         """These limits with no charging. Any required discharge still holds."""
         return replace(self, fallback_allowance=ALL_CLOSED, headroom=ALL_CLOSED, cleared=b"")
+
+
+NO_OUTCOME = SafetyLimits(0, 0.0, 0.0, pack(np.ones(DAY)))  # for a farm that holds none
 
 
 class OperatingEnvelope(NamedTuple):
@@ -194,8 +198,9 @@ def fallback_life(issued: int, outlook: RoundInputs, firm_cap_kw: float) -> int:
 
 
 def unchecked_cuts(limits: SafetyLimits, heard: RoundInputs) -> Bools:
-    """By slot, whether a cap that a farm has heard of is under the one that `limits` were checked for."""
-    return caps_kw(heard) < unpack(limits.share_scale) * limits.nominal_cap_kw * (1 - ROUNDING)
+    """By slot, whether the cap in `limits`, or one that a farm has heard of, is under what a sum checked."""
+    is_lower = caps_kw(heard) < unpack(limits.share_scale) * limits.nominal_cap_kw * (1 - ROUNDING)
+    return is_lower | unpack_slots(limits.unchecked)
 
 
 def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
@@ -216,7 +221,11 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
     """
     feeder, is_cut = _under(limits, heard)
     if not (own := dict(limits.branches).get(branch_id)):
-        return feeder.closed() if branch_id else feeder, is_cut
+        if not branch_id:
+            return feeder, is_cut
+        # The branch's usual cap is unknown, and the highest that it can be scales the share down most.
+        caps = tuple(each.on_branch(branch_id, each.nominal_cap_kw) for each in heard)
+        return _under(feeder, caps)[0].closed(), is_cut
     caps = tuple(each.on_branch(branch_id, own.nominal_cap_kw) for each in heard)
     own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps)
 
@@ -230,7 +239,7 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
         usual_price=own.usual_price,
         learned_price=feeder.learned_price  # That is the feeder's, so the branch's sales may show a higher.
         and pack(np.maximum(unpack(feeder.learned_price), unpack(own.usual_price or ALL_ZERO))),
-        share_scale=pack(np.min([*of_both("share_scale"), *map(share_scale, caps)], axis=0)),
+        share_scale=pack(of_both("share_scale").min(0)),
         fallback_allowance=pack(of_both("fallback_allowance").min(0)),
         fallback_slope=pack(of_both("fallback_slope").max(0)),
         fallback_life=min(feeder.fallback_life, own.fallback_life),
@@ -242,7 +251,8 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
 
 
 def _under(limits: SafetyLimits, heard: tuple[RoundInputs, ...]) -> tuple[SafetyLimits, Bools]:
-    is_cut = np.zeros(DAY, bool)
+    is_cut = unpack_slots(limits.unchecked)
     for caps in heard:
         limits, is_cut = without_deep_cuts(limits, caps), is_cut | unchecked_cuts(limits, caps)
-    return limits, is_cut
+    scale = np.min([unpack(limits.share_scale), *map(share_scale, heard)], axis=0)
+    return replace(limits, share_scale=pack(scale)), is_cut

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack
-from lowmere.core.grid.history import MeterHistory, Week
+from lowmere.core.grid.history import WEEK_DAYS, MeterHistory, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.scales import DAY_PARTS
 
@@ -31,14 +31,14 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
     latest, week = history.week_before(now), history.week_before(now - now % DAY)
     if latest.known < DAY:
         return Declaration()
-    usual_kw = week.demand_kw.mean(0)
+    usual_kw = possible_demand_kw(site, week).mean(0)
     if week.known < DAY:
-        week, usual_kw = latest, np.roll(latest.demand_kw.mean(0), now % DAY)
+        week, usual_kw = latest, np.roll(possible_demand_kw(site, latest).mean(0), now % DAY)
     import_kw, _ = site.connection_kw
     highest_kw = rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
         max=import_kw
     )
-    load_kw = max((each.demand_kw - each.solar_kw).max() for each in (week, latest))
+    load_kw = max((possible_demand_kw(site, each) - each.solar_kw).max() for each in (week, latest))
     if load_kw > CONNECTION_SLACK * import_kw:
         highest_kw = import_kw + rounded_up(load_kw - import_kw, BEYOND_GRAIN)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
@@ -47,10 +47,14 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
 
 
 def possible_demand_kw(site: Site, week: Week) -> Floats:
-    """The week's demand, with each spike that the farm's connection, battery and sun could have supplied."""
+    """The week's demand, with each spike that the farm's connection, battery and sun could have supplied.
+
+    One that comes at the same time on most days counts whatever its size, since the listing may be too low.
+    """
     read_kw = week.demand_kw + week.spikes_kw
     most_kw = site.connection_kw[0] + site.battery.kw + week.solar_kw
-    return np.where(read_kw <= most_kw, read_kw, week.demand_kw)
+    is_routine = (week.spikes_kw > 0).sum(0) > WEEK_DAYS / 2
+    return np.where((read_kw <= most_kw) | is_routine, read_kw, week.demand_kw)
 
 
 def rounded_up(kw: Floats | float, grain: float) -> Floats:

@@ -13,6 +13,13 @@ from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 
 
+class LastSum(msgspec.Struct, frozen=True):
+    """What a feeder's or a branch's last sum showed, packed by slot. It stands until there is another."""
+
+    load_kw: bytes
+    checked_cap_kw: bytes  # Under a lower cap, farms keep to their shares.
+
+
 class CheckState(msgspec.Struct, frozen=True):
     """What farms have declared, and what they may still hold."""
 
@@ -32,6 +39,7 @@ class CheckState(msgspec.Struct, frozen=True):
     export_cap_kw: float | None = None  # that the last shares were dealt from
     issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
+    last_sums: dict[str, LastSum] = {}  # the feeder's under "", and each branch's under its id
     # The merge rule's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats, slots_from, unpack
+from lowmere.core.grid.arrays import Bools, Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
@@ -66,19 +66,20 @@ def farms_values(
 ) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
-    At a time of day with no sound reading, as after a lost disk, it is at its connection on every day.
+    In its `unmetered_slots` it adds no mean load, and is at its connection on every day.
     `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
     Each of its `absences` is a start and an end, in intervals and fractions of one.
     """
-    by_slot, load_kw = slots_from(-now), week.demand_kw - week.solar_kw
-    days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
+    by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
+    load_kw = is_metered * (demand_kw - week.solar_kw)
+    days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
     away, intervals = np.zeros_like(load_kw), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
     for first, end in absences:
         away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)
-    mean_kw = (load_kw + away.clip(max=1) * (_cover_kw(week, now) - load_kw) if away.any() else load_kw).mean(
-        0
-    )
+    if away.any():
+        load_kw = load_kw + is_metered * away.clip(max=1) * (_cover_kw(demand_kw, now) - load_kw)
+    mean_kw = load_kw.mean(0)
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
@@ -88,7 +89,15 @@ def farms_values(
     )
 
 
-def _cover_kw(week: Week, now: int) -> Floats:
+def unmetered_slots(week: Week, now: int) -> Bools:
+    """The slots with no sound reading in the week before interval `now`, as after a lost disk.
+
+    A farm names them beside its values, and the check counts its load there as an absent farm's.
+    """
+    return np.roll(~week.is_sound.any(0), now)
+
+
+def _cover_kw(demand_kw: Floats, now: int) -> Floats:
     """By interval from `now`, the week's highest demand in that part of the day, rounded up."""
-    peaks_kw = week.demand_kw.max(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1)
+    peaks_kw = demand_kw.max(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1)
     return rounded_up(peaks_kw, HIGHEST_GRAIN).repeat(DAY // DAY_PARTS)[slots_from(now)]

@@ -8,7 +8,7 @@ from typing import Annotated, ClassVar, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
+from lowmere.core.grid.site import DAY, MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import Message, Number, decode, encode
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
@@ -25,7 +25,7 @@ MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the la
 MAX_KEY_CHANGES = 128  # in a Hello
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
 # A question or an answer in another format is passed over.
-SUM_FORMAT = 5
+SUM_FORMAT = 6
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
@@ -247,6 +247,8 @@ class MaskedShare(Message, frozen=True):
     seeds: bytes
     connection: GridConnection  # that the values are proved to fit
     sum_format: Number
+    # The packed slots for which the farm has no reading, and so adds no load.
+    unmetered: Annotated[bytes, Meta(max_length=DAY // 8)] = b""
 
 
 class Query(Message, frozen=True):
@@ -321,6 +323,7 @@ class NewRoundInputs(Message, frozen=True):
     """Prices and caps that no `Open` has brought. A farm steers by them, but never checks with them."""
 
     outlook: RoundInputs
+    round: Number = 0  # the last that had begun. Only a later round's `Open` brings newer ones.
 
 
 class Absence(Message, frozen=True):

@@ -37,7 +37,8 @@ class BidBounds:
         """`headroom`, by slot, and `absorbs` are from the outcome that the farm held when it bid."""
         self._now, self._battery_kw, self._absorbs = now, battery.kw, absorbs
         self._days_kw = meter.loads_kw(now)[:, :BID_SPAN]
-        self._usual_kw, self._hiding_kw = self._days_kw.mean(0), meter.hiding_kw(now)[:BID_SPAN]
+        self._usual_kw = meter.planned_load_kw(now)[:BID_SPAN]
+        self._hiding_kw = meter.hiding_kw(now)[:BID_SPAN]
         rates = np.outer(CEILINGS, headroom[slots_of_bids(now)]).clip(0, OPEN)
         self.most_kw = (np.vstack([np.full(BID_SPAN, OPEN), rates]) * battery.kwh).clip(max=battery.kw)
 

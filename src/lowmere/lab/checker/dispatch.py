@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.outcome import Outcome
@@ -69,7 +69,7 @@ class DispatchCheck:
         if not len(times_s):
             return signals
         interval = int(run.first_s // INTERVAL_S)
-        due = self._is_ordered_to_share(round) or is_cut_off(self._rounds_of_silence(interval))
+        due = self._is_ordered_to_share(round) or self._falls_back_by_itself(interval)
         self._stepped_as.add((self.outcome.version if self.outcome else None, due))
         if self.wrong_clock:
             self._meter.discard(interval)
@@ -99,7 +99,7 @@ class DispatchCheck:
             rules.version_run(event.site_id, round, version)
         if ordered := self._is_ordered_to_share(round):
             self._report.notes["dispatches by farms that had been sent to their shares"] += 1
-        due = ordered or is_cut_off(self._rounds_of_silence(event.interval))
+        due = ordered or self._falls_back_by_itself(event.interval)
         due = all(each for _, each in stepped_as) if stepped_as else due
         may_be_either = (
             is_newly_ordered and ordered and not is_cut_off(self._rounds_of_silence(event.interval))
@@ -112,6 +112,11 @@ class DispatchCheck:
             return
         if due and len(shares_kw) <= 1:  # If its share changed on the way, only its steps count.
             self._judge_share(event, round, where)
+
+    def _falls_back_by_itself(self, interval: int) -> bool:
+        """Whether it is cut off, or its outcome says that no sum has checked the cap."""
+        is_unchecked = any(unpack_slots(each.limit.unchecked)[interval % DAY] for each in self._outcomes())
+        return is_unchecked or is_cut_off(self._rounds_of_silence(interval))
 
     def _is_ordered_to_share(self, round: int) -> bool:
         """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""

@@ -44,12 +44,18 @@ class SiteTraces:
         return float(np.fmax(np.fmin(self.net_kw(interval), usual_kw), 0))
 
     def loads_kw(self, now: int) -> Floats:
-        """Day x interval from `now`: the last week's demand less solar."""
+        """Day x interval from `now`: the last week's demand less solar; 0 at a time with no reading."""
         week = self._week_before(now)
-        return week.demand_kw - week.solar_kw
+        return np.where(week.is_sound.any(0), self._with_spikes_kw(week) - week.solar_kw, 0.0)
+
+    def planned_load_kw(self, now: int) -> Floats:
+        """By interval from `now`, the mean load that the farm bids by: with no spikes, and gaps filled."""
+        week = self._week_before(now)
+        mean_kw: Floats = (week.demand_kw - week.solar_kw).mean(0)
+        return mean_kw
 
     def mean_load_kw(self, now: int) -> Floats:
-        """By slot, the mean of that."""
+        """By slot, the mean of `loads_kw`."""
         mean_kw: Floats = np.roll(self.loads_kw(now).mean(0), now % DAY)
         return mean_kw
 
@@ -59,9 +65,10 @@ class SiteTraces:
         away = sum(
             (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
         )
-        peaks_kw = np.roll(self._week_before(now).demand_kw.max(0), now).reshape(6, -1).max(1).clip(1)
+        week = self._week_before(now)
+        peaks_kw = np.roll(self._with_spikes_kw(week).max(0), now).reshape(6, -1).max(1).clip(1)
         cover_kw = np.roll((1.25 ** np.ceil(np.log(peaks_kw) / np.log(1.25))).repeat(DAY // 6), -now)
-        added_kw: Floats = (away * (cover_kw - self.loads_kw(now))).mean(0)
+        added_kw: Floats = (away * week.is_sound.any(0) * (cover_kw - self.loads_kw(now))).mean(0)
         return added_kw
 
     def demands_kw(self, now: int) -> Floats:
@@ -70,15 +77,18 @@ class SiteTraces:
         At a time of day with no sound reading, the farm is at its connection.
         """
         week = self._week_before(now)
-        read_kw = week.demand_kw + week.spikes_kw
-        is_possible = read_kw <= self._site.connection_kw[0] + self._site.battery.kw + week.solar_kw
-        demand_kw = np.where(is_possible, read_kw, week.demand_kw)
+        demand_kw = self._with_spikes_kw(week)
         return np.roll(np.where(week.is_sound.any(0), demand_kw, self._site.connection_kw[0]), now % DAY, 1)
 
     def risen_kw(self, now: int) -> Floats:
         """As `demands_kw`, with the design rise on top, as far as the connection can carry it."""
         rise = 1 + self._feeder.safety * self._feeder.design_rise
         return (rise * self.demands_kw(now)).clip(0, self._import_kw)
+
+    def _with_spikes_kw(self, week: Week) -> Floats:
+        read_kw = week.demand_kw + week.spikes_kw
+        is_possible = read_kw <= self._site.connection_kw[0] + self._site.battery.kw + week.solar_kw
+        return np.where(is_possible | (np.count_nonzero(week.spikes_kw, 0) >= 4), read_kw, week.demand_kw)
 
     def _week_before(self, now: int) -> Week:
         self._read_until(now)

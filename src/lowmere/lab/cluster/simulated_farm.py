@@ -102,8 +102,7 @@ class SimulatedFarm:
 
     def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
         """Whether it is connected, and doesn't know these caps."""
-        limits = self.round_client.machine.limits
-        heard = limits.new_outlook or limits.outlook
+        heard = self.round_client.machine.limits.outlook
         if not (outlook and heard and self.link.to_owner):
             return False
         return any(

@@ -24,7 +24,7 @@ class CheckSettings(Struct, frozen=True):
     design_rise: float  # of all farms' demand, as a fraction
     design_shift_h: float  # of all farms' routines
     firm_cap_kw: float  # Cut-off farms' fallback is sized to fit under a temporary cap this low.
-    is_firm_cap_stated: bool  # If not, it is half the cap.
+    is_firm_cap_stated: bool  # If not, it is 0.
     uninstalled_sites: int
     uninstalled_peak_kw: float  # of their summed load
     is_peak_stated: bool  # If not, it is the sum of their connections.

@@ -30,7 +30,7 @@ class BranchChange(Struct, frozen=True, forbid_unknown_fields=True):
     branch_id: str
     cap_kw: CapKw
     site_ids: tuple[str, ...] | None = None  # all the sites that are on it; None leaves them as they are
-    firm_cap_kw: Amount | None = None  # None leaves it as it is; half the cap is assumed at first
+    firm_cap_kw: Amount | None = None  # None leaves it as it is; it is 0 at first
 
     def __post_init__(self) -> None:
         checked_id(self.branch_id)

@@ -178,7 +178,6 @@ class Owner:
         card: SignedMaskKey,
         ready: Ready | None = None,
         relay: ShareHolder | None = None,
-        has_rebooted: bool = False,
     ) -> None:
         """Take in an admitted farm, and bring it up to date. With no `relay`, its shares come here."""
         if not (machine := self.machine):
@@ -190,7 +189,7 @@ class Owner:
         self.unheard.discard(card.site_id)
         if relay:
             self._relays[relay.name] = relay
-        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL, has_rebooted)
+        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL)
         self._flush(machine)
         self.live_sum.joined(card, ready, holder)
 

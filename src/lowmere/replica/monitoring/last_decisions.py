@@ -4,8 +4,10 @@ import math
 import time
 from typing import NamedTuple
 
+import numpy as np
+
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.arrays import Floats, unpack_slots
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.breakdown import checked_caps_kw
 from lowmere.replica.monitoring.health import (
@@ -26,7 +28,7 @@ class LastDecision(NamedTuple):
     decided_s: float
     version: int
     refusals: int
-    checked_caps_kw: Floats  # by slot
+    checked_caps_kw: Floats  # by slot; inf under a cut that no sum has checked
 
 
 class LastDecisions:
@@ -75,9 +77,8 @@ class LastDecisions:
         )
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
-        self._decisions[feeder_id] = LastDecision(
-            last, evidence.decided_s, version, refusals, checked_caps_kw(evidence)
-        )
+        caps_kw = np.where(unpack_slots(evidence.limit.unchecked), np.inf, checked_caps_kw(evidence))
+        self._decisions[feeder_id] = LastDecision(last, evidence.decided_s, version, refusals, caps_kw)
         return self._decisions[feeder_id]
 
 

@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import DAY
-from lowmere.core.grid.tariff import UsualPrices
+from lowmere.core.grid.tariff import RoundInputs, UsualPrices
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.envelope import SafetyLimits, binding_limits
+from lowmere.core.limits.envelope import NO_OUTCOME, SafetyLimits, binding_limits
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
@@ -28,11 +28,14 @@ class LimitSelector:
             "",
         )  # the hold on charging and the tariff under which those were heard
         self.open_round = 0  # the last that it heard open
-        self.outlook = trust.saved.outlook  # that round's tariff and caps
-        self.new_outlook = trust.saved.revised  # heard since the last `Open`
         self.held_through = -1  # the last round that the operator wants spent in fallback
         # Why it gave the last check no answer. Until it gives one, it charges nothing.
         self.check_refusal = REFUSED_BEFORE_THE_START if trust.saved.check_refusal else ""
+
+    @property
+    def outlook(self) -> RoundInputs | None:
+        """The newest prices and caps that it has heard."""
+        return self._trust.saved.revised or self._trust.saved.outlook
 
     @property
     def is_sent_to_share(self) -> bool:
@@ -71,25 +74,30 @@ class LimitSelector:
 
     def is_under_unchecked_cut(self, moment: Clocks) -> bool:
         """Whether the cap in force is lower than its outcome was checked for. It then acts as in fallback."""
-        outcome, slot = self._trust.outcome, int(moment.now_s // INTERVAL_S) % DAY
-        return bool(outcome and self._binding(outcome.limit)[1][slot])
+        return bool(self._trust.outcome and self._binding()[1][int(moment.now_s // INTERVAL_S) % DAY])
 
-    def _binding(self, limit: SafetyLimits) -> tuple[SafetyLimits, Bools]:
-        heard = filter(None, (self.outlook, self._trust.saved.revised))
-        return binding_limits(limit, self._trust.site.branch_id, *heard)
+    def _binding(self) -> tuple[SafetyLimits, Bools]:
+        """The limits under every cap that it has heard. They rest only on what a boot would find."""
+        trust = self._trust
+        heard = filter(None, (trust.saved.outlook, trust.saved.revised))
+        return binding_limits(
+            trust.outcome.limit if trust.outcome else NO_OUTCOME, trust.site.branch_id, *heard
+        )
 
     def active_limits(self, moment: Clocks) -> ActiveLimits:
         """What it must obey. Its last award holds while it waits for the next outcome."""
         under = self._trust.replicas.charge_from_s, self.is_charging_held, self._trust.listed.tariff_id
         if under != self._prices_under:  # The usual prices may be a thief's (P7), or another tariff's.
             self._usual_prices, self._prices_under = UsualPrices(), under
-        if outlook := self.new_outlook or self.outlook:
+        if outlook := self.outlook:
             self._usual_prices.hear(outlook)
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
-            return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
+            return ActiveLimits(
+                STARTING_POLICY, None, outlook, fallback=True, saved=self._binding()[0].closed()
+            )
         outcome = self._trust.outcome
         assert outcome
-        limit, has_missed_round = self._binding(outcome.limit)[0], moment.now_s >= outcome.missed_s
+        limit, has_missed_round = self._binding()[0], moment.now_s >= outcome.missed_s
         policy = self._trust.policy
         if self.is_charging_held:
             policy = replace(policy, parameters=STARTING_POLICY.parameters)

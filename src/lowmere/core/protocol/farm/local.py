@@ -25,7 +25,7 @@ from lowmere.core.control.planner import CELLS, BatteryParams, Plan, PlanInputs,
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.control.tracking import new_states
-from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.arrays import Floats, pack, pack_slots, slots_from, unpack
 from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
@@ -39,11 +39,10 @@ from lowmere.core.limits.envelope import (
     envelope_for,
     expected_price,
     planned_limit_kw,
-    share_scale,
 )
 from lowmere.core.limits.peaks import declaration
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.summed import farms_values
+from lowmere.core.limits.summed import farms_values, unmetered_slots
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
@@ -62,6 +61,12 @@ class ActiveLimits(NamedTuple):
     fallback: bool
     has_missed_round: bool = False  # It then charges as in fallback, but is not yet held to its share.
     bids: Bids | None = None  # that it made in the round of `limit`
+    saved: SafetyLimits | None = None  # with no `limit`, as after a boot: those on its disk, closed
+
+    @property
+    def restrictions(self) -> SafetyLimits | None:
+        """The limits that scale its share and require its discharge, whether or not a version runs."""
+        return self.limit or self.saved
 
     @property
     def current_limit(self) -> SafetyLimits | None:
@@ -211,13 +216,16 @@ def check_vector(
     return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw, absences)
 
 
+def unmetered(farm: LocalFarm, now: int) -> bytes:
+    """The packed slots in which its `check_vector` holds no load, for want of a reading."""
+    return pack_slots(unmetered_slots(farm.history.week_before(now), now))
+
+
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
     """The share that the farm keeps to in an interval, under any temporary cap; inf unless in fallback."""
     if not active.fallback:
         return math.inf
-    scale = unpack(active.limit.share_scale) if active.limit else np.ones(DAY)
-    if active.outlook:  # It may have a cap that no outcome has brought yet.
-        scale = np.minimum(scale, share_scale(active.outlook))
+    scale = unpack(active.restrictions.share_scale) if active.restrictions else np.ones(DAY)
     return site.share_kw * float(scale[interval % DAY])
 
 
@@ -261,11 +269,11 @@ def _plan(
     """The plan from `interval`, with values for `steps` intervals. It counts on the awards to come."""
     policy, limit, week = active.policy, active.current_limit, farm.history.week_before(interval)
     reading, rise = farm.history.at(interval), None
-    if active.limit and not limit:
-        rise = farm.history.demand_rise(active.limit.issued, interval)
-    envelope = _envelope(farm, week, interval, policy, active.limit, reading[0] - reading[1], rise)
-    if active.limit and active.fallback:
-        shares_kw = farm.site.share_kw * unpack(active.limit.share_scale)[slots_from(interval)]
+    if (held := active.restrictions) and not limit:
+        rise = farm.history.demand_rise(held.issued, interval)
+    envelope = _envelope(farm, week, interval, policy, held, reading[0] - reading[1], rise)
+    if held and active.fallback:
+        shares_kw = farm.site.share_kw * unpack(held.share_scale)[slots_from(interval)]
         envelope = envelope._replace(planned_limit_kw=np.minimum(envelope.planned_limit_kw, shares_kw))
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
     inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)

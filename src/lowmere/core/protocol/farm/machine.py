@@ -47,6 +47,7 @@ class FarmMachine:
         self.trust = Trust(site, identity, saved)
         self.limits = LimitSelector(self.trust)
         self.battery = BatteryController(self.trust, self.limits)
+        self.battery.control_state["pause_s"] = self.trust.saved.pause_s
         self.round = FarmRound(self.trust, self.limits, self.battery)
         self.keeper = FarmKeeper(self.trust)
         self.live = FarmLiveSum(
@@ -82,6 +83,10 @@ class FarmMachine:
     def received(self, moment: Clocks, message: Instruction) -> Reaction:
         """What to save and send. Raises Malformed if the message is forged, impossible or too revealing."""
         self.trust.being_saved = None
+        save, reply = self._react(moment, message)
+        return Reaction(save or self.trust.unsaved, reply)
+
+    def _react(self, moment: Clocks, message: Instruction) -> Reaction:
         try:
             match message:
                 case Open():
@@ -95,11 +100,13 @@ class FarmMachine:
                 case Unmask():
                     return self.keeper.total(message)
                 case SignedOutcome():
-                    return self.trust.adopt(moment, message, self.limits.outlook)
+                    if signal := self.battery.fresh_signal(moment.uptime_s):
+                        self.trust.saved = replace(self.trust.saved, pause_s=signal.pause_s)
+                    return self.trust.adopt(moment, message)
                 case NewRoundInputs():
                     validate_outlook(message.outlook)
-                    self.limits.new_outlook = message.outlook
-                    return self.trust.take_revision(message.outlook, self.limits.open_round)
+                    self.trust.take_revision(message.outlook, max(message.round, self.limits.open_round))
+                    return Reaction()
                 case SiteConfig():
                     reaction = self.trust.take_listing(moment, message)
                     self.battery.history.assume_no_less_than_for(self.trust.sized_site)
@@ -112,6 +119,12 @@ class FarmMachine:
                     return Reaction()
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
+
+    def take_signal(self, uptime_s: float, signal: Signal) -> None:
+        """Take a live signal, or raise Malformed. A pause that it sets is to be saved."""
+        self.battery.signal.heard(uptime_s, signal)
+        if (pause_s := self.battery.signal.held.pause_s) > self.trust.saved.pause_s:
+            self.trust.saved = replace(self.trust.saved, pause_s=pause_s)
 
     def saved(self, moment: Clocks, saved: Saved) -> None:
         """The last reaction's `save` is on disk."""
@@ -137,7 +150,6 @@ class FarmMachine:
         return reaction
 
     def _note_refusal(self, why: str) -> None:
-        """It holds at once, and is part of every later save."""
         self.limits.check_refusal, self.trust.saved = why, replace(self.trust.saved, check_refusal=why)
 
     def _take_unanswered(self, moment: Clocks, message: KeyExchange | FallBack | Signal) -> None:
@@ -147,7 +159,7 @@ class FarmMachine:
             case FallBack():
                 self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
             case Signal():
-                self.battery.signal.heard(moment.uptime_s, message)
+                self.take_signal(moment.uptime_s, message)
 
     def _open(self, moment: Clocks, opened: Open) -> Reaction:
         """Train for a round that has opened, after discarding any saved state that is dated in the future.
@@ -178,7 +190,6 @@ class FarmMachine:
             if trust.replicas.charge_from_s != was.charge_from_s:  # A thief's could last a week.
                 trust.saved = replace(trust.saved, absences=())
             self.round.forget_open_round()
-            limits.outlook = limits.new_outlook = None
             # Only a later round is dropped: a true order to fall back must not lapse early.
             limits.held_through = min(limits.held_through, self.heard_round)
             self.battery.history.assume_as_for(trust.installed)  # It may have booted with a false listing.

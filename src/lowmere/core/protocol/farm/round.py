@@ -56,6 +56,7 @@ class FarmRound:
     _local_update = staticmethod(local.local_update)
     _bids_for = staticmethod(local.bids_for)
     _check_vector = staticmethod(local.check_vector)
+    _unmetered = staticmethod(local.unmetered)
 
     def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
         self._trust, self._limits, self._battery = trust, limits, battery
@@ -72,7 +73,8 @@ class FarmRound:
         trust, limits, battery = self._trust, self._limits, self._battery
         if opened.round < max(limits.open_round, trust.heard_round):
             return Reaction()
-        limits.open_round, limits.outlook, limits.new_outlook = opened.round, opened.outlook, None
+        limits.open_round = opened.round
+        trust.take_outlook(opened.outlook, opened.round)
         is_undecided = opened.round > trust.heard_round
         if (held := trust.saved.outcome) and is_undecided and opened.base_version <= trust.version:
             is_proof = opened.wants_proof and len(held.signatures) > 1
@@ -101,7 +103,7 @@ class FarmRound:
 
     def evaluate(self, moment: Clocks, check: Check) -> Reaction:
         """The farm's values for the check, in kW, masked for the secure sum."""
-        trust, outlook = self._trust, self._limits.outlook
+        trust, outlook = self._trust, self._trust.saved.outlook
         validate_check(check)
         if check.sum_format != SUM_FORMAT:  # That owner would name this farm for its answer.
             return Reaction()
@@ -178,4 +180,5 @@ class FarmRound:
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
         masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms)
-        return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT)
+        unmetered = self._unmetered(battery, outlook.now)
+        return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT, unmetered)

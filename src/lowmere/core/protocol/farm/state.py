@@ -40,7 +40,7 @@ class Saved(Struct, frozen=True):
     FORMAT: ClassVar[int] = 2
 
     outcome: SignedOutcome | None = None
-    outlook: RoundInputs | None = None
+    outlook: RoundInputs | None = None  # the prices and caps of the last round that it heard open
     # `kept` and `drawn` stop a farm that restarts from answering twice, which could reveal readings.
     keeper_answer: tuple[int, int, bytes] = (
         0,
@@ -57,8 +57,8 @@ class Saved(Struct, frozen=True):
     )  # the last round, attempt and check that it gave a draw for
     drawn_as: Site | None = None  # the site that that draw was for
     bids: dict[int, Bids] = {}  # by round: those in that draw, and those that its outcome's sale is of
-    revised: RoundInputs | None = None  # the last prices and caps that were heard between two `Open`s
-    revised_round: int = 0  # in which: only a later round's outcome was checked against them
+    revised: RoundInputs | None = None  # any newer ones
+    revised_round: int = 0  # the last that had begun when those were sent
     forgotten_share_kw: float = 0.0  # what it had before a replica was revoked, until it is listed again
     refitted_s: float = 0.0  # of the last listing
     no_rises_until_s: float = 0.0  # of the last listing
@@ -68,6 +68,7 @@ class Saved(Struct, frozen=True):
     drawn_imports: bytes = b""  # `Trust.imports` at the last draw
     drawn_sha256: bytes = b""  # of that draw
     absences: tuple[tuple[float, float], ...] = ()  # when the live sum lacked it, in intervals and fractions
+    pause_s: float = 0.0  # the longest that a signal has set since its last outcome: see `control/grant.py`
 
 
 class Reaction(NamedTuple):

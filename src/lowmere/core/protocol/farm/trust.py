@@ -57,7 +57,9 @@ class Trust:
         self._list_as(saved.site or replace(installed, share_kw=0.0))
         if drawn_as and is_refitted(drawn_as, self.site):  # The installer has changed it.
             saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
-        self.saved = saved  # what is on disk, and whatever must be part of the next save
+        self.saved = (
+            saved  # Every restriction that it has heard is here, and holds even before it is on disk.
+        )
         self.use_keys(identity)
         self.feeder_id = identity.card.feeder_id
         self._list = highest_list(identity.cluster_key, identity.replica_list, saved.replica_list)
@@ -70,6 +72,12 @@ class Trust:
         self.imports = b""  # stands for the imported readings in its history; empty until that has been read
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
         self.verify_saved_outcome()
+        self._on_disk = self.saved
+
+    @property
+    def unsaved(self) -> Saved | None:
+        """What must be written, if a boot would now find anything else."""
+        return None if self.saved == self._on_disk else self.saved
 
     @property
     def version(self) -> int:
@@ -140,8 +148,8 @@ class Trust:
         self.identity = identity
         self.keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
 
-    def adopt(self, moment: Clocks, signed: SignedOutcome, outlook: RoundInputs | None) -> Reaction:
-        """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged.
+    def adopt(self, moment: Clocks, signed: SignedOutcome) -> Reaction:
+        """Verify an outcome. If it is newer, ask for it to be saved, and then acknowledged.
 
         It takes effect only in `on_saved`.
         """
@@ -162,18 +170,17 @@ class Trust:
                 return Reaction(replace(self.saved, outcome=signed), ack)
             return Reaction(reply=ack)
         self.being_saved = outcome
-        revised = self.saved.revised if outcome.round <= self.saved.revised_round else None
-        return Reaction(replace(self.saved, outcome=signed, outlook=outlook, revised=revised), ack)
+        return Reaction(replace(self.saved, outcome=signed), ack)
 
     def on_saved(self, moment: Clocks, saved: Saved) -> None:
         """The last reaction's `save` is on disk."""
-        self.saved = saved
+        self.saved = self._on_disk = saved
         if self.being_saved:
             self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
             self._share_known_uptime_s = moment.uptime_s  # An owner sends any other share first.
 
     def take_listing(self, moment: Clocks, listing: SiteConfig) -> Reaction:
-        """Take the site's figures from the roster. They hold at once, and are part of every later save."""
+        """Take the site's figures from the roster. They hold at once."""
         if listing.site.site_id != self.site.site_id:
             raise Malformed(f"the listing is for farm {listing.site.site_id}, not {self.site.site_id}")
         is_changed = is_refitted(self.listed, listing.site) or listing.refitted_s != self.saved.refitted_s
@@ -191,14 +198,17 @@ class Trust:
         )
         return Reaction(self.saved, SiteConfigAck(listing.edition))
 
-    def take_revision(self, outlook: RoundInputs, open_round: int) -> Reaction:
-        """Take prices and caps that no round has checked. They hold at once, and outlast a reboot."""
-        was, round = self.saved, max(open_round, self.heard_round)
-        self.saved = replace(was, revised=outlook, revised_round=round)
-        return Reaction(None if self.saved == was else self.saved)
+    def take_outlook(self, outlook: RoundInputs, round: int) -> None:
+        """Take the prices and caps that a round opened with. They end a revision from before it began."""
+        revised = self.saved.revised if round <= self.saved.revised_round else None
+        self.saved = replace(self.saved, outlook=outlook, revised=revised)
+
+    def take_revision(self, outlook: RoundInputs, round: int) -> None:
+        """Take prices and caps that were sent after this round had begun."""
+        self.saved = replace(self.saved, revised=outlook, revised_round=max(round, self.heard_round))
 
     def take_list(self, signed: SignedReplicaList) -> bool:
-        """Whether a replica list is newer. If so it holds at once, and is part of every later save."""
+        """Whether a replica list is newer. If so it holds at once."""
         new = verify_list(signed, self.identity.cluster_key)
         if is_newer := new.number > self.replicas.number:
             self._list, self.replicas, self.saved = signed, new, replace(self.saved, replica_list=signed)
@@ -219,6 +229,7 @@ class Trust:
             roster_share_kw=0.0,
             outlook=None,
             revised=None,
+            pause_s=0.0,
             refitted_round=max(round if is_changed else min(self.saved.refitted_round, round), 0),
             keeper_answer=min(
                 self.saved.keeper_answer,

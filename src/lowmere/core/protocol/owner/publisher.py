@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.time import Timetable
 from lowmere.core.limits.alarms import OVER_LISTING
 from lowmere.core.live.interface import Measured
@@ -16,6 +15,7 @@ from lowmere.core.protocol.merge import Proposal
 from lowmere.core.protocol.messages import NAMED_FOR, Reason, SignedOutcome
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, signature_of, verify_earlier
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.owner.attempts import CheckEnded
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Decided, Evidence, Head, Opened, RoundLog
@@ -137,17 +137,11 @@ class Publisher:
         return self._own.replicas.distrusts(round, self._timetable)
 
     def decide(
-        self,
-        now: float,
-        config: RoundConfig,
-        log: RoundLog,
-        checked: tuple[str, ...],
-        summed_kw: Floats | None,
-        measured: Measured,
-        cause: str = "",
+        self, now: float, config: RoundConfig, log: RoundLog, ended: CheckEnded, measured: Measured
     ) -> Decided:
-        """The round's outcome and evidence, from the `checked` farms' sum; or from none, for a `cause`."""
+        """The round's outcome and evidence, from the sum that its check `ended` with, or from none."""
         assert log.sealed and log.proposal
+        cause, checked, summed_kw, unmetered = ended
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if (
             self.lost
@@ -157,7 +151,7 @@ class Publisher:
         ):
             proposal = config.merge.after_gap(proposal, opened.outlook)
         decision = config.merge.decide(
-            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts)
+            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts), unmetered
         )
         if cause:
             reason = f"{decision.verdict.reason}: {cause}"

@@ -157,7 +157,7 @@ class RoundMachine:
         self._revised = feeder, outlook
         self._news.append(CapsInForce(feeder, outlook))
         if outlook != was:
-            self._send(list(self.participants.present), NewRoundInputs(outlook))
+            self._send(list(self.participants.present), NewRoundInputs(outlook, self.round))
 
     @property
     def outlook(self) -> RoundInputs | None:
@@ -204,13 +204,13 @@ class RoundMachine:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
 
-    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL, has_rebooted: bool = False) -> None:
+    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL) -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
         self.participants.joined(now, card)
         self._returning.discard(card.site_id)
-        outlook = self._revised[1] if self._revised else self._opened_outlook()
-        if has_rebooted and outlook and self._publisher.announced:
-            self._send([card.site_id], NewRoundInputs(outlook))  # or it runs the version on its disk's prices
+        # The newest caps go first, since the line may be cut after any message.
+        if (outlook := self.outlook) and self._publisher.announced:
+            self._send([card.site_id], NewRoundInputs(outlook, self.round))
         self._bring_up_to_date(now, [card.site_id])
         self._attempts.joined(now, card.site_id, relay)
 
@@ -320,8 +320,7 @@ class RoundMachine:
         return Proposed(log.opened.round, self._publisher.propose(self.config, log))
 
     def _decide(self, now: float, log: RoundLog, ended: CheckEnded) -> Decided:
-        measured, (cause, checked, summed_kw) = self._measure(log.opened.outlook.now), ended
-        return self._publisher.decide(now, self.config, log, checked, summed_kw, measured, cause)
+        return self._publisher.decide(now, self.config, log, ended, self._measure(log.opened.outlook.now))
 
     # What may be sent, now that a majority has stored the entry.
 
@@ -390,10 +389,10 @@ class RoundMachine:
         self._send_revision(site_ids)
 
     def _send_revision(self, site_ids: list[str]) -> None:
-        """Send any revised prices and caps. This follows each `Open`, at which a farm forgets them."""
+        """Send any revised prices and caps. This follows each `Open`, which has the round's own."""
         announced = self._opened_outlook() or (self._coming and self._coming[1])
         if self._revised and self._revised[1] != announced:
-            self._send(site_ids, NewRoundInputs(self._revised[1]))
+            self._send(site_ids, NewRoundInputs(self._revised[1], self.round))
 
     def _send_fallback_order(self, site_ids: list[str]) -> None:
         """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback."""

@@ -138,6 +138,10 @@ class SecAggSession:
             self._sections = bytes(self._config.sections[each] for each in self.passed)
         self.partial.ask(self.passed)
 
+    def unmetered(self) -> dict[str, bytes]:
+        """By farm in the sum, any packed slots for which it has no reading."""
+        return {site_id: slots for site_id in self.passed if (slots := self.draws[site_id][1].unmetered)}
+
     def questions(self, keeper: str) -> list[Query | Unmask]:
         """What this farm has been asked as a keeper and has yet to answer."""
         if self._challenge is None or keeper not in self._keepers:

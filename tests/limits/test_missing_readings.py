@@ -1,0 +1,84 @@
+"""The sum holds every reading that can be true, and no guess for a time of day that has none (P3)."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.history import WEEK, MeterHistory
+from lowmere.core.grid.site import DAY, Battery
+from lowmere.core.limits.inequality import Terms
+from lowmere.core.protocol.messages import Update
+from tests.limits.coop import CAP_KW, FEEDER, Coop, changed, steady_kw
+from tests.protocol.world import FIRST, World
+
+LARGE = changed([0], import_kw=3500)
+
+
+@pytest.mark.parametrize("kept", [0, 1, DAY // 2, DAY - 8])
+def test_an_overload_stays_refused_when_the_farm_behind_it_loses_its_readings(kept):
+    coop = Coop(LARGE)
+    coop.demand_kw[0, 8::DAY] = 3000
+    assert not coop.run().published
+    coop.demand_kw[0, : coop.column + 4 - kept] = np.nan
+    assert not coop.run().published and 0 in coop.checked
+
+
+@pytest.mark.parametrize("kept", [0, DAY // 2])
+def test_a_large_battery_with_no_readings_refuses_no_round_and_asks_for_no_discharge(kept):
+    coop = Coop(changed([0], LARGE, battery=Battery(6000, 3000, 0.95, 0.01))).run()
+    coop.demand_kw[0, : coop.column + 4 - kept] = np.nan
+    assert coop.run().published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
+    assert coop.charging_kw(1)[1] > 0
+
+
+def test_a_farm_that_never_had_readings_is_reserved_for_at_its_connection():
+    coop = Coop(changed([0], import_kw=2000))
+    coop.demand_kw[0, :WEEK] = np.nan
+    coop.run().demand_kw[0, WEEK] = 2000
+    assert coop.published and 0.9 * CAP_KW < coop.awarded_draw_kw() <= CAP_KW
+
+
+def test_no_version_is_published_on_no_readings_at_all():
+    coop = Coop(demand_kw=np.nan * steady_kw()).run()
+    assert not coop.published and coop.result.reason == "no farm in the sum has a reading of the last week"
+
+
+def test_the_owner_learns_of_lost_readings_even_if_the_farms_update_is_lost():
+    world, one = World(import_kw=500), "farm-03"
+    world.farms[one].battery.history.record(FIRST - WEEK, steady_kw(400)[0, :WEEK], np.zeros(WEEK))
+    assert not world.play(1).version
+    world.farms[one].battery.history = MeterHistory.of(world.sites[one])
+    world.network = lambda site_id, message: [message] * (site_id != one or not isinstance(message, Update))
+    evidence = world.play(2)
+    assert one in evidence.checked and not evidence.version
+    assert Terms.from_stored(evidence.verdict.award_terms).absent_load_kw.min() >= 400
+
+
+def with_short_peaks(peak_kw, days):
+    """Every farm draws this for the first 45 minutes of so many days of the last seven."""
+    coop = Coop(replace(FEEDER, firm_cap_kw=0.0))
+    for day in range(days):
+        coop.demand_kw[:, day * DAY : day * DAY + 3] *= peak_kw / 30
+    return coop
+
+
+@pytest.mark.parametrize("peak_kw", [150, 900], ids=["within the connection", "beyond the listing"])
+def test_short_peaks_on_most_days_refuse_the_round_and_are_awarded_nothing(peak_kw):
+    coop = with_short_peaks(peak_kw, days=6).run()
+    assert not coop.published and coop.charging_kw(0) == (0, 0)
+
+
+def test_awards_fit_beside_the_weeks_mean_of_short_peaks():
+    coop = with_short_peaks(150, days=2).run()
+    true_kw = coop.demand_kw[:, :WEEK:DAY].sum(0).mean()
+    awarded_kw = [
+        coop.bids[row].award_kw(unpack(coop.limit.cleared)[0], coop.now, load_kw)
+        for row in coop.checked
+        for load_kw in coop.demand_kw[row, :WEEK:DAY]
+    ]
+    assert coop.published and 0.9 * CAP_KW < true_kw + sum(awarded_kw) / 7 <= CAP_KW
+
+
+def test_short_peaks_count_for_farms_that_miss_the_sum():
+    assert not with_short_peaks(150, days=6).run(left_out=range(30)).published

@@ -1,0 +1,82 @@
+"""Neither a restart, nor a line that is cut in a greeting, loses a restriction that a farm has heard."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY, Branch
+from lowmere.core.grid.tariff import prices
+from lowmere.core.protocol.farm.machine import Saved, SiteReading
+from lowmere.core.protocol.messages import NewRoundInputs
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from tests import one_farm
+from tests.protocol.world import FIRST, SETTINGS, TARIFF, World
+
+ONE, CAP_KW = "farm-03", 600.0
+HALVED = TemporaryCap(FIRST, FIRST + 2 * DAY, CAP_KW / 2, 0)
+DEARER = [Prices(FIRST - DAY, pack(np.full(4 * DAY, 0.5)), pack(np.zeros(4 * DAY)), 0)]
+
+
+def share_and_price(world: World, farm) -> tuple[float, float]:
+    now = FIRST + 4 * (world.round - 1)
+    farm.battery.observe(now, SiteReading(20.0, 0.0, 50.0))
+    price = prices(farm.limits.active_limits(world.moment).outlook, now, 1)[0][0]
+    return farm.battery.plan(world.moment, now).bounds.share_kw, price
+
+
+@pytest.mark.parametrize("is_in_the_round", [True, False])
+@pytest.mark.parametrize("disk", ["running", "its own", "empty"])
+def test_caps_and_prices_hold_from_the_first_message_of_a_greeting_and_after_a_restart(disk, is_in_the_round):
+    world = World()
+    world.play(1)
+    card = world.identities[ONE].card
+    del world.owner.participants.present[ONE]
+    new = outlook_at(FIRST + 4, CAP_KW, DEARER, [HALVED])
+    world.round = 2
+    world.owner.begin(2, new if is_in_the_round else outlook_at(FIRST + 4, CAP_KW, TARIFF, ()), world.terms)
+    world.play()
+    world.owner.revise(world.terms.feeder, new)
+    world.deliver()
+    if disk == "empty":
+        world.disks[ONE] = Saved(site=world.sites[ONE])
+    if disk != "running":
+        world.farms[ONE] = world.boot(ONE)
+    world.owner.joined(world.now, card)
+    for _, message in world.owner.outbox():
+        world.tell(ONE, message)
+        assert share_and_price(world, world.boot(ONE)) == (25, 0.5)
+        share_kw, price = share_and_price(world, world.farms[ONE])
+        assert price == 0.5 and (share_kw == 25 or is_in_the_round)
+
+
+@pytest.mark.parametrize("has_an_outcome", [True, False])
+def test_a_restart_keeps_a_branchs_cap(has_an_outcome):
+    world = World(branch_id="mill")
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, branches=(Branch("mill", CAP_KW),)))
+    world.take_over()
+    if has_an_outcome:
+        world.play(1)
+    world.tell(ONE, NewRoundInputs(outlook_at(FIRST, CAP_KW, DEARER, [replace(HALVED, branch_id="mill")])))
+    assert share_and_price(world, world.farms[ONE]) == share_and_price(world, world.boot(ONE)) == (25, 0.5)
+
+
+def test_a_restart_keeps_the_discharge_that_the_last_round_required():
+    world = World()
+    world.owner.begin(1, outlook_at(FIRST, CAP_KW, TARIFF, [replace(HALVED, cap_kw=150.0)]), world.terms)
+    world.play()
+    reading = SiteReading(10.0, 0.0, 50.0)  # under its scaled share
+    running, booted = (
+        one_farm.dispatch(farm, world.moment, FIRST, reading) for farm in (world.farms[ONE], world.boot(ONE))
+    )
+    assert booted.battery_kw == pytest.approx(running.battery_kw) and running.battery_kw < -5
+
+
+def test_a_cap_that_could_not_be_saved_is_saved_with_the_next_message():
+    world = World()
+    world.play(1)
+    cut = NewRoundInputs(outlook_at(FIRST, CAP_KW, DEARER, [HALVED]))
+    world.farms[ONE].received(world.moment, cut)
+    world.tell(ONE, cut)
+    assert share_and_price(world, world.boot(ONE)) == (25, 0.5)
