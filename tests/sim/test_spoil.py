@@ -62,9 +62,9 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
 ):
     sums_kw, check_round = [], merge.check_round
 
-    def recording(feeder, state, outlook, checked, summed_kw, noise_kw):
+    def recording(feeder, state, outlook, checked, summed_kw, *more):
         sums_kw.append(LAYOUT.unpack(summed_kw))
-        return check_round(feeder, state, outlook, checked, summed_kw, noise_kw)
+        return check_round(feeder, state, outlook, checked, summed_kw, *more)
 
     monkeypatch.setattr(merge, "check_round", recording)
     monkeypatch.setattr(

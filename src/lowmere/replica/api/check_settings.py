@@ -79,10 +79,7 @@ async def set_check_settings(
     what = AuditEvent(f"set the cap check of feeder {feeder_id}: {words}", AuditKind.FEEDER, feeder_id)
     register = await register_of(call, feeder_id)
     feeder = replace(register.feeder, **given)
-    if (body.firm_cap_kw or 0) > feeder.cap_kw:
-        raise Conflict(
-            f"`firm_cap_kw`: found {body.firm_cap_kw:g}; expected at most the cap of {feeder.cap_kw:g}"
-        )
+    refuse_a_firm_cap_above(feeder.cap_kw, body.firm_cap_kw)
     refuse_doubts((each for each in check_setting_doubts(feeder) if each.field in given), insist)
     message = f"From the next round, the cap check of feeder {feeder_id} has {words}."
     if feeder.lowest_cap_kw < register.feeder.lowest_cap_kw:
@@ -91,3 +88,9 @@ async def set_check_settings(
         message += " A farm that declares a low peak and then hides more can now breach the cap."
     await call.commit(what, Put(FeederKeys(feeder_id).roster, encode(feeder)))
     return Done(message)
+
+
+def refuse_a_firm_cap_above(cap_kw: float, firm_cap_kw: float | None) -> None:
+    """Raises Conflict if a feeder's or a branch's new firm cap is above its cap."""
+    if (firm_cap_kw or 0) > cap_kw:
+        raise Conflict(f"`firm_cap_kw`: found {firm_cap_kw:g}; expected at most the cap of {cap_kw:g}")

@@ -11,6 +11,7 @@ from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import unsummed_warning
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
+from lowmere.replica.api.check_settings import refuse_a_firm_cap_above
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
 from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
@@ -87,6 +88,7 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
         raise NotFound(f"feeder {feeder_id} has no farm {min(unknown)[:80]}")
     branches = {each.branch_id: each for each in was.branches}
     old = branches.get(name)
+    refuse_a_firm_cap_above(body.cap_kw, body.firm_cap_kw)
     firm_kw = old.firm_cap_kw if old and body.firm_cap_kw is None else body.firm_cap_kw
     branches[name] = Branch(name, body.cap_kw, firm_kw, old.meters if old else 0)
     moved = dict.fromkeys(members, "") | dict.fromkeys(wanted, name)
