@@ -113,6 +113,10 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
             (("feeders", "set-export-cap", "feeder", "nan"), "must be a finite number"),
             (("feeders", "set-export-cap", "feeder", 600_000), "Is it in W"),
             (("feeders", "set-branch", "feeder", "mill", 450_000), "Is it in W"),
+            (
+                ("feeders", "set-branch", "feeder", "mill", 450, "--firm-cap-kw=4000"),
+                "at most the cap of 450",
+            ),
             (("feeders", "set-branch", "feeder", "Mill", 400), "no site is on 'Mill'"),
         ):
             assert words in coop.run(*arguments).stderr

@@ -220,15 +220,16 @@ class RoundClient:
             receiver.synchronised(message)
         else:
             try:
-                self.machine.take_signal(uptime_s, message)
+                receiver.heard(uptime_s, message)
             except Malformed as error:
                 if not self.signal_trouble:
                     log.error("ignoring live signals until one is valid: %s", error)
                 self.signal_trouble = str(error)
                 return None
             self.signal_trouble = ""
-            self._save(self.machine.trust.unsaved)
         if receiver.held != was:
+            self.machine.note_pause()
+            self._save(self.machine.trust.unsaved)
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(self._vouched_s(), uptime_s) if must_ping else None

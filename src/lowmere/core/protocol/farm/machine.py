@@ -120,9 +120,8 @@ class FarmMachine:
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
 
-    def take_signal(self, uptime_s: float, signal: Signal) -> None:
-        """Take a live signal, or raise Malformed. A pause that it sets is to be saved."""
-        self.battery.signal.heard(uptime_s, signal)
+    def note_pause(self) -> None:
+        """Put any pause that its newest signal sets in the state that is to be saved."""
         if (pause_s := self.battery.signal.held.pause_s) > self.trust.saved.pause_s:
             self.trust.saved = replace(self.trust.saved, pause_s=pause_s)
 
@@ -159,7 +158,8 @@ class FarmMachine:
             case FallBack():
                 self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
             case Signal():
-                self.take_signal(moment.uptime_s, message)
+                self.battery.signal.heard(moment.uptime_s, message)
+                self.note_pause()
 
     def _open(self, moment: Clocks, opened: Open) -> Reaction:
         """Train for a round that has opened, after discarding any saved state that is dated in the future.
