@@ -144,7 +144,7 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
     html = (run / "report.html").read_text()
     assert "Guard against one false draw" in html and "a year</b>" in html
     found = examine(read_run(run))
-    lifted_kw = found.lowmere.draw_kw + found.reserves_kw["floors_kw"] + found.reserves_kw["losses_kw"]
+    lifted_kw = found.lowmere.draw_kw + found.overstated_kw["floors_kw"] + found.overstated_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
     assert 0 < found.meters_worth < found.lowmere.optimum.sum()
 

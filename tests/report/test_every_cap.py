@@ -138,3 +138,11 @@ def test_a_fleets_name_stays_text_in_the_comparison(tmp_path):
 def test_bad_input_to_research_is_a_user_error(mistake):
     with pytest.raises(research.UserError):
         mistake(research.generate_fleet(8, 8))
+
+
+def test_what_the_live_sum_overstates_is_shown_in_the_measured_draw_and_not_again_as_a_reserve(tmp_path):
+    research.study(fleet := research.generate_fleet(16, 8, seed=1), rounds=2, processes=1, out=tmp_path)
+    found = examine(read_run(tmp_path, fleet))
+    gap_kw = np.nanmean(found.run.measured.draw_kw - found.lowmere.draw_kw)
+    assert 20 < gap_kw == pytest.approx(np.nanmean(sum(found.overstated_kw.values())), abs=5)
+    assert found.overstated_kw.keys().isdisjoint(found.reserves_kw)

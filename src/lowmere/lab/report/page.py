@@ -262,6 +262,9 @@ def _meter_section(found: Findings) -> Iterable[str]:
         "sum, with their errors and faults. The section above adds up the farms' own draws instead.</p>"
     )
     yield _figure(plots.measured_draw, found)
+    means_kw = {_RESERVES[name]: np.nansum(kw, 0).mean() for name, kw in found.overstated_kw.items()}
+    if overstated := [(name, f"{kw:,.0f}") for name, kw in means_kw.items() if kw]:
+        yield table(["In the measured draw, but not in the farms' own", "Mean, kW"], overstated)
     if np.isfinite(found.run.measured.cut).any():
         yield _figure(plots.grants, found, 2.8)
 
@@ -316,8 +319,8 @@ def _reserves_section(found: Findings) -> Iterable[str]:
         yearly = escape(money(found.meters_worth * 365 * 24 / hours))
         pay = f"If those hours are typical, meters pay when they cost less than about <b>{yearly} a year</b>."
         yield (
-            "<p>Two meters at a feeder's head free this room. With it, the optimum is higher by "
-            f"{escape(money(found.meters_worth))} in {hours:,g} hours. "
+            "<p>Two meters at a feeder's head free this room. With it, farms would save about "
+            f"{escape(money(found.meters_worth))} more in {hours:,g} hours. "
             f"{pay if hours >= 24 else 'It takes a run of a day or more to say when they would pay.'}</p>"
         )
 

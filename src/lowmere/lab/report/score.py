@@ -83,7 +83,8 @@ class Findings:
     alone: Powers  # with whole shares
     uncoordinated: Powers
     reserves_kw: dict[str, Floats]  # by name: feeder x interval
-    meters_worth: float | None  # what the optimum loses to reserves that meters would free; None with none
+    overstated_kw: dict[str, Floats]  # likewise: what the measured draw has in it beyond the farms' own
+    meters_worth: float | None  # what both cost, over the scored span, and meters would free; None with none
 
     @property
     def times(self) -> NDArray[np.datetime64]:
@@ -130,9 +131,11 @@ def examine(run: Run) -> Findings:
     lowmere, part = score(accounts, run.powers), safe_part(run.fleet)
     alone, free = (accounts.limited(each(accounts)) for each in (planning_alone, uncoordinated))
     fixed = score(accounts, accounts.limited(planning_alone(accounts, part)))
-    reserves_kw = run.measured.reserves_kw | _floors_kw(run, accounts)
-    worth = _meters_worth(run, accounts, lowmere, reserves_kw)
-    return Findings(run, accounts, lowmere, fixed, part, alone, free, reserves_kw, worth)
+    reserves_kw, overstated_kw = dict(run.measured.reserves_kw), _floors_kw(run, accounts)
+    if "losses_kw" in reserves_kw:
+        overstated_kw["losses_kw"] = reserves_kw.pop("losses_kw")
+    worth = _meters_worth(run, accounts, lowmere, reserves_kw | overstated_kw)
+    return Findings(run, accounts, lowmere, fixed, part, alone, free, reserves_kw, overstated_kw, worth)
 
 
 def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
@@ -150,11 +153,12 @@ def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
 def _meters_worth(
     run: Run, accounts: Accounting, lowmere: Score, reserves_kw: dict[str, Floats]
 ) -> float | None:
-    """The optimum, less the optimum under a cap that is lower by the reserves, which two meters free."""
+    """What the optimum loses to the reserves, times the part of the optimum within them that the run got."""
     reserved_kw = np.nansum([np.zeros(accounts.cap_kw.shape), *reserves_kw.values()], axis=0)
     if not reserved_kw.any():
         return None
     reserved = copy(accounts)
     reserved.cap_kw = accounts.cap_kw - reserved_kw
     best = optimum(reserved, run.battery_kw, scored(accounts.intervals), cycled_kw=run.cycled_kw)
-    return max(float(lowmere.optimum.sum() - best.sum()), 0.0)
+    got = np.clip(lowmere.saving.sum() / best.sum(), 0, 1) if best.sum() > -WORSE_OFF else 1.0
+    return max(float(got * (lowmere.optimum.sum() - best.sum())), 0.0)
