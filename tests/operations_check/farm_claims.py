@@ -211,13 +211,15 @@ def shut_out_farms_are_dropped(record: Record, values: Values) -> Cases:
 
 @judges(Invariant.NUMBERS_SKIPPED)
 def restores_skip_numbers(record: Record, values: Values) -> Cases:
-    """After a restore, rounds go on from the number that it gives, which no farm has heard before"""
+    """After a restore of lost data, rounds go on from the number that it gives, which no farm has heard"""
     for restore in record.confirmed("restore", "rebuild"):
         first = restore.answer["first_round"]
         for opened in _first(record["open"], "round").values():
             if opened.t < restore.start:
                 yield opened.round < first, (restore, opened)
-            elif record.start_of(opened.round) > restore.t:
+            elif record.start_of(opened.round) > restore.t and (
+                restore.answer.get("whole") or restore.answer.get("skips_rounds", True)
+            ):
                 yield opened.round >= first, (restore, opened)
 
 

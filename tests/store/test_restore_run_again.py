@@ -5,8 +5,12 @@ import itertools
 
 import pytest
 
+from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.store.audit import AuditEvent, change
+from lowmere.store.client import Get
+from lowmere.store.layout import GAP
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.restore import restore
 from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded
 from tests.hostile.api import Member
@@ -50,3 +54,12 @@ async def test_so_it_does_if_the_store_had_a_change_of_its_own():
             break
         assert (await restore(store, backup, "me", NOW_S, force=True)).whole, last
     assert last > 5
+
+
+@pytest.mark.parametrize("before", [RecoveryMarker(), RecoveryMarker(10, no_rises_until_s=NOW_S + 5)])
+async def test_one_that_finds_nothing_lost_skips_no_round_and_keeps_an_earlier_gap(before):
+    backup = await backup_of(call := await founded())
+    await revoke_farm(call, "farm-0")
+    call.client.put(GAP, encode(before))
+    await restore(call.client, backup, "me", NOW_S + 7200, force=False)
+    assert marker_in(*await call.client.read(Get(GAP))) == before

@@ -74,6 +74,8 @@ def restore(
         "So do prices for times at which the backup has none; `tariff unload` drops those."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
     resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
+    if not done.skips_rounds:
+        resumes = "Rounds go on."
     if done.awaits_review:
         resumes = "It may hold what a thief wrote, so no round runs until `lowmere replicas confirm`."
     api.show(done, f"{what}\n{resumes}")

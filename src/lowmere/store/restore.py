@@ -39,7 +39,14 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.credentials import SHARE_RELEASE_S
-from lowmere.store.divergence import Values, changes_only_in, has_an_older_head, is_behind, is_only_behind
+from lowmere.store.divergence import (
+    Values,
+    changes_only_in,
+    has_an_older_head,
+    is_behind,
+    is_only_behind,
+    may_repeat_a_round,
+)
 from lowmere.store.feeder_log import evidence_in, last_outcome
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
 from lowmere.store.versions import digests_in
@@ -63,9 +70,10 @@ class Restored(Struct, frozen=True):
     taken: datetime
     whole: bool  # The store had lost changes, so rosters, logins and orders are the backup's too.
     keys_written: int
-    first_round: int
+    first_round: int  # that can't have begun before the restore
     resumes: datetime  # when that round starts
     awaits_review: bool = False  # None does before `lowmere replicas confirm`.
+    skips_rounds: bool = True  # None before it is run, since the store may have lost some.
 
 
 class StoreChanged(UserError):
@@ -120,7 +128,9 @@ async def restore(
         # Once the hold is stored no change is taken, and one that slips in before it must not be undone.
         quiet = [unchanged(layout.NOTICE, notices)] if lacks_changes and not force else []
         begun = AuditEvent(f"{what}: begun", AuditKind.RESTORE_BEGUN, copy_of)
-        if not await change(client, who, begun, [*quiet, *conditions], hold.writes()):
+        if not await change(
+            client, who, begun, [unchanged(layout.GAP, gaps), *quiet, *conditions], hold.writes()
+        ):
             raise StoreChanged("the store was changed just now, so nothing was restored; run it again")
         live = await read_store(client)
         first_round = first_unused_round(backup.settings, lost_s)
@@ -135,14 +145,27 @@ async def restore(
         for batch in _batches(writes):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
         gap = RecoveryMarker(first_round, hold.recovery_epoch, "", no_rises_until_s)
+        is_unsure = is_whole or copy_of or last.is_restoring or hold.recovery_epoch > last.recovery_epoch
+        is_sound = last.first_round <= first_round  # A wrong clock may have dated the last marker.
+        if is_sound and not is_unsure and not _has_lost_rounds(live, saved, last.first_round):
+            gap = last  # It was only turned back, so the open round goes on as after a failover.
         if not await change(client, who, AuditEvent(f"{what}: done", AuditKind.RESTORE), ours, gap.writes()):
             raise _overtaken()
     except StoreUnavailable as error:
         raise Unavailable(
             f"the restore was interrupted ({error}); no round runs until it is run again"
         ) from None
-    resumes = datetime.fromtimestamp(int(backup.settings.start_of(gap.first_round)), UTC)
-    return Restored(taken, is_whole, len(writes), gap.first_round, resumes, layout.UNREVIEWED in live | saved)
+    resumes = datetime.fromtimestamp(int(backup.settings.start_of(first_round)), UTC)
+    awaits_review = layout.UNREVIEWED in live or layout.UNREVIEWED in saved
+    return Restored(taken, is_whole, len(writes), first_round, resumes, awaits_review, gap is not last)
+
+
+def _has_lost_rounds(live: Values, saved: Values, first_round: int) -> bool:
+    feeders = [layout.FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS)]
+    with contextlib.suppress(Malformed):  # What a thief has stored must not stop a restore.
+        is_older = any(has_an_older_head(keys, live, saved) for keys in feeders)
+        return is_older or may_repeat_a_round(live, saved, first_round)
+    return True
 
 
 def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
