@@ -99,8 +99,9 @@ def test_a_farm_that_joins_a_running_feeder_hides_its_load_since_the_first_live_
     world = World()
     site = world.sites.pop(ONE)
     record = live_sums(world, range(8 * TICKS), ())
+    record.follow_roster(900.0 * FIRST, [*world.sites])
     world.sites[ONE] = site
-    record.listed(900.0 * (FIRST + 8), [ONE])
+    record.follow_roster(900.0 * (FIRST + 8), [*world.sites])
     live_sums(world, [8 * TICKS], (), record=record)
     assert ONE in world.play(4).checked
     assert world.disks[ONE].absences == ((FIRST, FIRST + 8),)

@@ -176,7 +176,7 @@ class FeederModel:
         kw[self.is_cut_off | self.is_off | self.is_mute | (self.rng.random(len(kw)) < self.late_reports)] = (
             np.nan
         )
-        if not (reading := self._sum.tick(tick, self.now_s, kw)):
+        if not (reading := self._sum.tick(tick, self.now_s, kw, battery_kw=self._sampled[:, 1])):
             return
         self.live.read_sum(self.now_s, reading)
         if ranges.quantity == Quantity.DRAW:

@@ -178,6 +178,25 @@ def test_load_beyond_a_listed_connection_is_reserved_for():
     assert feeder.worst_mean < 1 and feeder.status.discharge_kw == 0
 
 
+@pytest.mark.parametrize("is_true", [True, False])
+def test_a_farm_that_tells_of_four_times_its_connection_causes_no_breach_and_is_named(is_true):
+    feeder = unmetered(load_kw=400.0)
+    (feeder.load_kw if is_true else feeder.added_kw)[0] = 4 * feeder.import_kw[0]
+    feeder.run(1510)
+    assert (
+        feeder.worst_mean < 1
+        and "farm-000" in feeder.alarm_text
+        and feeder.told == {AlarmKind.BEYOND_CONNECTION}
+    )
+    assert feeder.live.intervals[FIRST + 1].bounds.most >= np.mean(feeder.draws_kw[900:1800])
+
+
+def test_farms_that_charge_up_to_their_connections_tell_of_no_load_beyond_them():
+    feeder = FeederModel(500.0, 100.0, meters=())
+    feeder.import_kw[:] = 40.0
+    assert feeder.change_owner().run(900)[120:].min() > 0.75 and not feeder.told
+
+
 @pytest.mark.parametrize("gain", [0.0, 0.5, 0.85, -1.0])
 def test_a_lone_meter_that_reads_low_raises_no_grant(gain):
     feeder = unmetered(1, BOTH[:1])

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery, Branch, Feeder, Site
 from lowmere.core.live.interface import CapsInForce
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.meter_messages import Excess, answer_to
 from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum, Quantity
@@ -116,3 +118,16 @@ def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum
     assert rig.live_sum.read_excess(Excess(0, True), "b") and reserved_kw() < guarded_kw - 150
     assert rig.live_sum.read_excess(Excess(0, False), "a") and reserved_kw() == guarded_kw
     assert rig.told[-1].unguarded_kw is None, "more answers would trace the hidden load"
+
+
+def test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_lacked_it():
+    last, new = Rig(), Rig()
+    last.live_sum.absences.began_s = NOW_S - 9000
+    sites = (*FEEDER.sites, replace(FEEDER.sites[0], site_id="new"))
+    new.live_sum.machine.follow(NOW_S, None)
+    new.feedback.follow(
+        CapsInForce(replace(FEEDER, sites=sites), outlook_at(int(NOW_S // 900), 1000.0, (), ()))
+    )
+    new.live_sum.absences = decode(encode(last.live_sum.absences), Absences)
+    new.live_sum.follow()
+    assert new.live_sum.absences.lacked_since_s == {"new": NOW_S - 9000}

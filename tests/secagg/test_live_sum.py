@@ -327,11 +327,12 @@ def test_a_farm_that_leaves_the_roster_is_in_no_later_sum():
     assert {(len(each.age), round(each.total_kw)) for each in feeder.run(3)} == {(11, 110)}
 
 
-def test_load_beyond_a_connection_is_told_coarsely_and_never_too_low():
+def test_load_beyond_a_connection_is_told_as_one_bit():
     feeder = Feeder()
     feeder.next_kw = lambda: np.array([100, 101, 112, 113, 150, 151, 200, 5000, 0, 0, 0, 0], float)
     reading = feeder.run(2)[-1]
-    assert reading.beyond_kw.tolist() == [0, 12.5, 12.5, 25, 50, 100, 100, 100, 0, 0, 0, 0]
+    assert reading.is_beyond.tolist() == [False] + [True] * 7 + [False] * 4
+    assert len(set(feeder.owner.epochs[0]._beyond.tolist())) == 2
     assert reading.total_kw == pytest.approx(8 * HIGH_KW)
 
 
@@ -389,7 +390,7 @@ def test_the_plain_sum_of_a_study_gives_the_same_readings_as_the_protocol():
         for name in SumReading._fields:
             assert np.array_equal(getattr(reading, name), getattr(expected, name)), name
     assert len(feeder.readings) == 200
-    assert any(NOT_COUNTED in each.age and each.beyond_kw.any() for each in feeder.readings)
+    assert any(NOT_COUNTED in each.age and each.is_beyond.any() for each in feeder.readings)
 
 
 def test_the_plain_sum_has_the_same_noise_and_no_bias():

@@ -9,11 +9,10 @@ from typing import NamedTuple
 import numba
 
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.core.grid.site import Site
+from lowmere.core.grid.site import MOST_CONNECTIONS, Site
 
 LAG_S = 15.0  # by which the meter's figure and the battery's may be out of step
 WILD = 10.0  # times the farm's size
-IMPOSSIBLE = 10.0  # times the farm's connection, which no fuse would carry
 SIZE_HALF_LIFE_S = 86_400.0
 STILL_S = 30.0  # of one figure, before the battery eases off to see whether the meter follows
 FIRST_EASING, EASING_TRIPLES_S = 0.01, 3.0  # small, since a steady load is no fault; all of it after 15 s
@@ -44,7 +43,7 @@ def validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings):  # type: 
         return NEGATIVE, 0.0
     largest_kw = state.largest_kw * 0.5 ** ((uptime_s - state.largest_s) / SIZE_HALF_LIFE_S)
     figure_kw = max(abs(grid_kw), abs(solar_kw), abs(battery_kw))
-    most_kw = IMPOSSIBLE * max(ratings.connection_kw, ratings.battery_kw)
+    most_kw = MOST_CONNECTIONS * max(ratings.connection_kw, ratings.battery_kw)
     if max(-grid_kw, abs(solar_kw), abs(battery_kw)) > most_kw:
         return BEYOND_CONNECTION, 0.0
     if figure_kw > min(WILD * max(ratings.share_kw, ratings.battery_kw, largest_kw), most_kw):

@@ -11,6 +11,7 @@ DAY = 96  # intervals
 MAX_AMOUNT = 1e9
 UNSTATED_KW = MAX_AMOUNT  # a connection whose size has not been given, which limits nothing
 UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW: what is reserved for such a one
+MOST_CONNECTIONS = 10.0  # times a farm's listed connection: no fuse would carry more
 Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_AMOUNT)]
 Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
 

@@ -20,6 +20,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
+from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checking_meters import Answer, CheckingMeters, Question, tolerated_kw
 from lowmere.core.live.constraint import ConstraintLog, breach_alarms, possible_draw, slot_at
 from lowmere.core.live.farms_sum import FarmsSum
@@ -77,7 +78,7 @@ class FeederController:
         self._ledger: Ledger | None = None  # from the first tick with this roster
         self._sum: SumReading | None = None  # the last, of either quantity
         self._summed_flows: tuple[Flow, Flow] | None = None  # the import and export by the last sum of draws
-        self._checking = CheckingMeters()
+        self._checking, self._beyond = CheckingMeters(), FarmsBeyond()
         self._sent: _Sent | None = None
         self._has_new_reading = False
         self._whole_since_s: float | None = None  # when floors could last have put the sum over the cap
@@ -149,6 +150,8 @@ class FeederController:
             self._summed_flows = self._sums.flows(reading, seen, reserves_kw)
             self._note(now_s, *self._summed_flows)
             self._choose_ranges(now_s, self._sums, seen.draw_kw)
+            if not self.branch:
+                self._beyond.note(now_s, (self.site_ids[row] for row in np.flatnonzero(reading.is_beyond)))
         else:
             check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
             was_kw, was_gain = check.corrected_kw(cap_kw, self._connection_kw), check.gain
@@ -311,9 +314,7 @@ class FeederController:
     def last_import(self, now_s: float) -> tuple[float, dict[str, float], float]:
         """The draw and the reserves that the last decision rested on, and the cap that they must soon fit."""
         assert self._sent
-        soon_s = now_s + self._sent.decision.response_s + PERIOD_S
-        cap_kw = min(self._cap_kw[slot_at(now_s)], self._cap_kw[slot_at(soon_s)])
-        return self._sent.seen.draw_kw, self._sent.reserves_kw, cap_kw
+        return self._sent.seen.draw_kw, self._sent.reserves_kw, self._cap_to_keep_kw(now_s)
 
     def _pause_s(self, seen: Measurement, slot: int, cap_kw: float) -> float:
         """All farms may lose the signal at once, so they may climb only if the reading has room for all."""
@@ -425,8 +426,11 @@ class FeederController:
     def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
         if self.is_metered:
             return self._meters.alarms(now_s, self._began_s)
-        if not (self._feeder and self._is_checked):
+        if not self._feeder:
             return ()
+        beyond = self._beyond.alarms(self._feeder.overruled)
+        if not (self._is_checked and now_s - self._began_s >= ALARM_AFTER_S):
+            return beyond
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
@@ -435,7 +439,7 @@ class FeederController:
             for meter_id in sorted(self._meters.enrolled)
             if summed_s - max(self._checking.answered_s(meter_id), self._began_s) >= NO_SUM_AFTER_S
         ]
-        return tuple(found) if now_s - self._began_s >= ALARM_AFTER_S else ()
+        return *found, *beyond
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
         summed_s = self._sum.taken_s if self._sum else self._began_s

@@ -8,10 +8,10 @@ bounds go by those. journal/an-overload-hidden-by-floors.md has the trials.
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
+from lowmere.core.live.beyond_listings import most_beyond_kw
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import Flow
 from lowmere.core.live.regulator import Measurement
@@ -38,7 +38,7 @@ class FarmsSum:
         self._uninstalled_export_kw = sum(
             site.connection_kw[1] for site in feeder.sites if not site.installed
         )
-        self._is_believed = np.array([each not in feeder.overruled for each in bounds.site_ids], float)
+        self._beyond_kw = most_beyond_kw(bounds, feeder.overruled)
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
 
@@ -88,7 +88,7 @@ class FarmsSum:
             reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
-        reserves_kw["beyond_listings_kw"] = self._beyond_kw(reading, absent)
+        reserves_kw["beyond_listings_kw"] = float(self._beyond_kw @ reading.is_beyond)
         reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)
@@ -96,10 +96,3 @@ class FarmsSum:
         seen = draw_kw, carried_kw, reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw
-
-    def _beyond_kw(self, reading: SumReading, absent: Bools) -> float:
-        """A report tells of one more connection at most. A farm that tells that counts as it declared."""
-        if not reading.beyond_kw.any():
-            return 0.0
-        is_at_most = ~absent & (reading.beyond_kw >= self._bounds.import_kw)
-        return float(np.maximum(reading.beyond_kw, is_at_most * self._bounds.beyond_kw) @ self._is_believed)

@@ -84,4 +84,6 @@ def warm_up_ledger() -> None:
     """Compile its loops, or load them from the cache, so that the first signal does not wait for that."""
     ledger, none = Ledger(0.0, np.zeros(1)), np.zeros(1)
     ledger.unseen_kw(0.0, 0.0)
-    ledger.account(SumReading(Quantity.DRAW, 0, 0.0, 0.0, 0.0, np.zeros(1, np.uint8), none, none), 0.0, none)
+    ledger.account(
+        SumReading(Quantity.DRAW, 0, 0.0, 0.0, 0.0, np.zeros(1, np.uint8), none, none > 0), 0.0, none
+    )

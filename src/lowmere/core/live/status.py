@@ -53,7 +53,7 @@ class LiveStatus(Struct, frozen=True):
     cap_kw: float
     why_no_signal: str  # empty while one is sent
     meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
-    alarms: tuple[Alarm, ...]  # about the meters
+    alarms: tuple[Alarm, ...]  # about the meters, and farms beyond their connections
     is_doubted: bool  # The meters have been found to read low, so their reading is corrected.
     over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
     response_s: float = 0.0  # that the signal allows for batteries to answer it

@@ -127,7 +127,9 @@ class LiveFeeder:
         self._sum.ranges = ranges
         for row, spoiler in self._spoilers:
             reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
-        if reading := self._sum.tick(int(now_s) // STEP_S, now_s, reports_kw):
+        if reading := self._sum.tick(
+            int(now_s) // STEP_S, now_s, reports_kw, battery_kw=self.states["shown_kw"]
+        ):
             step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)
             self.controller.read_sum(now_s, reading)

@@ -109,8 +109,8 @@ class LiveSum:
             log.warning(text, self._feeder_id, extra={"feeder": self._feeder_id})
             ranges = None
         plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
-        if plan and (was := self.machine.plan) and was.site_ids != plan.site_ids:
-            self.absences.listed(self._clock.now_s(), set(plan.site_ids) - set(was.site_ids))
+        if plan and not (self.machine.plan and self.machine.plan.site_ids == plan.site_ids):
+            self.absences.follow_roster(self._clock.now_s(), plan.site_ids)
         self.machine.follow(self._clock.now_s(), plan)
         self._flush()
         self._tell_meters(None)

@@ -8,7 +8,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from lowmere.alarms import Alarm
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.protocol.messages import FAULTS
 from lowmere.replica.monitoring.draw import DrawNow
 from lowmere.replica.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
@@ -74,7 +74,9 @@ FEEDER: Gauges[FeederHealth] = {
     ),
     "meter_alarms": (
         "Alarms about its meters: silent, late, stuck, differing or never heard.",
-        lambda feeder: len(feeder.live.alarms) if feeder.live else 0,
+        lambda feeder: (
+            sum(each.kind != AlarmKind.BEYOND_CONNECTION for each in feeder.live.alarms) if feeder.live else 0
+        ),
     ),
 }
 DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that no old value passes for live.

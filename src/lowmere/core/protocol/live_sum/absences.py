@@ -5,7 +5,9 @@ of the two holds it. So hiding too little leaks, and so does hiding a time when 
 """
 
 import math
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 from msgspec import Struct
@@ -22,6 +24,7 @@ class Absences(Struct):
     lacked_since_s: dict[str, float] = {}  # for each farm that the last sum lacked
     ended: dict[str, Absence] = {}  # until its farm has gone on reporting after being told
     summed_until_s: float = 0.0  # the end of the last interval in which a sum lacked any farm
+    roster: bytes = b""  # a checksum of the id of each farm that the last owner knew of
 
     def note(self, site_ids: Sequence[str], reading: SumReading) -> list[tuple[str, Absence]]:
         """Take a sum over these farms. Returns what to tell those that are back."""
@@ -57,8 +60,11 @@ class Absences(Struct):
                 del self.ended[site_id]
         return told
 
-    def listed(self, now_s: float, site_ids: Iterable[str]) -> None:
-        """Note farms that are new on the roster: every sum so far has lacked them."""
-        if self.began_s < math.inf:
-            self.lacked_since_s |= dict.fromkeys(site_ids, self.began_s)
+    def follow_roster(self, now_s: float, site_ids: Sequence[str]) -> None:
+        """Take the roster. Every sum so far has lacked any farm that is new, to this owner or the last."""
+        checksums = np.array([zlib.crc32(each.encode()) for each in site_ids], "<u4")
+        is_new = ~np.isin(checksums, np.frombuffer(self.roster, "<u4"))
+        if self.roster and is_new.any() and self.began_s < math.inf:
+            self.lacked_since_s |= dict.fromkeys(compress(site_ids, is_new), self.began_s)
             self.summed_until_s = max(self.summed_until_s, now_s)
+        self.roster = checksums.tobytes()

@@ -37,7 +37,6 @@ from lowmere.core.secagg.live.values import (
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masked_sum import QUORUM
-from lowmere.core.secagg.ranges import Integers
 
 BATCH_WAIT_S = 1.0  # from a batch's first stock, for those of the other farms that were dealt to
 STALLED_S = 5.0  # with no stock asked for or handed in, after which the rest are no longer awaited
@@ -76,7 +75,7 @@ class _Asked(NamedTuple):
     entry: Entry
     taken_s: float
     ages: NDArray[np.uint8]
-    beyond: Integers
+    beyond: NDArray[np.bool_]
     relays: set[str]  # whose partial sums it needs
     answers: dict[str, tuple[int, ...]]  # by keeper
     partial_sums: dict[str, Sequence[int]]  # by relay
@@ -263,7 +262,7 @@ class Epoch:
             return False
         entry = Entry.of(tick, self._numbers, ages, self._ciphers)
         needed = self._numbers_at.keys() - self._silent_relays
-        self._asked = _Asked(entry, taken_s, ages, self._beyond * (not self.terms.quantity), needed, {}, {})
+        self._asked = _Asked(entry, taken_s, ages, self._beyond > 0, needed, {}, {})
         self._send(list(self.seats), TickEntry(self.terms.epoch, entry))
         for relay in self._numbers_at:
             self._relays.send(relay, AddTick(self.terms.epoch, entry))

@@ -10,6 +10,7 @@ import numpy as np
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import (
+    BEYOND,
     MAX_EPOCHS,
     Deal,
     LiveFromFarm,
@@ -33,11 +34,11 @@ from lowmere.core.secagg.live.values import (
     Quantity,
     Ranges,
     ages_at,
+    is_load_beyond,
     is_summable,
     level_of,
     noise_units,
     reading_of,
-    steps_beyond,
     summable_ages,
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -141,7 +142,7 @@ class FarmLiveSum:
             if pads.can_report(tick) and math.isfinite(kw):
                 level = pads.level(tick, kw)
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
-                beyond = steps_beyond(float(kw), import_kw) if quantity == Quantity.DRAW else 0
+                beyond = BEYOND * bool(quantity == Quantity.DRAW and is_load_beyond(kw, sample[1], import_kw))
         return Report(tick, ciphers, beyond, repeats)
 
     def _sketch(self, query: StockQuery) -> StockSketch:
@@ -176,10 +177,10 @@ def warm_up_live_sum() -> None:
     warm_up_proofs()
     nothing = np.zeros(0, np.int64)
     PadShares(0, 0).total(nothing, nothing, nothing)
-    level_of(0.0, 0, 1, 0.0), steps_beyond(0.0, 1), is_summable(0, 0)
+    level_of(0.0, 0, 1, 0.0), is_summable(0, 0)
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
     ages = summable_ages(ages_at(0, nothing), nothing)
-    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, nothing)
+    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, nothing > 0)
 
 
 def _put(held: dict[int, T], key: int, value: T, most: int) -> None:

@@ -17,9 +17,10 @@ from msgspec import Meta, Struct
 from lowmere.core.protocol.codec import Message, Number
 from lowmere.core.secagg.field import P
 from lowmere.core.secagg.live.shares import MAX_SECTIONS, Claim, Entry, Nonce, Range, SharedPads, Terms, Tick
-from lowmere.core.secagg.live.values import BEYOND_STEPS, TOP_LEVEL
+from lowmere.core.secagg.live.values import TOP_LEVEL
 
 MAX_EPOCHS = 3  # that a farm holds at once: the one in use, the next, and one that has just replaced that
+BEYOND = 4  # Release 0.5.0 reads it as the most that a farm can tell, and sends any number up to it.
 STOCKS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 
 StockName = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -85,7 +86,7 @@ class Report(Message, frozen=True, tag="R"):
 
     tick: Tick
     ciphers: Annotated[dict[StockName, Cipher], Meta(max_length=MAX_EPOCHS)]
-    beyond: Annotated[int, Meta(ge=0, le=BEYOND_STEPS)]  # load beyond its connection: see `steps_beyond`
+    beyond: Annotated[int, Meta(ge=0, le=BEYOND)]  # above 0 if its load is beyond its connection
     repeats: bool = False  # It will send the next tick's report unasked.
 
 

@@ -15,7 +15,7 @@ import numba
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.secagg.keepers import GROUPS, MIN_SUM
 from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, Integers
 
@@ -27,7 +27,6 @@ LATE_TICKS = 2  # A farm whose last report is older than this is absent, and mus
 # which covers a reconnection. Meanwhile it is counted and reserved for too, which costs room.
 CARRY_TICKS = 18
 NOT_COUNTED = 255  # as an age
-BEYOND_STEPS = 4  # Load beyond a connection is told as 1/8, 1/4, 1/2 or all of that connection.
 NOISE_WORDS = 4  # for each group of keepers; twelve uniform numbers add up to a bell with a variance of 1
 MOST_NOISE = GROUPS * NOISE_WORDS // 2  # times its deviation, either way
 
@@ -78,7 +77,7 @@ class SumReading(NamedTuple):
     noise_kw: float  # the standard deviation of the keepers' noise and the farms' rounding together
     age: NDArray[np.uint8]  # the farm's counted report answers poll `tick - age`; or NOT_COUNTED
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
-    beyond_kw: Floats  # load beyond its connection, which is not in the total
+    is_beyond: Bools  # Its load is beyond its connection, by an amount that is not in the total.
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
 
     @property
@@ -89,7 +88,7 @@ class SumReading(NamedTuple):
     def of_section(self, section: int, farms: Integers) -> "SumReading":
         """The reading of one section, whose farms have these places."""
         total_kw, noise_kw = self.sections_kw[section]
-        by_farm = self.age[farms], self.least_kw[farms], self.beyond_kw[farms]
+        by_farm = self.age[farms], self.least_kw[farms], self.is_beyond[farms]
         return SumReading(self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm)
 
 
@@ -100,19 +99,10 @@ def level_of(kw, low_kw, high_kw, dither):  # type: ignore[no-untyped-def]
     return min(int(exact + dither), TOP_LEVEL)
 
 
-@numba.njit(cache=True)
-def steps_beyond(kw, high_kw):  # type: ignore[no-untyped-def]
-    """How a farm tells of load beyond its connection: 0 for none, or 1 to BEYOND_STEPS. It is not masked."""
-    steps = 0
-    while steps < BEYOND_STEPS and kw > high_kw + kw_beyond(steps, high_kw):
-        steps += 1
-    return steps
-
-
-@numba.njit(cache=True)
-def kw_beyond(steps, high_kw):  # type: ignore[no-untyped-def]
-    """The most that `steps_beyond` stands for. It ends at the connection, which bounds a false report."""
-    return high_kw * 2.0 ** (steps - BEYOND_STEPS) if steps else 0.0
+def is_load_beyond(draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike) -> Bools:
+    """The one bit that a farm tells unmasked. Charging does not count, since that backs off in seconds."""
+    is_beyond: Bools = np.greater(np.subtract(draw_kw, np.maximum(battery_kw, 0.0)), high_kw)
+    return is_beyond
 
 
 @numba.njit(cache=True)
@@ -166,13 +156,13 @@ def reading_of(
     taken_s: float,
     units: int | Sequence[int],
     ages: NDArray[np.uint8],
-    beyond: Integers,
+    is_beyond: Bools,
 ) -> SumReading:
-    """A tick's reading, given `units`, the noisy sum of span * level, and each farm's `steps_beyond`.
+    """A tick's reading, given `units`, the noisy sum of span * level.
 
     With sections there is a sum for each, which is 0 if none of its farms is counted.
     """
-    low_kw, rounding, least_kw, beyond_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages, beyond)
+    low_kw, rounding, least_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages)
     each = units if isinstance(units, Sequence) else (units,)
     variance, sections_kw = noise_kw**2 + rounding, []
     if len(sections := ranges.sections):
@@ -193,7 +183,7 @@ def reading_of(
         *figures_kw,
         ages,
         least_kw,
-        beyond_kw,
+        is_beyond & (ages != NOT_COUNTED) & (ranges.quantity == Quantity.DRAW),
         tuple(sections_kw),
     )
 
@@ -205,23 +195,29 @@ class PlainSum:
         self.ranges, self.noise_kw, self._rng = ranges, noise_kw, rng
         self._reported = np.full(len(ranges.low_kw), -1, np.int64)
         self._kw, self._dither = np.zeros((2, len(ranges.low_kw)))
+        self._is_beyond = np.zeros(len(ranges.low_kw), bool)
 
-    def tick(self, tick: int, taken_s: float, kw: Floats, dither: Floats | None = None) -> SumReading | None:
+    def tick(
+        self,
+        tick: int,
+        taken_s: float,
+        kw: Floats,
+        dither: Floats | None = None,
+        battery_kw: Floats | float = 0.0,
+    ) -> SumReading | None:
         """The sum of the farms' `kw`, which is NaN where no report came; None if too few came.
 
         Ticks count up from 0 or more. `dither` rounds each value, and by default is drawn here.
+        `battery_kw` is the part of each draw that is its battery's.
         """
         dither = self._rng.random(len(kw)) if dither is None else dither
         fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
-        is_open, units, ages, beyond = _plain_tick(
-            tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw
-        )
+        np.copyto(self._is_beyond, is_load_beyond(kw, battery_kw, ranges.high_kw), where=~np.isnan(kw))
+        is_open, units, ages = _plain_tick(tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw)
         if not is_open:
             return None
-        return reading_of(
-            ranges, self.noise_kw, tick, taken_s, units.tolist(), ages, beyond * (not ranges.quantity)
-        )
+        return reading_of(ranges, self.noise_kw, tick, taken_s, units.tolist(), ages, self._is_beyond)
 
 
 @numba.njit(cache=True)
@@ -241,28 +237,27 @@ def _plain_tick(  # type: ignore[no-untyped-def]
     for farm in range(len(kw)):
         if not np.isnan(kw[farm]):
             reported[farm], held_kw[farm], held_dither[farm] = tick, kw[farm], dither[farm]
-    ages, beyond = summable_ages(ages_at(tick, reported), sections), np.zeros(len(kw), np.int64)
+    ages = summable_ages(ages_at(tick, reported), sections)
     units, is_open = np.zeros(len(fractions), np.int64), np.zeros(len(fractions), np.bool_)
     for farm in range(len(kw)):
         if ages[farm] != NOT_COUNTED:
             low, high, section = low_kw[farm], high_kw[farm], sections[farm] if len(sections) else 0
             is_open[section] = True
             units[section] += (high - low) * level_of(held_kw[farm], low, high, held_dither[farm])
-            beyond[farm] = steps_beyond(held_kw[farm], high)
     for section in np.flatnonzero(is_open):
         for group in fractions[section]:
             units[section] += noise_units((group * 2**31).astype(np.int64), noise_kw)
-    return is_open.any(), units, ages, beyond
+    return is_open.any(), units, ages
 
 
 @numba.njit(cache=True)
-def _public_parts(low_kw, high_kw, ages, beyond):  # type: ignore[no-untyped-def]
-    least_kw, beyond_kw, rounding = np.zeros(len(ages)), np.zeros(len(ages)), 0.0
+def _public_parts(low_kw, high_kw, ages):  # type: ignore[no-untyped-def]
+    least_kw, rounding = np.zeros(len(ages)), 0.0
     for farm in range(len(ages)):
         if ages[farm] != NOT_COUNTED:
-            least_kw[farm], beyond_kw[farm] = low_kw[farm], kw_beyond(beyond[farm], high_kw[farm])
+            least_kw[farm] = low_kw[farm]
             rounding += ((high_kw[farm] - low_kw[farm]) / TOP_LEVEL) ** 2 / 6
-    return least_kw.sum(), rounding, least_kw, beyond_kw
+    return least_kw.sum(), rounding, least_kw
 
 
 def _whole_kw(kw: ArrayLike) -> Integers:

@@ -1,0 +1,48 @@
+"""Farms that tell the live sum of load beyond their listed connections: what is reserved, and who is named.
+
+A farm tells only that its load is beyond, and not by how much (P5). So it counts at the most that any fuse
+would carry. That may stop all charging, since the cap comes before P7, until the operator has decided.
+"""
+
+from collections.abc import Collection, Iterable
+
+import numpy as np
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.site import MOST_CONNECTIONS
+from lowmere.core.limits.reserve import FarmBounds
+
+NAMED_AFTER = 6  # sums, so that a motor's start pages nobody
+NAMED_FOR_S = 900.0  # after the last of them
+MOST_NAMED = 5
+
+
+def most_beyond_kw(bounds: FarmBounds, overruled: Collection[str]) -> Floats:
+    """By farm, the load beyond its connection that is reserved for while it tells of any."""
+    most_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
+    return np.where([each in overruled for each in bounds.site_ids], 0.0, most_kw)
+
+
+class FarmsBeyond:
+    """Counts the sums in which each farm has lately told of such load."""
+
+    def __init__(self) -> None:
+        self._told: dict[str, tuple[int, float]] = {}  # how often, and when last
+
+    def note(self, now_s: float, site_ids: Iterable[str]) -> None:
+        """Take the farms that told of it in one sum."""
+        self._told = {each: told for each, told in self._told.items() if abs(now_s - told[1]) < NAMED_FOR_S}
+        for site_id in site_ids:
+            self._told[site_id] = self._told.get(site_id, (0, now_s))[0] + 1, now_s
+
+    def alarms(self, overruled: Collection[str]) -> tuple[Alarm, ...]:
+        """One that names the farms, if there are any."""
+        named = sorted(
+            each for each, (sums, _) in self._told.items() if sums >= NAMED_AFTER and each not in overruled
+        )
+        if not named:
+            return ()
+        farms = ", ".join(named[:MOST_NAMED]) + " and others" * (len(named) > MOST_NAMED)
+        text = f"the live sum is told of load beyond the listed connection of {farms}"
+        return (Alarm(AlarmKind.BEYOND_CONNECTION, f"{text}, which can stop all charging while it lasts"),)
