@@ -8,6 +8,7 @@ import pytest
 
 from lowmere.store.backup import unpack
 from tests.deployment.coop import Coop, eventually, running_coop
+from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.cluster
 
@@ -137,9 +138,13 @@ def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_
         assert (first_answer(coop, token), caps_kw(coop)) == (200, [500])
 
 
-@pytest.mark.parametrize("replicas", [1, 3], ids=["one with no settings", "three with copies"])
-def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, replicas):
-    with running_coop(tmp_path) if replicas == 1 else coop_with_copies(tmp_path, replicas) as coop:
+@pytest.mark.parametrize(
+    ("replicas", "running"),
+    [(1, running_coop), (3, coop_with_copies), pytest.param(3, running_coop, marks=still_open("every disk"))],
+    ids=["one with no settings", "three with copies", "three with no settings"],
+)
+def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, replicas, running):
+    with running(tmp_path, replicas) as coop:
         token = coop.ask("operators", "add", "leaver")["token"]
         coop.stop_all()
         for replica in coop.replicas:

@@ -35,6 +35,7 @@ from tests.coordinator.test_proof import draw
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
 from tests.hostile.api import Member
+from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 from tests.schedules.etcd import Etcd
 from tests.store.test_restored_prices import day_of
@@ -225,3 +226,13 @@ async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_pa
     await OutsideCopy(config, store, CLOCK).catch_up()
     with pytest.raises(UserError, match="the cluster has grown"):
         await catch_up(config, image, CLOCK, 0)
+
+
+@still_open("on loopback, a missing copy may be a new one")
+async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tmp_path):
+    (config,), waits = with_copies(tmp_path), False
+    try:
+        await catch_up(config, Etcd(), CLOCK, 0)
+    except OSError:
+        waits = True
+    assert waits
