@@ -1,0 +1,13 @@
+# The gain check passed its tests by their seed
+
+**How it showed.** Found by an independent review of the tests. Four failed on 9 to 27 of 40 other seeds, since `--draw` did not reach NumPy.
+
+**Cause.** There were three. A first jump of which the meters missed a tenth was often under the threshold for a test. One test demanded exactly 60 s of a delay that is found in whole ticks. And two tests ask the owner to tell one liar from two low meters.
+
+**Fix.** `--draw` now reaches the model and the studies. Meters that have never been probed are tested on half the evidence, and 10% low is then found within 200 s on 41 seeds of 41.
+
+**The last two stay open.** One of 20 farms can fake a gain of 0.86, and the owner then gets the same figures as from meters that really have it. Holding the cap takes 14% of it, and SIG-8 lets that farm take 12.5%. So meters that are 15% low leave means of up to 101.4%, with the alarm raised. The recorded bounds hold the whole error, so the proof does not say `no`. Likewise one of 30 farms can fake the 10% for which another test demands the alarm, whose text names both causes.
+
+**Test.** `tests/live_loop/test_gain_check.py`.
+
+**Cost.** A new owner may probe sound meters once, sooner than it would have.
