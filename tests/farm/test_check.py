@@ -5,7 +5,9 @@ import math
 import os
 import random
 import shutil
+import time
 from collections import deque
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -208,9 +210,41 @@ async def test_a_meter_that_was_not_seen_to_export_passes_only_if_the_load_never
     assert "impossible" in await checked(Installation(load_kw=lambda _: 55.0), power_kw=10, least_load_kw=52)
 
 
+@pytest.mark.parametrize("delay_s", [0, 2, 9, 30])
+async def test_a_sound_installation_passes_with_any_lag_of_its_meter_and_any_load(delay_s):
+    for lag_s, load_kw in itertools.product(range(11), (1, 8, 20, 40)):
+        await checked(Installation(delay_s=delay_s, meter_lag_s=lag_s, load_kw=lambda _, kw=load_kw: kw))
+
+
 async def test_it_gives_back_what_it_has_charged():
     await checked(installation := Installation())
     assert sum(installation.true_kw(ago_s + 0.5) for ago_s in range(int(installation.time_s))) <= 0
+
+
+@pytest.mark.parametrize("holds", [True, False])
+async def test_a_reserve_that_the_inverter_confirms_must_hold_under_remote_control(holds):
+    class Reserving(Installation):
+        reserve_kwh = 0.0
+
+        async def set_reserve(self, backup_kwh):
+            self.reserve_kwh = backup_kwh
+            return backup_kwh
+
+        async def command(self, battery_kw, hold_s):
+            is_held = holds and self.stored_kwh <= self.reserve_kwh
+            await super().command(max(battery_kw, 0.0) if is_held else battery_kw, hold_s)
+
+    with nullcontext() if holds else pytest.raises(Failed, match="check the reserve's unit"):
+        await checked(installation := Reserving())
+    assert installation.reserve_kwh == SITE.backup_kwh
+
+
+def test_the_driver_is_checked_with_a_clock_as_fast_as_a_live_farms_may_be(tmp_path, monkeypatch):
+    monkeypatch.setattr("lowmere.devices.batteries.open_driver", opening := Mock(side_effect=BadConfig("")))
+    (config := farm_toml(tmp_path)).write_text(config.read_text() + "[driver]")
+    began_s = time.time()
+    CliRunner().invoke(farm, ["check", str(config)])
+    assert opening.call_args.args[1].clock.now_s() >= began_s + 120
 
 
 def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_path, monkeypatch):

@@ -187,3 +187,10 @@ async def test_a_lease_that_was_saved_with_no_count_still_holds(tmp_path):
     farm.gauge = lambda: 55.0
     await farm.run(-50, 600)
     assert farm.stored_kwh == 45 and farm.troubles
+
+
+@still_open("a figure far above the count looks like a dead one")
+async def test_a_sound_battery_whose_count_is_far_too_low_discharges(tmp_path):
+    (tmp_path / "discharge-lease").write_text("[200.0, 20.0, 40.0]")
+    await (farm := Farm(tmp_path, 200.0)).run(-50, 3600)
+    assert farm.stored_kwh < 190

@@ -18,6 +18,7 @@ from lowmere.farm.summary import summarise_farm
 from tests.farm.rig import CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 from tests.one_farm import read_sum
+from tests.open_bugs import still_open
 
 
 async def booted(folder, shadow: bool = False) -> Rig:
@@ -222,3 +223,11 @@ async def test_a_greeting_and_a_health_report_are_on_the_disk_before_they_leave(
     message = rig.program.round_client.hello() if kind == "Hello" else HealthReport("1.0", ())
     assert await BufferedWriter(rig.logbook, rig).note_sent("host:1", message)
     assert [each.kind for each in rig.logbook.messages(None)] == [kind]
+
+
+@still_open("the logbook is written every three minutes, to spare an SD card")
+async def test_a_power_cut_loses_nothing_of_the_running_quarter_hour(tmp_path):
+    rig = await booted(tmp_path)
+    await rig.run(150)
+    await rig.boot()
+    assert rig.logbook.accounts([NOW, NOW + 1], shadow=False)[0].measured_h > 140 / 3600

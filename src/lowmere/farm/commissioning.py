@@ -68,6 +68,7 @@ class _Check:
         self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None], shown: Displays
     ) -> None:
         self._shown = shown
+        self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show
         self._charged_kws = 0.0  # kW times seconds, net of discharge
         self._driver, self._site, self._clock, self._say = driver, site, clock, say
         self._power_kw = self._response_s = 0.0
@@ -107,6 +108,7 @@ class _Check:
         await self._step(self._power_kw, "charge")
         await self._timeout()
         if self._site.usable_kwh:  # A battery that is all backup is never discharged.
+            await self._reserve()
             await self._discharge()
             await self._export(least_load_kw)
             await self._give_back()
@@ -125,6 +127,34 @@ class _Check:
                 "try again when the load is lower" + ", or give --kw" * (not asked_kw)
             )
         return min(self._power_kw, room_kw, site.battery.kw)
+
+    async def _reserve(self) -> None:
+        """A reserve that the inverter confirms replaces our margin, so see it refuse to go below one."""
+        site, idle = self._site, await self._settle_at_zero()
+        if not (site.backup_kwh and (set_reserve := getattr(self._driver, "set_reserve", None))):
+            return
+        self._power_kw = max(min(self._power_kw, idle.grid_kw), LEAST_POWER * site.battery.kw)
+        self._keep_backup(idle)
+        try:
+            try:
+                kept_kwh = await set_reserve(idle.stored_kwh + 2 * GAUGE_STEP * site.battery.kwh)
+                if kept_kwh > idle.stored_kwh:
+                    await self._see_no_discharge(kept_kwh)
+            finally:
+                await set_reserve(site.backup_kwh)
+        except OSError as error:
+            raise Undecided(f"the inverter's reserve could not be set, so look at it: {error}") from None
+
+    async def _see_no_discharge(self, reserve_kwh: float) -> None:
+        until_s = self._clock.uptime_s() + self._response_s + STEADY_SAMPLES * SAMPLE_S
+        while self._clock.uptime_s() < until_s:
+            sample = await self._command(-self._power_kw)
+        if sample.battery_kw < -self._tolerance_kw:
+            raise Failed(
+                f"it discharged at {sample.stored_kwh:.0f} kWh, under a reserve of {reserve_kwh:.0f}: "
+                "check the reserve's unit, or leave `reserve` out, so that Lowmere keeps a margin"
+            )
+        self._say("reserve    it refused to discharge below its reserve")
 
     async def _discharge(self) -> None:
         idle = await self._settle_at_zero()
@@ -238,6 +268,7 @@ class _Check:
             self._say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
             await self._sleep(silent_s)
             self._charged_kws += charging.battery_kw * silent_s
+            self._ran_s = self._clock.uptime_s()
             after = await self._read(COMMAND_TIMEOUT_S)
             # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
             is_spare = after.grid_kw < self._tolerance_kw and not self._is_near(
@@ -255,15 +286,14 @@ class _Check:
 
     async def _settle_at_zero(self) -> DeviceSample:
         """The readings once the battery is idle, and the meter has had time to show that."""
-        started_s, was_running = self._clock.uptime_s(), False
+        started_s = self._clock.uptime_s()
         while abs((sample := await self._command(0.0)).battery_kw) > self._tolerance_kw:
-            was_running = True
             if self._clock.uptime_s() - started_s > MAX_RESPONSE_S:
                 raise Failed(
                     f"told to be idle, the battery still ran at {sample.battery_kw:.1f} kW after "
                     f"{MAX_RESPONSE_S:g} s: switch on its remote control, and stop whatever else steers it"
                 )
-        until_s = self._clock.uptime_s() + METER_LAG_S * was_running
+        until_s = self._ran_s + SAMPLE_S + METER_LAG_S
         while self._clock.uptime_s() < until_s and not self._meter_is_back(sample):
             sample = await self._command(0.0)
         self._idle = await self._steady(0.0)
@@ -302,6 +332,8 @@ class _Check:
         await self._sleep(SAMPLE_S)
         sample = await self._read(COMMAND_TIMEOUT_S / 2)
         self._charged_kws += sample.battery_kw * (self._clock.uptime_s() - sent_s)
+        if abs(sample.battery_kw) > self._tolerance_kw:
+            self._ran_s = self._clock.uptime_s()
         if setpoint_kw and abs(sample.battery_kw) > IMPLAUSIBLE * self._power_kw:
             raise Failed(
                 f"told {setpoint_kw:.1f} kW, the battery read {sample.battery_kw:,.1f} kW: "

@@ -10,7 +10,7 @@ from pathlib import Path
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
-from lowmere.core.grid.site import stored_after
+from lowmere.core.grid.site import RESPONSE_STEP_S, stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
+MOST_LATENESS_S = 15.0  # Any more would end a command before the next signal can renew it.
 
 
 class ControlLoop:
@@ -149,6 +150,12 @@ class ControlLoop:
         return self.sample.grid_kw if is_stopped and math.isfinite(self.sample.grid_kw) else None
 
     @property
+    def _lateness_s(self) -> float:
+        """What is taken off a grant's last commands, as a late battery may time them from their arrival."""
+        response_s = self.battery.response.reported_s or 0
+        return min(response_s, MOST_LATENESS_S) if response_s > RESPONSE_STEP_S else 0.0
+
+    @property
     def _is_commanding(self) -> bool:
         return self.battery.site.battery.kwh > 0 and not self._shadow
 
@@ -188,7 +195,7 @@ class ControlLoop:
         """Send the setpoint to the battery. Returns the trouble by part; empty if it was taken."""
         if self._is_commanding:
             now_s = self._clock.uptime_s()
-            hold_s = _hold_s(command, now_s)
+            hold_s = _hold_s(command, now_s + self._lateness_s)
             setpoint_kw = self.backup.allowed_kw(now_s, command.setpoint_kw)
             try:
                 if self._cross_check.must_stop(now_s, setpoint_kw):
