@@ -38,7 +38,7 @@ def test_no_reason_to_discharge_spends_the_backup(reason):
     assert setpoint(30, 60, **reason) == setpoint(10, 60, **reason) == 0
 
 
-@pytest.mark.parametrize(("stored_kwh", "battery_kw"), [(0, 15), (27.05, 4), (29, 0)])
+@pytest.mark.parametrize(("stored_kwh", "battery_kw"), [(0, 15), (27.05, 2.95 * 4 / 0.95), (29, 0)])
 def test_a_low_backup_is_refilled_at_any_price_but_within_the_ceiling(stored_kwh, battery_kw):
     assert setpoint(stored_kwh, prices=DEAR_FIRST) == approx(battery_kw)
     assert setpoint(stored_kwh, prices=DEAR_FIRST, held=limit(-1000)) == 0

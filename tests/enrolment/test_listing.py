@@ -180,7 +180,7 @@ def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
 
 
 @pytest.mark.parametrize(
-    ("battery_kwh", "backup_kwh", "kept_kwh"), [(100, 0, 30), (100, 40, 40), (200, 30, 60), (20, 0, 20)]
+    ("battery_kwh", "backup_kwh", "kept_kwh"), [(100, 0, 30), (100, 40, 40), (200, 30, 60), (20, 0, 30)]
 )
 def test_a_listing_takes_nothing_from_the_installed_backup(battery_kwh, backup_kwh, kept_kwh):
     world = roomy_world()

@@ -11,7 +11,7 @@ from pytest import approx
 
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.protocol.farm.local import check_vector
-from lowmere.core.protocol.messages import HealthReport
+from lowmere.core.protocol.messages import FallBack, HealthReport
 from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
@@ -231,3 +231,18 @@ async def test_a_power_cut_loses_nothing_of_the_running_quarter_hour(tmp_path):
     await rig.run(150)
     await rig.boot()
     assert rig.logbook.accounts([NOW, NOW + 1], shadow=False)[0].measured_h > 140 / 3600
+
+
+async def test_a_saving_at_a_guessed_price_is_put_right_when_the_true_one_comes(tmp_path):
+    rig = await booted(tmp_path)
+    rig.stored_kwh = 200
+    rig.publish(prices=np.append(np.nan, 0.4 - CHEAP_FIRST[1:]))
+    rig.program.round_client.hear(FallBack(1))
+    await rig.run(903, load_kw=60)
+    await restart(rig)
+    rig.publish(2, prices=np.full(96, 0.9))
+    for _ in range(2):
+        await rig.run(3)
+        await rig.program.describe()
+        (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+        assert 1 < account.saving == approx((0.9 - 0.03) * account.discharged_kwh)

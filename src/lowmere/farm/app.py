@@ -36,7 +36,6 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
-_ASK_FOR_SOLAR = "sunspec", "mqtt", "home_assistant"  # kinds of driver
 ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left
 
 
@@ -59,6 +58,7 @@ class FarmApp:
         self.loop = ControlLoop(
             self.round_client, driver, self._writer, clock, config.shadow, Path(config.data_dir)
         )
+        self.loop.battery.knows_solar = config.states_solar and driver.reads_solar
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
         self._viewing = asyncio.Lock()  # Visitors get one thread between them.
@@ -67,6 +67,7 @@ class FarmApp:
         """Run the farm until cancelled, and then stop its battery."""
         try:
             await self.loop.resume()
+            await self.follow_switch()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
                 link = self.round_client.link
                 tasks.create_task(link.run())
@@ -184,13 +185,18 @@ class FarmApp:
             return "Idle, until it has readings and a clock that it can trust."
         if self.loop.backup.lease.is_spent and command.setpoint_kw == 0:
             return "Waiting for the battery's gauge to move, to be sure of the backup."
+        if battery.keeps_full != bool(
+            battery.control_state["keeps_full"]
+        ):  # No turn has seen the switch yet.
+            return "Starting to fill." if battery.keeps_full else "Going back to its plan."
         targets, price = battery.inputs.targets, ""
         if outlook and prices(outlook, self._interval(), 1):
             price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"
         grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw
         limits = command.bounds, ceiling_kw, grant_kw
         figures = load_kw, battery.stored_kwh, command.setpoint_kw
-        return reason(Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price))
+        flags = bool(battery.control_state["is_refilling"]), not self.round_client.link.owner
+        return reason(Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price, *flags))
 
     def _import_limit(self) -> ImportLimit:
         controller, bounds = self.round_client, self.loop.command.bounds
@@ -262,11 +268,10 @@ class FarmApp:
             troubles["link"] = expiry_trouble(self._config.tls) or link.trouble or "not connected yet"
         if self.page and self.page.trouble:
             troubles["page"] = self.page.trouble
-        driver = self._config.driver or {}
-        if driver.get("kind") in _ASK_FOR_SOLAR and not driver.keys() & {"solar", "hybrid"}:
+        if not self.loop.battery.knows_solar:
             troubles["config"] = (
-                "farm.toml does not say whether the farm has solar panels, so the co-op may keep no room "
-                'for a cloud: add a [driver.solar] table, or `solar = "none"` under [driver]'
+                "farm.toml does not say whether the farm has solar panels, so it charges nothing, and counts "
+                'at its connection: add a [driver.solar] table, or `solar = "none"` under [driver]'
             )
         if machine.limits.is_charging_held:
             troubles["charging"] = (

@@ -15,6 +15,7 @@ from msgspec.structs import asdict, replace
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
 from lowmere.core.grid.history import KEPT
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
 from lowmere.core.protocol.messages import (
@@ -29,6 +30,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.farm.database import FarmDatabase, SentMessage
 from lowmere.farm.measured import ENOUGH_S, IntervalRecord
+from lowmere.farm.repricing import GuessedSaving
 from lowmere.learning.update import PARAMETERS
 from lowmere.runtime.clock import Clock
 
@@ -44,6 +46,8 @@ class BufferedWriter:
 
     def __init__(self, database: FarmDatabase, clock: Clock) -> None:
         self.trouble = ""  # with the last write
+        self.outlook: RoundInputs | None = None  # whose prices settle the guesses
+        self.guesses: list[GuessedSaving] = []  # that no write has taken yet
         self._database, self._clock = database, clock
         self._entries: dict[tuple[int, float], IntervalRecord] = {}  # by interval and first sample
         self._messages: list[SentMessage] = []
@@ -148,9 +152,11 @@ class BufferedWriter:
             self._messages += self._tallies.values()
             self._tallies.clear()
             entries, messages = list(self._entries.values()), self._messages[:]
+            guesses, self.guesses = self.guesses, []
             try:
-                await asyncio.to_thread(self._database.write, entries, messages)
+                await asyncio.to_thread(self._database.write, entries, messages, guesses, self.outlook)
             except OSError as error:
+                self.guesses[:0] = guesses[-MOST_UNWRITTEN:]
                 if str(error) != self.trouble:
                     log.error("holding readings and messages in memory: %s", error)
                 self.trouble = str(error)

@@ -84,6 +84,14 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # solar. See journal/a-better-planner.md.
     weather: WeatherConfig | None = None
 
+    @property
+    def states_solar(self) -> bool:
+        """False if the [driver] table must say whether the farm has panels, and does not."""
+        table = self.driver or {}
+        return table.get("kind") not in ("sunspec", "mqtt", "home_assistant") or bool(
+            table.keys() & {"solar", "hybrid"}
+        )
+
     def key_files(self) -> KeyFiles:
         """The farm's private keys on disk."""
         return KeyFiles(self.secret, self.tls)

@@ -17,6 +17,7 @@ from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.measured import IntervalRecord, PartRecorder
+from lowmere.farm.repricing import GuessedSaving, true_prices
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -116,14 +117,12 @@ class ControlLoop:
                 self._clock.uptime_s(), self._clock.now_s(), sample, self.battery.site
             )
         interval = self._clock.now_s() // INTERVAL_S
+        self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._allowed(self._round_client.turn(cautious))
-        is_confirmed = self._round_client.is_clock_confirmed
+        self._writer.outlook = self._round_client.machine.limits.outlook
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
-            means, assumed = self._recorder.part(self._clock.now_s(), each, sample)
-            self._writer.note(
-                IntervalRecord(means, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run)
-            )
+            self._record(each, sample)
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         if self._is_commanding:
@@ -158,6 +157,15 @@ class ControlLoop:
     @property
     def _is_commanding(self) -> bool:
         return self.battery.site.battery.kwh > 0 and not self._shadow
+
+    def _record(self, means: tracking.IntervalMean, sample: DeviceSample) -> None:
+        writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
+        part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
+        writer.note(IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run))
+        if sample.battery_kw and not (self._shadow or true_prices(writer.outlook, means.interval)):
+            is_begun = writer.guesses and writer.guesses[-1].interval == means.interval
+            so_far = writer.guesses.pop() if is_begun else GuessedSaving(means.interval)
+            writer.guesses.append(so_far.plus(sample, self._recorder.sampled_s, self.battery.inputs.targets))
 
     def _still_meter_remark(self) -> str:
         is_waiting = self.battery.response.awaits_meter and self.command.setpoint_kw <= 0

@@ -17,6 +17,7 @@ import msgspec
 from lowmere.core.control.tracking import Flows, IntervalMean
 from lowmere.core.grid.history import EQUAL_KW, STUCK
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.errors import UserError
 from lowmere.farm.measured import (
     ENOUGH_S,
@@ -27,6 +28,7 @@ from lowmere.farm.measured import (
     add_part,
     with_assumptions,
 )
+from lowmere.farm.repricing import GuessedSaving, reprice
 from lowmere.runtime.files import write_atomically
 
 FORMAT = 2
@@ -99,7 +101,13 @@ class FarmDatabase:
     def __init__(self, folder: Path) -> None:
         self.path, self._aside = folder / "logbook.sqlite", folder / "sent-aside"
 
-    def write(self, entries: Iterable[IntervalRecord], messages: Sequence[SentMessage]) -> None:
+    def write(
+        self,
+        entries: Iterable[IntervalRecord],
+        messages: Sequence[SentMessage],
+        guesses: Iterable[GuessedSaving] = (),
+        outlook: RoundInputs | None = None,
+    ) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
             for table in TABLES:
@@ -110,6 +118,8 @@ class FarmDatabase:
                     _prune(database, "measured")
                     _prune(database, "unconfirmed")
                     _prune(database, "parts", KEPT_PARTS)
+            reprice(database, guesses, outlook)
+            _prune(database, "guessed", 7 * DAY)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(

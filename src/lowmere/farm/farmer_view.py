@@ -51,6 +51,8 @@ def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> Far
         figures, troubles["logbook"] = ({}, {}, {}, []), str(error)
     if live.fallback:
         troubles["fallback"] = live.fallback
+    if "link" in troubles:
+        troubles["link"] = "the co-op can't be reached. `lowmere farm status` says why"
     return FarmerView(live, now, *figures, [f"{part}: {sentence}" for part, sentence in troubles.items()])
 
 

@@ -55,6 +55,7 @@ class PartRecorder:
     def __init__(self, resumed: IntervalMean | None = None) -> None:
         self._start = self._last = resumed or IntervalMean(-1, 0.0)
         self._began_s: float | None = None
+        self.sampled_s = 0.0  # for which the last sample stands
         self._measured = np.zeros(2)  # demand and solar, in kW times seconds
 
     def part(self, now_s: float, means: IntervalMean, sample: DeviceSample) -> tuple[IntervalMean, Flows]:
@@ -64,7 +65,8 @@ class PartRecorder:
             self._began_s, self._measured = None, np.zeros(2)
         self._began_s = now_s if self._began_s is None else self._began_s
         sampled_kw = np.array([sample.demand_kw, sample.solar_kw])
-        self._measured += (means.covered_s - self._last.covered_s) * sampled_kw
+        self.sampled_s = means.covered_s - self._last.covered_s
+        self._measured += self.sampled_s * sampled_kw
         self._last = means
         covered_s, *energies, saving = (_totals(means) - _totals(self._start)).tolist()
         counted_kw = np.divide(energies, covered_s) if covered_s else np.array(means.mean)

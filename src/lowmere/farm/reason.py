@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from lowmere.core.control.planner import Targets
-from lowmere.core.control.step import REFILL_SLACK, Bounds
+from lowmere.core.control.step import Bounds
 from lowmere.core.grid.site import Site
 
 IDLE_KW = 0.5
@@ -24,6 +24,8 @@ class Situation(NamedTuple):
     setpoint_kw: float
     keeps_full: bool
     price: str  # in words; empty if none is known
+    is_refilling: bool
+    is_cut_off: bool  # from the co-op
 
     @property
     def usable_kwh(self) -> float:
@@ -63,7 +65,7 @@ def _why_it_would_charge(now: Situation) -> str:
     """Empty if it has no wish to."""
     battery, targets = now.site.battery, now.targets
     near_kwh = 0.0 if now.setpoint_kw > IDLE_KW else now.near_kwh
-    if now.usable_kwh < -REFILL_SLACK * battery.kwh:
+    if now.is_refilling:
         return "to refill the backup for power cuts"
     if now.keeps_full:
         return "because keep full is on" if now.stored_kwh < battery.kwh - near_kwh else ""
@@ -77,6 +79,8 @@ def _why_it_would_charge(now: Situation) -> str:
 
 def _what_limits_charging(now: Situation) -> str:
     """Empty if nothing is seen to."""
+    if now.is_cut_off and now.setpoint_kw <= IDLE_KW:
+        return "it can't reach the co-op, which grants the room for that"
     if now.limit_kw == -math.inf:
         return "the co-op has not opened charging at this time"
     draw_kw = now.load_kw + now.setpoint_kw + max(_NEAR * now.site.battery.kw, IDLE_KW)

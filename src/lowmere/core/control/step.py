@@ -58,8 +58,9 @@ METER_NOISE = 0.02
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 # Discharge slows as the charge nears `backup_kwh`, so that a late gauge or a last command can't go below it.
 BACKUP_TAPER_S = 45.0
-# Of the battery: a backup that is short by less is not refilled, or a coarse gauge would make it cycle.
-REFILL_SLACK = 0.02
+# A refill starts when the backup is short by either part: of the battery, or of the backup. The second does
+# not count a fall that our own discharge caused, or a coarse gauge would make the battery cycle.
+REFILL_SLACK, REFILL_PART = 0.02, 0.05
 
 
 class Bounds(NamedTuple):
@@ -128,8 +129,12 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
     wanted_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left)
     slack_kwh = min(REFILL_SLACK * (battery.kwh + bounds.backup_kwh), battery.kwh)  # All backup can't cycle.
-    short_kwh = bounds.backup_kwh - slack_kwh - max(sample.stored_kwh, 0.0)
-    if short_kwh > 0:
+    short_kwh = bounds.backup_kwh - max(sample.stored_kwh, 0.0)
+    if sample.setpoint_kw < 0:
+        state.spent_to_kwh = sample.stored_kwh
+    is_used = short_kwh > REFILL_PART * bounds.backup_kwh and sample.stored_kwh < state.spent_to_kwh
+    state.is_refilling = short_kwh > 0 and (state.is_refilling > 0 or is_used or short_kwh > slack_kwh)
+    if state.is_refilling:
         wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)
     if least_kw > 0:
         filling_kw = (battery.kwh - usable_kwh) / battery.efficiency * 3600 / BACKUP_TAPER_S
@@ -152,6 +157,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     if mean_limit_kw > -np.inf and _spare_kw(state, mean_limit_kw) < 0:
         soon_s = max(SOON_S * (2 if state.meter_sync_score < 0 else 1), RESPONSES * state.response_s)
         pace = covered_s / min(soon_s, INTERVAL_S - into_s)
+    if state.keeps_full and bounds.share_kw < np.inf and state.peak_kw <= bounds.share_kw:
+        pace = past_to_left = 0.0  # Its load keeps to the share, so any excess was charged before fallback.
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
     power_kw = min(
         wanted_kw,

@@ -37,6 +37,9 @@ STATE = np.dtype(
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
         ("setpoint_kw", "f8"),  # as last commanded
         ("awarded_in", "f8"),  # the last interval in which a signal released its award
+        ("is_refilling", "i8"),  # its backup
+        ("spent_to_kwh", "f8"),  # the charge at which its own last discharge ended
+        ("keeps_full", "i8"),  # at the farmer's wish
         *GRANT_FIELDS,
         *EXPORT_FIELDS,
         ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power
@@ -87,6 +90,7 @@ def new_states(count: int) -> Any:
     states["now_s"] = states["peak_kw"] = states["largest_s"] = states["signal_s"] = -np.inf
     states["awarded_in"], states["lapses_s"] = -1, np.inf
     states["solar_limit_kw"], states["export_signal_s"] = np.inf, -np.inf
+    states["spent_to_kwh"] = np.inf
     states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1

@@ -82,8 +82,11 @@ def stricter_of(listed: Site, installed: Site) -> Site:
     """The listed site, with the lower of the two connections and the higher of the two backups (P8).
 
     Drivers turn a percentage into kWh by the listed battery. So if that is the larger, the installed backup
-    grows with it, and stays the same part of the real battery.
+    grows with it, and stays the same part of the real battery. One too small to hold it keeps its real size.
     """
+    if 0 < listed.battery.kwh < installed.backup_kwh:
+        real = msgspec.structs.replace(listed.battery, kwh=installed.battery.kwh)
+        listed = msgspec.structs.replace(listed, battery=real)
     growth = max(listed.battery.kwh / installed.battery.kwh, 1.0) if installed.battery.kwh else 1.0
     return msgspec.structs.replace(
         listed,

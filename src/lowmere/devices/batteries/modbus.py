@@ -173,7 +173,7 @@ class ModbusDriver:
             )
         _check_range(config.profile, self._profile, farm.site)
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
-        self._commanded = False
+        self._commanded, self.reads_solar = False, bool(config.solar or self._profile.solar)
         self._told_kw = 0.0, 0.0  # the last two setpoints
         self._modbus_lock = asyncio.Lock()
 

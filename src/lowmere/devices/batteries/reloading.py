@@ -15,6 +15,7 @@ class ReloadingDriver:
     def __init__(self, driver_for: Callable[[Site], ReservingDriver], machine: FarmMachine) -> None:
         self._driver_for, self._machine = driver_for, machine
         self._battery, self._driver = machine.site.battery, driver_for(machine.site)
+        self.reads_solar = getattr(self._driver, "reads_solar", True)  # or is told that there is none
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""

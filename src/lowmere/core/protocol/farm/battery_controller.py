@@ -60,6 +60,7 @@ class BatteryController:
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
+        self.knows_solar = True  # False if nobody has said whether it has panels, which would hide demand
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.inverter = InverterWatch()
         self._interval = 0  # of the last plan or turn
@@ -110,7 +111,7 @@ class BatteryController:
             self._inputs = self._step_inputs(interval, active)
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()
-            if refusal:  # The check that its limits rest on was made without this farm.
+            if refusal or not self.knows_solar:  # The check was made without this farm's demand.
                 closed = self._inputs.bounds._replace(allowance_kw=-math.inf, award_kw=-math.inf)
                 self._inputs = self._inputs._replace(bounds=closed)
         return self.inputs

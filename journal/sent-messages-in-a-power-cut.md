@@ -1,0 +1,13 @@
+# A power cut lost the record of sent messages
+
+**How it showed.** Greetings, health reports, pings and three minutes of readings were only in memory. Known from the project's own documents, and
+listed by an independent review.
+
+**Cause.** The logbook is written every three minutes, to spare an SD card.
+
+**Fix, in part.** Greetings and health reports are now written before they leave. Pings, the live sum's tallies and the running quarter-hour still
+wait. To lose none would take a synced write every 3 s, 60 times as many.
+
+**Test.** `tests/farm/test_records.py`. The rest is marked as open there.
+
+**Cost.** One more write for each connection and change of health.

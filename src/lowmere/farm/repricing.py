@@ -1,0 +1,59 @@
+"""A saving that was booked at a guessed price, or at none, is put right once the true price is known."""
+
+import math
+import sqlite3
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from lowmere.core.control.planner import Targets
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.tariff import RoundInputs, prices
+
+_TABLE = "CREATE TABLE IF NOT EXISTS guessed (interval INTEGER PRIMARY KEY, unbought_kwh, unsold_kwh, booked)"
+_ADD = """INSERT INTO guessed VALUES (?1, ?2, ?3, ?4) ON CONFLICT (interval) DO UPDATE
+    SET unbought_kwh = unbought_kwh + ?2, unsold_kwh = unsold_kwh + ?3, booked = booked + ?4"""
+
+
+class GuessedSaving(NamedTuple):
+    """The import and the export that a live battery took away, and the money that was booked for them."""
+
+    interval: int
+    unbought_kwh: float = 0.0
+    unsold_kwh: float = 0.0
+    booked: float = 0.0
+
+    def plus(self, sample: DeviceSample, seconds: float, targets: Targets) -> "GuessedSaving":
+        """With a sample that stands for so long, at the prices in `targets`."""
+        idle_kw, hours = sample.grid_kw - sample.battery_kw, seconds / 3600
+        unbought_kwh = (max(idle_kw, 0.0) - max(sample.grid_kw, 0.0)) * hours
+        unsold_kwh = (max(-idle_kw, 0.0) - max(-sample.grid_kw, 0.0)) * hours
+        booked = unbought_kwh * targets.import_price - unsold_kwh * targets.export_price
+        return GuessedSaving(
+            self.interval,
+            self.unbought_kwh + unbought_kwh,
+            self.unsold_kwh + unsold_kwh,
+            self.booked + booked,
+        )
+
+
+def true_prices(outlook: RoundInputs | None, interval: int) -> tuple[float, float] | None:
+    """An interval's import and export price, if the co-op has stated them."""
+    if not (outlook and (found := prices(outlook, interval, 1))):
+        return None
+    given, place = unpack(outlook.import_price), interval - outlook.first
+    is_stated = outlook.repeating or (0 <= place < len(given) and math.isfinite(given[place]))
+    return (float(found[0][0]), float(found[1][0])) if is_stated else None
+
+
+def reprice(
+    database: sqlite3.Connection, guesses: Iterable[GuessedSaving], outlook: RoundInputs | None
+) -> None:
+    """Keep new guesses, and settle all those whose prices the outlook has."""
+    database.execute(_TABLE)
+    database.executemany(_ADD, guesses)
+    for interval, unbought_kwh, unsold_kwh, booked in database.execute("SELECT * FROM guessed").fetchall():
+        if true := true_prices(outlook, interval):
+            error = booked - (unbought_kwh * true[0] - unsold_kwh * true[1])
+            database.execute("UPDATE measured SET saving = saving - ? WHERE interval = ?", (error, interval))
+            database.execute("DELETE FROM guessed WHERE interval = ?", [interval])
