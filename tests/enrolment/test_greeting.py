@@ -303,6 +303,15 @@ def test_a_farm_that_restarted_before_it_heard_of_a_loss_has_no_share_until_the_
     assert world.farms[ONE].site.share_kw == 50
 
 
+@still_open("a farm that restarts before it hears of lost changes has no share for a week")
+def test_a_farm_keeps_its_share_through_a_power_cut_that_ends_in_a_recovery():
+    world = roomy_world()
+    world.play(1)
+    restart(world)
+    connect(world, loss=LOSS)
+    assert world.farms[ONE].site.share_kw == 50
+
+
 def test_a_farm_that_only_restarts_keeps_its_share_once_it_has_heard_of_the_loss():
     world = roomy_world()
     world.play(1)

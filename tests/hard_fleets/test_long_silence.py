@@ -6,20 +6,31 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.repeating_tariff import Rate
+from lowmere.core.grid.site import DAY, MAIN_TARIFF
+from lowmere.core.protocol.price_book import TariffTerms
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.fleet.tariffs import Tariff
 from tests.hard_fleets.cases import Case, at
 from tests.hard_fleets.test_hard_fleets import Result
 from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.slow
+# The fleet's own prices, as a repeating tariff. Dated ones would run out, and leave the batteries idle.
+RATES = (
+    Rate("00:00", "05:00", import_price=0.02, export_price=0.02),
+    Rate("16:00", "19:00", import_price=0.36),
+)
 
 
 def with_firm_cap(part, farms=200, meter=False):
     """A feeder of large batteries, on which any of them would charge all night."""
     case = Case(generate(farms, days=16, seed=1, meter=meter)).batteries(2).cheap(0, 5, 0.02)
     feeders = tuple(replace(each, firm_cap_kw=part * each.cap_kw) for each in case.fleet.feeders)
-    case.fleet = changed(case.fleet, feeders=feeders)
+    terms = TariffTerms("UTC", 0.26, 0.06, RATES)
+    tariff = Tariff(case.fleet.import_price, case.fleet.export_price, terms)
+    assert terms.prices(case.fleet.first_interval, len(tariff[0])) == pytest.approx(np.array(tariff[:2]))
+    case.fleet = changed(case.fleet, feeders=feeders, tariffs={MAIN_TARIFF: tariff})
     return case
 
 

@@ -7,12 +7,14 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.grid.tariff import prices
-from lowmere.core.protocol.farm.machine import Saved, SiteReading
-from lowmere.core.protocol.messages import NewRoundInputs
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Saved, SiteReading
+from lowmere.core.protocol.messages import NewRoundInputs, Query
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.secagg.field import WORD
+from lowmere.core.secagg.keeper import UNREADABLE
 from tests import one_farm
-from tests.protocol.world import FIRST, SETTINGS, TARIFF, World
+from tests.protocol.world import FIRST, SETTINGS, TARIFF, World, of_type
 
 ONE, CAP_KW = "farm-03", 600.0
 HALVED = TemporaryCap(FIRST, FIRST + 2 * DAY, CAP_KW / 2, 0)
@@ -80,3 +82,38 @@ def test_a_cap_that_could_not_be_saved_is_saved_with_the_next_message():
     world.farms[ONE].received(world.moment, cut)
     world.tell(ONE, cut)
     assert share_and_price(world, world.boot(ONE)) == (25, 0.5)
+
+
+def test_a_keeper_that_is_back_with_an_old_disk_answers_no_second_challenge():
+    def started(site_id, nonce):
+        farm = FarmMachine(site := world.sites[site_id], world.identities[site_id], Saved(site=site), nonce)
+        farm.battery.history = world.farms[site_id].battery.history
+        return farm
+
+    world = World()
+    for site_id, identity in world.identities.items():
+        world.farms[site_id] = started(site_id, site_id.encode())
+        world.owner.joined(world.now, identity.card, keeper_nonce=site_id.encode())
+    assert world.play(1).version
+    keeper, query = next(
+        (name, each) for name, heard in world.heard.items() for each in of_type(heard, Query)
+    )
+    again, farm = replace(query, challenge=query.challenge + 1, half=None), started(keeper, b"new")
+    farm.keeper.meet([identity.card for identity in world.identities.values()])
+    assert not farm.received(world.moment, again).reply
+    sketch = farm.received(world.moment, replace(again, keeper_nonce=b"new")).reply
+    assert (np.frombuffer(sketch.words, WORD) == UNREADABLE).all()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_cut_off_farm_trades_for_one_day_after_its_last_price_and_no_longer(restarts):
+    world = World()
+    world.play(1)  # Its prices end with the second day.
+    farm = world.boot(ONE) if restarts else world.farms[ONE]
+    battery_kw = [
+        one_farm.dispatch(
+            farm, Clocks(now * 900.0, now * 900.0), now, SiteReading(20.0, 0.0, 90.0)
+        ).battery_kw
+        for now in (FIRST + 3 * DAY - 1, FIRST + 4 * DAY - 1)
+    ]
+    assert battery_kw[0] < -10 and battery_kw[1] == 0

@@ -16,6 +16,7 @@ from lowmere.core.secagg.keepers import GROUPS
 from lowmere.core.secagg.noise import group_noise
 from lowmere.core.secagg.ranges import UNITS_PER_KW, GridConnection, from_total, lows_and_steps, to_levels
 from tests.farm.rig import NOW, Rig
+from tests.protocol.world import FIRST, World
 
 PRICE, CONNECTION, NOTHING = 0.25, GridConnection(70, 0), np.zeros(LAYOUT.length)
 MORNING = int(datetime.fromisoformat("2026-10-26T09:00Z").timestamp() // 900)  # after a day of 25 hours
@@ -98,3 +99,13 @@ async def test_a_real_farm_sends_its_logbooks_saving_after_a_restart_and_none_in
     await rig.boot()
     assert rig.logbook.saving(NOW, shadow) < -0.5
     assert [before, sent()] == approx([rig.logbook.saving(NOW, False)] * 2)
+
+
+def test_yesterdays_saving_is_summed_once_so_it_has_one_figure_and_keeps_its_noise():
+    world, added = World(), []
+    savings = world.farms["farm-03"].round.savings
+    savings.added_to = lambda values_kw, inputs: added.append(inputs.now) or values_kw
+    first = world.play(1).saving
+    world.take_over()
+    assert first and world.play(2).saving == world.play(24).saving == first
+    assert world.play(25).saving.day > first.day and added == [FIRST, FIRST + DAY]

@@ -32,6 +32,12 @@ class Addresses:
         """Every known address, the configured ones first."""
         return list(dict.fromkeys(self._configured + self._learnt))
 
+    def take_over_from(self, folder: Path) -> None:
+        """With nothing learnt yet, keep what an earlier release learnt and kept in `folder`."""
+        if not self._learnt and (earlier := Addresses((), folder))._learnt:
+            self._learnt, self._is_distrusted = earlier._learnt, earlier._is_distrusted
+            self._save()
+
     def distrust(self) -> None:
         """Let the next owner's list replace all that was learnt. Until then, that may be the only way in."""
         self._is_distrusted = True

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -71,16 +72,17 @@ class RoundClient:
         self._key_changes = config.key_files().rotations().changes
         self.is_asked_to_rotate = False
         self._disk = disk or StateFile(Path(config.data_dir))
-        self.machine = FarmMachine(config.site, self._identity, self._disk.load())
+        self.machine = FarmMachine(config.site, self._identity, self._disk.load(), secrets.token_bytes(16))
         self._log_discarded()
         self.link = Session(
             config.replicas,
             dial or dialler(config.tls.client(), self._list_cache),
             self,
             config.patience_s,
-            Path(config.data_dir),
+            Path(config.tls.trusted).parent,  # beside the keys, which outlast a lost data folder
             self._vouched_s,
         )
+        self.link.addresses.take_over_from(Path(config.data_dir))
         self._usual_boot = UsualBoot(Path(config.data_dir))
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
@@ -166,7 +168,7 @@ class RoundClient:
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
         hello = self.machine.trust.hello(self.moment(), self._vouched_s(), self._key_changes)
-        return replace(hello, live_sum=self.machine.live.ready())
+        return replace(hello, live_sum=self.machine.live.ready(), keeper_nonce=self.machine.keeper.nonce)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """The answer to a message, if any.

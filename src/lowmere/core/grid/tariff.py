@@ -95,7 +95,7 @@ def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats,
     """Import and export prices for `count` intervals from `first`, or None if none is known.
 
     An unknown price is the repeating tariff's. With none, it is the last known one at that time of day, or
-    failing that the mean of all.
+    failing that the mean of all. That ends once `first` is over a day past the last known price.
     """
     found = outlook and _prices(outlook, first, count)
     return (found[0].copy(), found[1].copy()) if found else None
@@ -111,7 +111,7 @@ def _prices(outlook: RoundInputs, first: int, count: int) -> tuple[Floats, Float
         rows, exact = outlook.repeating.prices(first, count), np.isin(wanted, known)
         rows[:, exact] = bought[wanted[exact]], sold[wanted[exact]]
         return rows[0], rows[1]
-    if not len(known):
+    if not len(known) or first - outlook.first > known[-1] + DAY:
         return None
     latest = np.full(DAY, -1)
     np.maximum.at(latest, known % DAY, known)

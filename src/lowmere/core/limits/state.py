@@ -40,9 +40,10 @@ class CheckState(msgspec.Struct, frozen=True):
     issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
     last_sums: dict[str, LastSum] = {}  # the feeder's under "", and each branch's under its id
-    # The merge rule's, which the check only carries.
+    # The merge's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}
+    saving: bytes = b""  # the last `DaysSaving` that a sum held, encoded
 
     def held_allowance(self) -> Floats:
         """By slot, the highest fallback allowance that any farm can hold."""

@@ -17,7 +17,9 @@ from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.limits.summed import LAYOUT
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
+from lowmere.core.protocol.savings import DaysSaving, known_saving, summed_saving
 from lowmere.core.secagg.noise import NOISE_MEAN
 from lowmere.learning.price import FADE, MOST, overload
 from lowmere.learning.rules import Rule, rule_named
@@ -32,6 +34,7 @@ class Proposal(msgspec.Struct, frozen=True):
     weights: bytes  # in order of sorted site_id
     state: bytes
     least: bytes = ALL_CLOSED  # the lowest that it would
+    wants_saving: bool = True  # as in `Check`
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -41,6 +44,7 @@ class Decision(msgspec.Struct, frozen=True):
     limit: SafetyLimits
     state: bytes
     verdict: CheckResult
+    saving: DaysSaving | None = None  # yesterday's
 
 
 class CheckedMerge:
@@ -76,7 +80,8 @@ class CheckedMerge:
         candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
         known = replace(known, rule_state={} if earlier else kept).declaring(self._feeder, declared)
         known = known.with_curtailing(self._feeder, {i: each.curtails is True for i, each in updates.items()})
-        return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)))
+        wants_saving = not known_saving(known.saving, outlook)
+        return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)
 
     def decide(
         self,
@@ -97,14 +102,17 @@ class CheckedMerge:
         price = self._next_price(
             known.learned_price, limit, checked, summed_kw if result.summed_kw else None, noise_kw
         )
-        known = replace(known, learned_price=price)
+        saving = known_saving(known.saving, outlook)
+        if not saving and summed_kw is not None and result.summed_kw:
+            saving = summed_saving(summed_kw, checked, outlook, noise_kw)
+        known = replace(known, learned_price=price, saving=encode(saving) if saving else b"")
         limit = replace(limit, learned_price=price, penalty=min(max(float(self._rule.penalty), 0.0), 1.0))
         state, safe = dump_state(known), unpack(limit.fallback_allowance)
         if not self._is_checked:
             wide_open, caps = STARTING_POLICY.allowance, (limit.nominal_cap_kw, limit.firm_cap_kw)
             limit = SafetyLimits(outlook.now, *caps, limit.share_scale, wide_open, headroom=wide_open)
             result = replace(result, reason="published with the check switched off", alarms=())
-            return Decision(candidate, limit, state, result)
+            return Decision(candidate, limit, state, result, saving)
         if passes and (is_short := safe < np.minimum(unpack(proposal.least), self._full_power())).any():
             first = slot_in_words(int(is_short.argmax()))
             passes, result = (
@@ -113,12 +121,12 @@ class CheckedMerge:
             )
         if passes:
             allowance = pack(np.minimum(unpack(candidate.allowance), safe))
-            return Decision(replace(candidate, allowance=allowance), limit, state, result)
+            return Decision(replace(candidate, allowance=allowance), limit, state, result, saving)
         if result.summed_kw and (is_cut := unpack(active.allowance) > safe).any():
             first = slot_in_words(int(is_cut.argmax()))
             text = f"the active version no longer passes, first at {first}, so its allowance is cut there"
             result = replace(result, alarms=(*result.alarms, Alarm(AlarmKind.VERSION_TIGHTENED, text)))
-        return Decision(None, limit, state, result)
+        return Decision(None, limit, state, result, saving)
 
     def after_gap(self, proposal: Proposal, outlook: RoundInputs) -> Proposal:
         """The proposal, allowing for any limits that farms may hold from outcomes that the store has lost."""

@@ -27,6 +27,7 @@ MAX_KEY_CHANGES = 128  # in a Hello
 # A question or an answer in another format is passed over.
 SUM_FORMAT = 6
 
+KeeperNonce = Annotated[bytes, Meta(max_length=16)]
 Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
     "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown", "replaced"
@@ -72,6 +73,9 @@ class Hello(Message, frozen=True):
     )
     no_rises_until_s: float = 0.0  # of its last `SiteConfig`
     live_sum: Ready | None = None  # Without it, the farm is absent from the live sum.
+    keeper_nonce: KeeperNonce = (
+        b""  # drawn at its start. As a keeper it opens only seeds that are bound to this.
+    )
 
 
 class Welcome(Message, frozen=True):
@@ -233,6 +237,8 @@ class Check(Message, frozen=True):
     noise_kw: float  # in the whole sum
     outlook_sha256: bytes  # of the round's outlook
     sum_format: Number
+    keeper_nonces: tuple[KeeperNonce, ...] = ()  # each keeper's, in the order of `keepers`
+    wants_saving: bool = True  # False once a sum has held yesterday's: more would average its noise away
 
 
 class MaskedShare(Message, frozen=True):
@@ -265,6 +271,7 @@ class Query(Message, frozen=True):
     connections: tuple[GridConnection, ...]
     seeds: bytes
     half: Annotated[int, Meta(ge=0, lt=GROUP_SIZE)] | None = None  # to send, as in halves.py; or the whole
+    keeper_nonce: KeeperNonce = b""  # that the seeds are bound to
 
 
 class Sketch(Message, frozen=True):

@@ -4,6 +4,7 @@ That sum holds kW within each farm's connection, so money is sent as the kW that
 at the round's mean price. It then gets the same masks, noise and range proof as a draw, so one farm can
 move the total by no more than that many hours of its connection's range. A gain and a loss are sent apart,
 since a farm that can't export can send nothing negative; and the noise's mean cancels between the two.
+Only the day's first sum holds it, since the mean of many would have less noise to hide a farm in.
 See journal/the-fleets-money.md.
 """
 
@@ -20,6 +21,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
 from lowmere.core.grid.time import INTERVAL_S, local_time_at
 from lowmere.core.limits.summed import LAYOUT
+from lowmere.core.protocol.codec import decode
 
 HOURS = 8.0
 KEPT = 2 * DAY + 8  # intervals: yesterday and today, even if the clocks go back
@@ -70,6 +72,12 @@ def summed_saving(
     gain_kw, loss_kw = np.sum(totals_kw, 0).tolist()
     money, noise = money_per_kw * (gain_kw - loss_kw), money_per_kw * noise_kw * math.sqrt(2 * len(totals_kw))
     return DaysSaving(_yesterday(outlook), round(money, 2), round(noise, 2), outlook.currency, len(checked))
+
+
+def known_saving(stored: bytes, outlook: RoundInputs) -> DaysSaving | None:
+    """The encoded saving, if it is already yesterday's."""
+    saving = decode(stored, DaysSaving) if stored else None
+    return saving if saving and saving.day == _yesterday(outlook) else None
 
 
 def _yesterday(outlook: RoundInputs) -> date:

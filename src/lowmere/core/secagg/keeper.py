@@ -50,9 +50,9 @@ def lock_and_pad(parts: Sequence[bytes], count: int) -> tuple[bytes, Words]:
 class KeeperSession:
     """The seeds of one sum. It answers one challenge and totals one set, since more would expose farms."""
 
-    def __init__(self, keyring: Keyring, context: SumContext, challenge: int) -> None:
+    def __init__(self, keyring: Keyring, context: SumContext, challenge: int, nonce: bytes = b"") -> None:
         self._keyring, self._context, self._challenge = keyring, context, Challenge(context.shape, challenge)
-        self._words = context.shape.words
+        self._words, self._nonce = context.shape.words, nonce
         self._farms: dict[str, _Kept | None] = {}  # None if its seed does not open
         self._total: tuple[tuple[list[str], int, bytes], LockedTotal] | None = None
 
@@ -69,7 +69,7 @@ class KeeperSession:
         _, steps = lows_and_steps(connections)
         for index, (card, connection) in enumerate(zip(cards, connections, strict=True)):
             wrapped = seeds[index * SEED_BYTES : (index + 1) * SEED_BYTES]
-            if seed := self._keyring.unwrap(card, connection, wrapped, context):
+            if seed := self._keyring.unwrap(card, connection, wrapped, context, self._nonce):
                 share, values = stream(seed, context.digest, self._words), np.zeros(len(context.kinds), WORD)
                 words[index] = self._challenge.sketch(share)
                 add_levels(values, share, context.kinds, steps[index])

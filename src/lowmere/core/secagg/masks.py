@@ -96,8 +96,9 @@ class Keyring:
         connection: GridConnection,
         groups: Sequence[Sequence[SignedMaskKey]],
         context: SumContext,
+        keeper_nonces: Sequence[bytes] = (),
     ) -> tuple[bytes, bytes]:
-        """The masked levels with their proof, and SEED_BYTES for each keeper in group order."""
+        """The masked levels with their proof, and SEED_BYTES for each keeper in order, bound to its nonce."""
         check_groups(groups)
         bound = commitment(context, self._card.site_id, connection)
         # Masks follow from all that they hide and all who hold them. So a farm that is asked again after a
@@ -105,19 +106,25 @@ class Keyring:
         holders = msgspec.msgpack.encode([[card.key for card in group] for group in groups])
         unique = hashlib.sha256(bound + holders + levels.tobytes()).digest()
         masks, wrapped = np.zeros(context.shape.words, np.int64), b""
+        nonces = iter(keeper_nonces)
         for number, group in enumerate(groups):
             seed = self._derive(b"seed %d" % number, unique)
             masks += stream(seed, context.digest, context.shape.words)
-            wrapped += b"".join(self.wrap_for(card, seed, bound) for card in group)
+            wrapped += b"".join(self.wrap_for(card, seed, bound + next(nonces, b"")) for card in group)
         blinds = stream(self._derive(b"blinds", unique), context.digest, BLINDS * COLUMNS)
         fixed = commitment(context, self._card.site_id, connection, wrapped)
         return masked_share(levels, blinds, masks, fixed), wrapped
 
     def unwrap(
-        self, card: SignedMaskKey, connection: GridConnection, wrapped: bytes, context: SumContext
+        self,
+        card: SignedMaskKey,
+        connection: GridConnection,
+        wrapped: bytes,
+        context: SumContext,
+        nonce: bytes = b"",
     ) -> bytes | None:
         """As a keeper: that farm's seed for our group, or None if it or its card is no good."""
-        return self.unwrap_from(card, wrapped, commitment(context, card.site_id, connection))
+        return self.unwrap_from(card, wrapped, commitment(context, card.site_id, connection) + nonce)
 
     def wrap_for(self, card: SignedMaskKey, seed: bytes, bound: bytes) -> bytes:
         """SEED_BYTES that only that farm can open, and only with `bound`. Raises Refusal for a bad card."""

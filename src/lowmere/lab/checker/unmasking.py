@@ -95,7 +95,8 @@ class Unmasker:
     def open(self, check: Check, draw: MaskedShare, layout: TableLayout) -> OpenedShare | None:
         """The share without its masks; None if the keepers could not open it either."""
         bound = msgpack.encode((layout.context, self._site_id, tuple(draw.connection), b""))
-        count, seeds = layout.digits + BLIND_ROWS * COLUMNS, self.seeds(check.keepers, draw.seeds, bound)
+        count = layout.digits + BLIND_ROWS * COLUMNS
+        seeds = self.seeds(check.keepers, draw.seeds, bound, check.keeper_nonces)
         if not 0 < len(seeds) == len(check.keepers) or len(draw.masked) < 4 * count:
             return None
         masks = np.array([stream(seed, layout.context, count) for seed in seeds])
@@ -108,15 +109,20 @@ class Unmasker:
         return stream(seed, layout.context, layout.length) / 2**31
 
     def seeds(
-        self, groups: Sequence[Sequence[SignedMaskKey]], data: bytes, bound: bytes
+        self,
+        groups: Sequence[Sequence[SignedMaskKey]],
+        data: bytes,
+        bound: bytes,
+        nonces: Sequence[bytes] = (),
     ) -> tuple[bytes, ...]:
         """Each group's seed, as most of its keepers would find it. One that none can open is left out."""
-        wrapped, seeds = iter(wrapped_seeds(data)), list[bytes]()
+        wrapped, seeds, nonce = iter(wrapped_seeds(data)), list[bytes](), iter(nonces)
         for group in groups:
             found: Counter[bytes] = Counter()
             for card, each in zip(group, wrapped, strict=False):
+                own = bound + next(nonce, b"")
                 with suppress(InvalidTag, ValueError):
-                    found[self._cipher(card.key).decrypt(each[:12], each[12:], bound)] += 1
+                    found[self._cipher(card.key).decrypt(each[:12], each[12:], own)] += 1
             seeds += [seed for seed, _ in found.most_common(1)]
         return tuple(seeds)
 

@@ -178,6 +178,7 @@ class Owner:
         card: SignedMaskKey,
         ready: Ready | None = None,
         relay: ShareHolder | None = None,
+        keeper_nonce: bytes = b"",
     ) -> None:
         """Take in an admitted farm, and bring it up to date. With no `relay`, its shares come here."""
         if not (machine := self.machine):
@@ -189,7 +190,7 @@ class Owner:
         self.unheard.discard(card.site_id)
         if relay:
             self._relays[relay.name] = relay
-        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL)
+        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL, keeper_nonce)
         self._flush(machine)
         self.live_sum.joined(card, ready, holder)
 

@@ -38,7 +38,7 @@ def answer_hello(owner: Owner, connection: Peer, hello: Hello, relay: ShareHolde
         return False
     connection.write(frame(owner.welcome))
     owner.roster_sync.greet(connection, hello)
-    owner.joined(connection, card, hello.live_sum, relay)
+    owner.joined(connection, card, hello.live_sum, relay, hello.keeper_nonce)
     return True
 
 

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import DAY
-from lowmere.core.grid.tariff import RoundInputs, UsualPrices
+from lowmere.core.grid.tariff import RoundInputs, UsualPrices, prices
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.envelope import NO_OUTCOME, SafetyLimits, binding_limits
 from lowmere.core.protocol.farm.local import ActiveLimits
@@ -104,7 +104,10 @@ class LimitSelector:
         if self.is_charging_held or not self._trust.limit:
             limit = limit.closed()
         fallback = self.in_fallback(moment) or self.is_under_unchecked_cut(moment)
-        if outlook and (fallback or self._usual_prices.are_plausible):
+        has_prices = prices(
+            outlook, int(moment.now_s // INTERVAL_S), 1
+        )  # The usual ones must not prolong them.
+        if outlook and has_prices and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
         bids = self._trust.saved.bids.get(outcome.round)
         return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)

@@ -28,8 +28,9 @@ from lowmere.core.secagg.masks import MAX_FARMS, Refusal
 class FarmKeeper:
     """Answers one challenge and gives one total in each attempt, since a second would leak a draw (P5)."""
 
-    def __init__(self, trust: Trust) -> None:
-        self._trust = trust
+    def __init__(self, trust: Trust, nonce: bytes) -> None:
+        """`nonce` is new at each start, so even with an old disk it opens no seed that it may have used."""
+        self._trust, self.nonce = trust, nonce
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = (
             None  # keyed as `Saved.keeper_answer`
         )
@@ -50,6 +51,8 @@ class FarmKeeper:
         trust = self._trust
         validate_round(query.round, trust.timetable, moment.now_s)
         enforce_privacy_budget(query, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
+        if query.keeper_nonce != self.nonce:  # Unreadable seeds could get farms named.
+            return Reaction()
         terms = sum_context(trust.feeder_id, query)
         kept = query.round, query.attempt, hashlib.sha256(encode((terms.digest, query.challenge))).digest()
         if not self._keeping or self._keeping[0] != kept:
@@ -57,7 +60,7 @@ class FarmKeeper:
                 trust.saved.keeper_answer[:2], self._keeping[0][:2] if self._keeping else (0, 0)
             ):
                 raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")
-            self._keeping = kept, KeeperSession(trust.keyring, terms, query.challenge)
+            self._keeping = kept, KeeperSession(trust.keyring, terms, query.challenge, self.nonce)
         self.meet([card for card in query.cards if card.feeder_id])
         cards = [self._cards.get(card, card) for card in query.cards]
         if not all(card.feeder_id for card in cards):  # An unreadable seed could get a farm named.

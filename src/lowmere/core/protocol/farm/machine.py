@@ -42,14 +42,17 @@ __all__ = ["Clocks", "Dispatch", "FarmMachine", "Identity", "Reaction", "Saved",
 class FarmMachine:
     """One farm. It hands each message to one of its parts, each of which uses only those before it."""
 
-    def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
-        """`site` is as the installer last confirmed it, and `saved` is what the disk holds."""
+    def __init__(self, site: Site, identity: Identity, saved: Saved, nonce: bytes = b"") -> None:
+        """`site` is as the installer last confirmed it, and `saved` is what the disk holds.
+
+        `nonce` is for its part as a keeper. A real farm draws one at each start.
+        """
         self.trust = Trust(site, identity, saved)
         self.limits = LimitSelector(self.trust)
         self.battery = BatteryController(self.trust, self.limits)
         self.battery.control_state["pause_s"] = self.trust.saved.pause_s
         self.round = FarmRound(self.trust, self.limits, self.battery)
-        self.keeper = FarmKeeper(self.trust)
+        self.keeper = FarmKeeper(self.trust, nonce)
         self.live = FarmLiveSum(
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )

@@ -175,10 +175,11 @@ class FarmRound:
         # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
         values = self._check_vector(battery, outlook.now, self._bids, trust.saved.absences)
-        values = self.savings.added_to(values, outlook)
+        if check.wants_saving:
+            values = self.savings.added_to(values, outlook)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
-        masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms)
+        masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms, check.keeper_nonces)
         unmetered = self._unmetered(battery, outlook.now)
         return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT, unmetered)

@@ -280,6 +280,10 @@ class Attempts:
             noise_factor(entry.attempt) * self.config.noise_kw,
             outlook_digest(log.opened.outlook),
             SUM_FORMAT,
+            tuple(
+                self.participants.keeper_nonces.get(each, b"") for group in entry.keepers for each in group
+            ),
+            log.proposal.wants_saving,
         )
         ends_s = now + self.config.settings.timings.check_window_s
         return SecAggSession(self.config, check, self.relays, self.participants.awaited(), ends_s)

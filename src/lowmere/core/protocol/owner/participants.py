@@ -14,6 +14,7 @@ class Participants:
 
     def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
         self.present: dict[str, SignedMaskKey] = {}
+        self.keeper_nonces: dict[str, bytes] = {}  # from each farm's last greeting
         self._grace_s = grace_s
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
@@ -21,9 +22,9 @@ class Participants:
         self._last_heard = now, ""  # and the last, with its name
         self._extensions: Counter[str] = Counter()
 
-    def joined(self, now: float, card: SignedMaskKey) -> None:
+    def joined(self, now: float, card: SignedMaskKey, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected."""
-        self.present[card.site_id] = card
+        self.present[card.site_id], self.keeper_nonces[card.site_id] = card, keeper_nonce
         self.heard(now, card.site_id)
 
     def heard(self, now: float, site_id: str) -> None:

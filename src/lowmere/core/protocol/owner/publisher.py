@@ -20,7 +20,6 @@ from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.core.protocol.replica_list import Credentials
-from lowmere.core.protocol.savings import summed_saving
 from lowmere.core.protocol.summing import noise_factor
 from lowmere.core.protocol.validation import validate_times
 
@@ -178,9 +177,6 @@ class Publisher:
         raised = verdict.alarms + measured.alarms + _naming_alarms(config, log, rejections)
         verdict = replace(verdict, alarms=raised)
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
-        saving = None
-        if summed_kw is not None and verdict.summed_kw:
-            saving = summed_saving(summed_kw, checked, opened.outlook, config.noise_kw)
         evidence = Evidence(
             feeder_id=feeder_id,
             round=opened.round,
@@ -200,7 +196,7 @@ class Publisher:
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
-            saving=saving,
+            saving=decision.saving,
             measured_kw=measured.draw_kw,
             measured_caps_kw=measured.cap_kw,
             named=dict(sorted((over_listing | rejections.named | log.named).items())),

@@ -204,9 +204,9 @@ class RoundMachine:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
 
-    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL) -> None:
+    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
-        self.participants.joined(now, card)
+        self.participants.joined(now, card, keeper_nonce)
         self._returning.discard(card.site_id)
         # The newest caps go first, since the line may be cut after any message.
         if (outlook := self.outlook) and self._publisher.announced:

@@ -261,4 +261,5 @@ class SecAggSession:
             connections,
             seeds[:, self._keepers.index(keeper)].tobytes(),
             sketches.half_wanted(keeper),
+            check.keeper_nonces[self._keepers.index(keeper)],
         )
