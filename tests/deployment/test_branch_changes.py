@@ -24,3 +24,10 @@ def test_the_operator_is_warned_as_a_branch_dwindles_and_its_caps_go_with_it(tmp
         coop.ask("caps", "add", "feeder", 300, "--branch=mill")
         coop.ask("feeders", "remove-branch", "feeder", "mill")
         assert [cap["cap_kw"] for cap in coop.ask("caps", "list", "feeder")] == [1200]
+
+
+def test_cut_off_farms_keep_their_parts_of_a_branch_whose_cap_rises_under_a_temporary_one(tmp_path):
+    with running_coop(tmp_path, feeders=(FEEDER,)) as coop:
+        coop.ask("caps", "add", "feeder", 300, "--branch=mill")
+        coop.ask("feeders", "set-branch", "feeder", "mill", 900)
+        assert "over its cap of 900" in coop.run("farms", "change", "farm-00", "--share-kw=300").stderr

@@ -1,6 +1,7 @@
 """The real program after a boot, and with a clock that disagrees with the coordinator's."""
 
 import asyncio
+import threading
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from lowmere.core.grid.site import Battery, Site
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import check_farm, read_farm_config
+from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from tests.farm.rig import Rig
@@ -61,3 +63,27 @@ def test_a_farm_that_boots_with_a_wrong_clock_is_not_refused_for_good(tmp_path, 
     path = write_farm(tmp_path / "farm", CoopKeys.create(), "feeder", site, servers, bytes(32), Settings(2e9))
     monkeypatch.setattr(time, "time", lambda: now_s)
     check_farm(path, read_farm_config(path))
+
+
+async def test_a_restart_of_the_program_does_not_forget_that_the_clock_is_fast(tmp_path):
+    rig = Rig(tmp_path)
+    for skew_s in 3600, 0:
+        await rig.boot()
+        rig.open(1, skew_s=skew_s)
+        await rig.boot()
+        assert rig.program.round_client.clock_is_wrong == bool(skew_s)
+
+
+async def test_a_stalled_disk_is_a_problem_and_does_not_stop_the_controller(tmp_path, monkeypatch):
+    rig, is_back, save = Rig(tmp_path), threading.Event(), StateFile.save
+    await rig.boot()
+    rig.publish()
+    monkeypatch.setattr("lowmere.farm.impatient_writer.PATIENCE_S", 0.1)
+    monkeypatch.setattr(StateFile, "save", lambda *arguments: is_back.wait(30) and save(*arguments))
+    try:
+        rig.publish(2)
+        await rig.run(6)
+        live = await rig.program.describe()
+        assert live.round == 1 and "for a write" in live.troubles["disk"]
+    finally:
+        is_back.set()

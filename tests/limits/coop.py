@@ -43,6 +43,7 @@ class Coop:
         self.prices, self.caps, self.stored = CHEAP_FIRST, [], 0.0
         self.now, self.state, self.policy = START - 4, b"", STARTING_POLICY
         self.not_curtailing = set()
+        self.absences = [()] * len(self.farms)  # from the live sum
         self.held, self.bids = {}, {}  # by row: what the farm last heard, and last bid
 
     def run(
@@ -63,11 +64,17 @@ class Coop:
             proposal = merge.propose(self.state, self.policy, outlook, updates)
             self.bids |= {row: self._bids(row, proposal.candidates[0]) for row in rows}
             self.checked = [row for row in rows if row not in left_out and has_sum]
-            each_kw = [local.check_vector(self.farms[row], self.now, self.bids[row]) for row in self.checked]
+            each_kw = [
+                local.check_vector(self.farms[row], self.now, self.bids[row], self.absences[row])
+                for row in self.checked
+            ]
             ids = [self.farms[row].site.site_id for row in self.checked]
             summed_kw = spoil(self._summed(ids, each_kw)) if ids else None
-            unmetered = {farm.site.site_id: local.unmetered(farm, self.now) for farm in self.farms}
-            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw, unmetered=unmetered)
+            withheld = {
+                farm.site.site_id: local.withheld(farm, self.now, away)
+                for farm, away in zip(self.farms, self.absences, strict=True)
+            }
+            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw, withheld=withheld)
             self.published, self.limit, self.result = decision.policy, decision.limit, decision.verdict
             self.state, self.policy = decision.state, decision.policy or self.policy
             self.held |= dict.fromkeys(rows, (self.policy, self.limit))

@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK, MeterHistory
-from lowmere.core.grid.site import DAY, Battery
+from lowmere.core.grid.site import DAY, Battery, Branch
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.protocol.messages import Update
-from tests.limits.coop import CAP_KW, FEEDER, Coop, changed, steady_kw
+from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed, steady_kw
+from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, World
 
 LARGE = changed([0], import_kw=3500)
@@ -82,3 +84,44 @@ def test_awards_fit_beside_the_weeks_mean_of_short_peaks():
 
 def test_short_peaks_count_for_farms_that_miss_the_sum():
     assert not with_short_peaks(150, days=6).run(left_out=range(30)).published
+
+
+def test_time_away_from_the_live_sum_is_reserved_for_and_asks_for_no_discharge():
+    coop = Coop(demand_kw=steady_kw(90))
+    coop.demand_kw[:10, 8::DAY], coop.demand_kw[10:, 8::DAY] = 390, 1
+    coop.absences[:10] = [[(START - 3 * DAY, START)]] * 10
+    terms = coop.run().award_terms
+    assert not unpack(coop.limit.required_discharge).any() and AlarmKind.OVERLOAD_FORECAST not in coop.kinds
+    true_kw = coop.demand_kw[:, :WEEK].sum(0).reshape(7, DAY).mean(0)
+    assert (terms.summed_kw + terms.absent_load_kw >= true_kw).all()
+
+
+@still_open("a gap or a zero is filled with the week's highest reading, which can ask for discharge")
+def test_a_site_that_is_idle_on_most_days_asks_for_no_discharge():
+    coop = Coop(LARGE)
+    coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
+    assert not unpack(coop.run().limit.required_discharge).any()
+
+
+def test_load_just_over_a_listing_counts():
+    coop = Coop(changed([0], import_kw=2700))
+    coop.demand_kw[0, 8::DAY] = 2900
+    assert not coop.run().published and not coop.result.over_listing
+
+
+def with_a_branch_that_has_no_sum():
+    """Its eight farms peak one after another, well within its cap."""
+    coop = Coop(changed(range(8), replace(FEEDER, branches=(Branch("mill", 800.0),)), branch_id="mill"))
+    for row in range(8):
+        coop.demand_kw[row, row::DAY] = 130
+    assert coop.run().published
+    return coop.run(left_out=range(8))
+
+
+def test_a_round_that_a_branch_refuses_says_so_first():
+    assert with_a_branch_that_has_no_sum().result.reason.startswith("a branch does not fit")
+
+
+@still_open("one silent farm on a branch of eight can have its feeder's rounds refused")
+def test_one_silent_farm_on_a_branch_of_eight_stops_no_round():
+    assert with_a_branch_that_has_no_sum().published

@@ -141,7 +141,7 @@ def test_the_part_of_an_interval_in_which_a_farm_was_counted_is_not_hidden():
     site, week = world.sites[ONE], world.farms[ONE].battery.history.week_before(FIRST)
     values = farms_values(site, week, FIRST, None, 0.0, [(FIRST - 1, FIRST - 0.75)])
     counted_kw = week.demand_kw[:-1, -1].sum() + 0.75 * week.demand_kw[-1, -1]
-    assert 7 * LAYOUT.unpack(values)["load_kw"][-1] - counted_kw == pytest.approx(0.25 * 1.25**16)
+    assert 7 * LAYOUT.unpack(values)["load_kw"][-1] - counted_kw == pytest.approx(0, abs=1e-9)
 
 
 @pytest.mark.parametrize(

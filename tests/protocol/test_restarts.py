@@ -7,9 +7,11 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.grid.tariff import prices
+from lowmere.core.protocol.farm.local import binding_share_kw
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Saved, SiteReading
-from lowmere.core.protocol.messages import NewRoundInputs, Query
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Query
 from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
 from lowmere.core.secagg.field import WORD
 from lowmere.core.secagg.keeper import UNREADABLE
@@ -117,3 +119,41 @@ def test_a_cut_off_farm_trades_for_one_day_after_its_last_price_and_no_longer(re
         for now in (FIRST + 3 * DAY - 1, FIRST + 4 * DAY - 1)
     ]
     assert battery_kw[0] < -10 and battery_kw[1] == 0
+
+
+def test_nor_does_it_trade_today_by_tomorrows_prices():
+    tomorrow = Prices(FIRST + DAY, pack(np.full(DAY, 0.5)), pack(np.zeros(DAY)), 0)
+    assert prices(outlook_at(FIRST, CAP_KW, [tomorrow], ()), FIRST, DAY) is None
+    yesterday = replace(tomorrow, first=FIRST - DAY, import_price=pack(np.full(DAY, 0.25)))
+    assert prices(outlook_at(FIRST, CAP_KW, [yesterday, tomorrow], ()), FIRST, DAY)[0][0] == 0.25
+
+
+def on_a_branch(is_checked: bool = True) -> World:
+    world = World(branch_id="mill")
+    branches = (Branch("mill", CAP_KW),) * is_checked
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, branches=branches))
+    world.take_over()
+    world.play(1)
+    return world
+
+
+def share_in(world: World, now: int) -> float:
+    farm = world.farms[ONE]
+    return binding_share_kw(farm.site, now, farm.limits.active_limits(Clocks(now * 900.0, now * 900.0)))
+
+
+@pytest.mark.parametrize("is_checked", [True, False], ids=["raised", "new"])
+def test_a_share_is_scaled_by_the_cap_that_its_branch_has_now(is_checked):
+    world = on_a_branch(is_checked)
+    feeder = replace(world.terms.feeder, cap_kw=4 * CAP_KW, branches=(Branch("mill", 2 * CAP_KW),))
+    world.tell(ONE, NewRoundInputs(PriceBook().outlook(FIRST, feeder, [replace(HALVED, branch_id="mill")])))
+    world.tell(ONE, FallBack(1))
+    assert share_in(world, FIRST) == 12.5
+
+
+@pytest.mark.parametrize("branch_id", ["", "mill"])
+def test_a_cut_off_farm_keeps_to_a_cap_that_was_over_a_day_away(branch_id):
+    world, start = on_a_branch(), FIRST + DAY + 24
+    cap = replace(HALVED, start=start, end=start + 2, branch_id=branch_id)
+    world.tell(ONE, NewRoundInputs(outlook_at(FIRST, CAP_KW, TARIFF, [cap])))
+    assert [share_in(world, start + later) for later in range(-1, 3)] == [50, 25, 25, 50]

@@ -102,6 +102,6 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     site_id = machine.site.site_id
     machine.round._local_update = lambda *_: contribution(rng)
     machine.round._check_vector = lambda *_: values_kw(site_id)
-    machine.round._unmetered = lambda *_: b""
+    machine.round._withheld = lambda *_: b""
     machine.round._bids_in = lambda *_: None
     machine.battery._step_inputs = lambda *_: IDLE

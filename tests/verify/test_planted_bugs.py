@@ -221,7 +221,7 @@ BUGS = {
     "no save before acknowledging": Bug(
         "none",
         "farm/round_client.py",
-        "self._disk.save(saved)",
+        "self._writer.run(",
         "self._disk.save = lambda saved: None",
         {Invariant.SAVED_FIRST},
     ),

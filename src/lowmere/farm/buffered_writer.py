@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
+from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
@@ -178,7 +178,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
     if isinstance(message, MaskedShare):
-        fields["unmetered"] = unpack_slots(message.unmetered).nonzero()[0].tolist()
+        fields["withheld"] = list(message.withheld)
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):

@@ -43,6 +43,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import Refusal
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.usual_boot import UsualBoot
 from lowmere.runtime.clock import MAX_SKEW_S, Clock, WallClock
@@ -72,6 +73,7 @@ class RoundClient:
         self._key_changes = config.key_files().rotations().changes
         self.is_asked_to_rotate = False
         self._disk = disk or StateFile(Path(config.data_dir))
+        self._writer = ImpatientWriter()
         self.machine = FarmMachine(config.site, self._identity, self._disk.load(), secrets.token_bytes(16))
         self._log_discarded()
         self.link = Session(
@@ -87,7 +89,9 @@ class RoundClient:
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
-        self._true_boot_s: float | None = None  # when this machine booted, by the coordinator's clock
+        self._true_boot_s = (
+            self._usual_boot.owners_boot_s
+        )  # when this machine booted, by the coordinator's clock
         self._fresh_until_s = math.inf  # the uptime until which no message can have waited for over FRESH_S
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
@@ -201,8 +205,11 @@ class RoundClient:
         """Gives the machine a newer replica list, and has the owner say everything again."""
         if self._list_cache.signed and self._list_cache.replicas.number > self.machine.trust.replicas.number:
             log.info("now going by replica list %d", self._list_cache.replicas.number)
+            if self._list_cache.replicas.may_revoke(self.machine.trust.replicas):
+                self._true_boot_s = None  # One replica alone gave us this.
+                self._usual_boot.note_owners(None)
             self._react(self._list_cache.signed)
-            self._open = self._true_boot_s = None  # One replica alone gave us these.
+            self._open = None
             self.link.forget_owner()
             self.news.set()
 
@@ -266,6 +273,7 @@ class RoundClient:
         self._true_boot_s = _boot_s() - skew_s
         if self.clock_is_wrong:
             self._missed_by_clock = True
+            self._usual_boot.note_owners(self._true_boot_s)
             log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self.skew_s)
             return
         timetable, now_s = self.machine.trust.timetable, self._clock.now_s()
@@ -298,7 +306,7 @@ class RoundClient:
         """Write any new state, and tell the machine. Returns whether nothing failed."""
         if saved:
             try:
-                self._disk.save(saved)
+                self._writer.run(self._disk.save, saved)
             except OSError as error:
                 self.save_trouble, self.machine.trust.being_saved = str(error), None
                 return False

@@ -1,7 +1,8 @@
 """When this machine booted, by its own clock, as of the last time that an owner and its round agreed with it.
 
 It moves only if the clock is set, so it shows a time server's jump. It is kept in a file, to outlast a
-restart of the program. After a reboot it says nothing.
+restart of the program, and so is the time by the owner's clock while the two differ. After a reboot they
+say nothing.
 """
 
 import contextlib
@@ -21,7 +22,8 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")  # new at every boot
 
 class _Noted(Struct, frozen=True):
     boot_id: str
-    boot_s: float
+    boot_s: float | None
+    owners_boot_s: float | None = None
 
 
 class UsualBoot:
@@ -30,17 +32,24 @@ class UsualBoot:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "boot.json"
         self.boot_s = self._saved_s = math.inf  # until it is known
+        self.owners_boot_s: float | None = None  # only while our clock is known to be wrong
         with contextlib.suppress(OSError, Malformed):
             noted = decode_json(self._path.read_bytes(), _Noted)
             if noted.boot_id == BOOT_ID.read_text():
-                self.boot_s = self._saved_s = noted.boot_s
+                self.boot_s = self._saved_s = math.inf if noted.boot_s is None else noted.boot_s
+                self.owners_boot_s = noted.owners_boot_s
 
     def note(self, boot_s: float) -> None:
         """Take this as the usual time of the boot."""
         self.boot_s = boot_s
-        if abs(boot_s - self._saved_s) > MAX_SKEW_S / 2:
+        if abs(boot_s - self._saved_s) > MAX_SKEW_S / 2 or self.owners_boot_s is not None:
             self._saved_s = boot_s
-            try:
-                self._path.write_bytes(encode_json(_Noted(BOOT_ID.read_text(), boot_s)))
-            except OSError as error:
-                log.warning("can't keep the time of this boot: %s", error)
+            self.note_owners(None)
+
+    def note_owners(self, boot_s: float | None) -> None:
+        """Take this as the time of the boot by the owner's clock; None if ours agrees."""
+        self.owners_boot_s, usual_s = boot_s, self._saved_s if self._saved_s < math.inf else None
+        try:
+            self._path.write_bytes(encode_json(_Noted(BOOT_ID.read_text(), usual_s, boot_s)))
+        except OSError as error:
+            log.warning("can't keep the time of this boot: %s", error)

@@ -46,7 +46,7 @@ def kept_enrolments(
         was, claim = register.of(site_id), claims.get(keys.claim(site_id), b"")
         if not _is_proved(claim, feeder_id, site_id, was, enrolment_key):
             was = replace(was, key=NEW.key, mask_key=b"", must_rotate=False)
-        rise = was.held_rise if 1 <= was.held_rise < math.inf else 1.0  # Held shares are divided by it.
+        rise = was.held_rise if 0 < was.held_rise < math.inf else 1.0  # Held shares are divided by it.
         kept[site_id] = replace(was, invitation_key=b"", invited_until_s=0.0, held_rise=rise)
     return kept
 

@@ -42,7 +42,7 @@ class Enrolment(Struct, frozen=True, array_like=True):
     mask_key: bytes = b""  # the one that it may show, since its invitation could sign any number
     must_rotate: bool = False  # The operator has asked for new keys, and the farm has yet to show them.
     refitted_s: float = 0.0  # when a figure other than its share last changed, which tells changes apart
-    held_rise: float = 1.0  # by which rises of the feeder's cap have scaled `held_kw` up
+    held_rise: float = 1.0  # `held_kw` over what it holds of its branch, since either cap may have risen
 
     def held_at(self, now_s: float) -> float:
         """The earlier, higher share in kW that the farm may still be using then; else 0."""

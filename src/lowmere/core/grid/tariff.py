@@ -1,6 +1,8 @@
 """A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
 
+from collections.abc import Iterable
 from functools import lru_cache
+from itertools import chain, repeat
 
 import msgspec
 import numpy as np
@@ -46,6 +48,8 @@ class RoundInputs(msgspec.Struct, frozen=True):
     other_tariffs: tuple[tuple[frozenset[str], TariffPrices], ...] = ()  # each with the farms that are on it
     branch_caps: tuple[tuple[str, CapSpan], ...] = ()  # temporary ones, each with its branch's id
     export_cap_kw: float | msgspec.UnsetType = msgspec.UNSET
+    later_ends: tuple[int, ...] = ()  # of `later_caps`; one that is missing lasts for good
+    branches: tuple[tuple[str, float], ...] = ()  # each one's id and usual cap
 
     @property
     def export_limit_kw(self) -> float:
@@ -55,9 +59,33 @@ class RoundInputs(msgspec.Struct, frozen=True):
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
         """The caps of one of the feeder's branches, with no prices."""
         spans = [span for each, span in self.branch_caps if each == branch_id]
-        return RoundInputs(
-            self.now, self.first, b"", b"", nominal_cap_kw, *coming_caps(self.now, nominal_cap_kw, spans)
+        return RoundInputs(self.now, self.first, b"", b"", nominal_cap_kw, b"").under(spans)
+
+    def under(self, spans: Iterable[CapSpan]) -> "RoundInputs":
+        """These inputs with their nominal cap, and these temporary ones."""
+        intervals, temporary_kw, later = self.now + np.arange(HORIZON), np.full(HORIZON, np.inf), []
+        for start, end, kw in spans:
+            during = (intervals >= start) & (intervals < end)
+            temporary_kw[during] = np.minimum(temporary_kw[during], kw)
+            if start < self.now + LATER_HORIZON and end > self.now + HORIZON:
+                later.append((max(start, self.now + HORIZON), float(kw), end))
+        later.sort()
+        return msgspec.structs.replace(
+            self,
+            cap_kw=pack(np.where(np.isfinite(temporary_kw), temporary_kw, self.nominal_cap_kw)),
+            later_caps=tuple((start, kw) for start, kw, _ in later),
+            later_ends=tuple(end for _, _, end in later),
         )
+
+    def as_of(self, now: int) -> "RoundInputs":
+        """These inputs, with any later cap that is in force in interval `now` put in that time of day."""
+        ends = chain(self.later_ends, repeat(now + 1))
+        kws = [kw for (start, kw), end in zip(self.later_caps, ends, strict=False) if start <= now < end]
+        if not kws:
+            return self
+        cap_kw, column = unpack(self.cap_kw), (now - self.now) % DAY
+        cap_kw[column] = min(cap_kw[column], *kws)
+        return msgspec.structs.replace(self, cap_kw=pack(cap_kw))
 
     def priced_by(self, tariff: TariffPrices) -> "RoundInputs":
         """These inputs with that tariff's prices, and no other's."""
@@ -75,17 +103,6 @@ class RoundInputs(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, other_tariffs=())
 
 
-def coming_caps(now: int, cap_kw: float, spans: list[CapSpan]) -> tuple[bytes, tuple[tuple[int, float], ...]]:
-    """An outlook's `cap_kw` and `later_caps`, from a nominal cap and the temporary ones."""
-    intervals, temporary_kw, later = now + np.arange(HORIZON), np.full(HORIZON, np.inf), []
-    for start, end, kw in spans:
-        during = (intervals >= start) & (intervals < end)
-        temporary_kw[during] = np.minimum(temporary_kw[during], kw)
-        if start < now + LATER_HORIZON and end > now + HORIZON:
-            later.append((max(start, now + HORIZON), float(kw)))
-    return pack(np.where(np.isfinite(temporary_kw), temporary_kw, cap_kw)), tuple(sorted(later))
-
-
 def caps_kw(outlook: RoundInputs) -> Floats:
     """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
     return np.minimum(unpack(outlook.cap_kw)[slots_from(-outlook.now)], outlook.nominal_cap_kw)
@@ -95,7 +112,8 @@ def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats,
     """Import and export prices for `count` intervals from `first`, or None if none is known.
 
     An unknown price is the repeating tariff's. With none, it is the last known one at that time of day, or
-    failing that the mean of all. That ends once `first` is over a day past the last known price.
+    failing that the mean of all. With no price for the present or the day before it, there are none.
+    The present is `first`, or for more than a day the start of the last one.
     """
     found = outlook and _prices(outlook, first, count)
     return (found[0].copy(), found[1].copy()) if found else None
@@ -111,12 +129,14 @@ def _prices(outlook: RoundInputs, first: int, count: int) -> tuple[Floats, Float
         rows, exact = outlook.repeating.prices(first, count), np.isin(wanted, known)
         rows[:, exact] = bought[wanted[exact]], sold[wanted[exact]]
         return rows[0], rows[1]
-    if not len(known) or first - outlook.first > known[-1] + DAY:
+    if not ((known >= wanted[0] - DAY) & (known <= wanted[max(count - DAY, 0)])).any():
         return None
     latest = np.full(DAY, -1)
     np.maximum.at(latest, known % DAY, known)
     exact = known[np.minimum(np.searchsorted(known, wanted), len(known) - 1)] == wanted
-    source = np.where(exact, wanted, latest[wanted % DAY])
+    source = latest[wanted % DAY]
+    source = np.where((source > wanted) & np.isin(wanted - DAY, known), wanted - DAY, source)
+    source = np.where(exact, wanted, source)
     # Index -1 is the mean, which is appended for this.
     return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
 

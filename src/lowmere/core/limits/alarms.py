@@ -65,7 +65,7 @@ def without_a_sum(load_alone: Terms, outlook: RoundInputs) -> tuple[Alarm, ...]:
 
 def beyond_connections(farms: FarmBounds) -> tuple[Alarm, ...]:
     """An alarm for each of the farms that declare most beyond their connections, and one for the rest."""
-    worst = np.argsort(-farms.beyond_kw, kind="stable")[: np.count_nonzero(farms.beyond_kw)]
+    worst = [i for i in np.argsort(-farms.beyond_kw, kind="stable") if farms.is_over_listing[i]]
     texts = [
         f"{farms.site_ids[i]} reports a peak of {farms.import_kw[i] + farms.beyond_kw[i]:.0f} kW, beyond its "
         f"listed connection of {farms.import_kw[i]:.0f} kW. The excess is reserved for: check the roster"

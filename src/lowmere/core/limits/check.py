@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from lowmere.alarms import Alarm
-from lowmere.core.grid.arrays import Bools, Floats, pack, pack_slots, slots_from, unpack, unpack_slots
+from lowmere.core.grid.arrays import Bools, Floats, pack, pack_slots, slots_from, unpack
 from lowmere.core.grid.site import DAY, MAX_AMOUNT, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
@@ -44,11 +44,12 @@ from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState, LastSum
-from lowmere.core.limits.summed import LAYOUT, Summed
+from lowmere.core.limits.summed import LAYOUT, Summed, unpack_withheld
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 # Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
 LOST_FIRM_CAP = 0.5
+PASSED = "passed the check on last week's load"
 
 
 class CapResult(msgspec.Struct, frozen=True):
@@ -112,11 +113,11 @@ def check_round(
     checked: Sequence[str],
     summed_kw: Floats | None,
     noise_kw: float,
-    unmetered: Mapping[str, bytes] | None = None,
+    withheld: Mapping[str, bytes] | None = None,
 ) -> CheckDecision:
     """The check, given the `checked` farms' sums by section, or None if there are none.
 
-    `unmetered` has, by farm, any packed slots for which it added no load.
+    `withheld` has, by farm, any `withheld_part` of its mean load.
     """
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
@@ -129,7 +130,7 @@ def check_round(
         sums_kw = sums_kw if doubt or not inside.any() else given_kw
     inside &= summed_kw is not None and not doubt
 
-    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, unmetered or {})
+    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, withheld or {})
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
     fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
@@ -179,6 +180,8 @@ def check_round(
         each.checked_peak_kw <= each.cap_kw for each in (whole.result, *results.values())
     )
     result = CheckResult(**asdict(whole.result))
+    if not passes and result.reason.startswith(PASSED):
+        result = replace(result, reason=f"a branch does not fit, though the feeder {result.reason}")
     result = replace(
         result,
         reason="; ".join(
@@ -190,7 +193,7 @@ def check_round(
         )
         + alarms.beyond_connections(farms)
         + short,
-        over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.beyond_kw)),
+        over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.is_over_listing)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
     )
     return CheckDecision(passes, limit, state, result)
@@ -203,7 +206,7 @@ def _parts(
     farms: FarmBounds,
     inside: Bools,
     sums_kw: Floats,
-    unmetered: Mapping[str, bytes],
+    withheld: Mapping[str, bytes],
 ) -> list[_Part]:
     """The whole feeder, and then each branch."""
     held, sections = state.held_allowance(), np.array(feeder.sections, int)
@@ -212,10 +215,10 @@ def _parts(
         own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats, meters: int, name: str
     ) -> _Part:
         summed = Summed(**LAYOUT.unpack(kw))
-        lacking = np.zeros((len(is_in), DAY), bool)
+        lacking = np.zeros((len(is_in), DAY))
         for row, site_id in enumerate(bounds.site_ids):
-            if site_id in unmetered:
-                lacking[row] = unpack_slots(unmetered[site_id])
+            if site_id in withheld:
+                lacking[row] = unpack_withheld(withheld[site_id])
         check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, lacking)
         return _Part(own, caps, bounds, is_in, summed, check, state.last_sums.get(name))
 
@@ -335,7 +338,7 @@ def _result(fallback: Terms, awards: Terms, cap_kw: Floats) -> CapResult:
     slot = int((total_kw - cap_kw).argmax())
     peak_kw, slot_cap_kw = float(total_kw[slot]), float(cap_kw[slot])
     # Never "under the cap": this is a forecast, and only a measurement can say that.
-    side = "passed the check on last week's load" if peak_kw <= slot_cap_kw else "forecast over the cap"
+    side = PASSED if peak_kw <= slot_cap_kw else "forecast over the cap"
     return CapResult(
         reason=f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}",
         checked_peak_kw=peak_kw,

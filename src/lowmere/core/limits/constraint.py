@@ -46,11 +46,11 @@ class ConstraintCheck:
         checked: Bools,
         summed: Summed,
         held: Floats,
-        unmetered: Bools,
+        withheld: Floats,
     ) -> None:
         """`held` is the highest fallback allowance that an absent farm may still have.
 
-        `unmetered` (farm x slot) is where a checked farm has no reading, so that the sum lacks its mean load.
+        `withheld` (farm x slot) is the part of its week that a checked farm left out of its mean load.
         """
         self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
         self._checked, self._missing = limit.members & checked, limit.members & ~checked
@@ -59,12 +59,13 @@ class ConstraintCheck:
             unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
             uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
         )
-        unsummed = self._missing[:, None] | (self._checked[:, None] & unmetered)
-        self.has_readings = bool((self._checked[:, None] & ~unmetered).any())
-        self._unheard_kw = (farms.usual_kw * unsummed)[farms.is_unheard].sum(0)
+        self.has_readings = bool((withheld[self._checked] < 1).any())
+        part = self._missing[:, None] + self._checked[:, None] * withheld
+        unsummed_kw = np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
+        self._unheard_kw = unsummed_kw[farms.is_unheard].sum(0)
         self.load_alone = Terms(
             summed.load_kw,
-            (farms.usual_kw * unsummed)[~farms.is_unheard].sum(0),
+            unsummed_kw[~farms.is_unheard].sum(0),
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )

@@ -223,10 +223,9 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
     if not (own := dict(limits.branches).get(branch_id)):
         if not branch_id:
             return feeder, is_cut
-        # The branch's usual cap is unknown, and the highest that it can be scales the share down most.
-        caps = tuple(each.on_branch(branch_id, each.nominal_cap_kw) for each in heard)
+        caps = tuple(_on_branch(each, branch_id, each.nominal_cap_kw) for each in heard)
         return _under(feeder, caps)[0].closed(), is_cut
-    caps = tuple(each.on_branch(branch_id, own.nominal_cap_kw) for each in heard)
+    caps = tuple(_on_branch(each, branch_id, own.nominal_cap_kw) for each in heard)
     own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps)
 
     def of_both(name: str) -> Floats:
@@ -248,6 +247,11 @@ def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) ->
         required_discharge=pack(of_both("required_discharge").max(0)),
     )
     return tightest, is_cut | is_branch_cut
+
+
+def _on_branch(heard: RoundInputs, branch_id: str, assumed_kw: float) -> RoundInputs:
+    """A branch's caps. Its usual one is `assumed_kw` if that was not heard: a higher gives a lower share."""
+    return heard.on_branch(branch_id, dict(heard.branches).get(branch_id, assumed_kw))
 
 
 def _under(limits: SafetyLimits, heard: tuple[RoundInputs, ...]) -> tuple[SafetyLimits, Bools]:

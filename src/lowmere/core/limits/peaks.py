@@ -15,7 +15,6 @@ from lowmere.core.limits.scales import DAY_PARTS
 
 # Each figure is rounded up to a power of its grain, in kW. The more it says of one reading, the coarser.
 USUAL_GRAIN, HIGHEST_GRAIN, BEYOND_GRAIN = 1.1, 1.25, 2.0
-CONNECTION_SLACK = 1.1  # Load up to this many times the connection is put down to the meter.
 
 
 class Declaration(NamedTuple):
@@ -39,7 +38,7 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
         max=import_kw
     )
     load_kw = max((possible_demand_kw(site, each) - each.solar_kw).max() for each in (week, latest))
-    if load_kw > CONNECTION_SLACK * import_kw:
+    if load_kw > import_kw:
         highest_kw = import_kw + rounded_up(load_kw - import_kw, BEYOND_GRAIN)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())

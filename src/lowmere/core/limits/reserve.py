@@ -18,7 +18,6 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.site import DAY, Branch, Feeder
-from lowmere.core.limits.peaks import CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
@@ -26,6 +25,7 @@ from lowmere.core.secagg.ranges import GridConnection
 # In kW of room, for each kW that a floor cuts off a farm's range. A sum less all that is cut off must pass
 # the cap before it asks for discharge or shows a breach. So only a few farms' ranges are cut.
 FLOOR_COST = 0.1
+CONNECTION_SLACK = 1.1  # Load up to this many times the connection counts, but may be the meter's error.
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
 
@@ -38,9 +38,10 @@ class FarmBounds(NamedTuple):
     floor_kw: Floats  # the lowest draw that it can report to the live sum
     battery_kwh: Floats
     battery_kw: Floats
-    is_unheard: Bools  # It has never declared its peaks, so the next three are its connection.
+    is_unheard: Bools  # It has never declared its peaks, so the next four are its connection.
     usual_kw: Floats  # farm x slot: the most that its week's mean demand can be, within its connection
-    peak_kw: Floats  # its declared peak with the design rise, within its connection
+    highest_kw: Floats  # its declared peak, within its connection
+    peak_kw: Floats  # the same with the design rise
     bound_kw: Floats  # farm x slot: the most that it draws while absent, with `beyond_kw`
     beyond_kw: Floats  # how far its declared peak is beyond its connection
     usual_beyond_kw: Floats  # farm x part of the day: how far its usual peaks are
@@ -48,6 +49,11 @@ class FarmBounds(NamedTuple):
     losses: float
     uninstalled_kw: float
     lifted_kw: Floats  # the most that its floor adds to a live sum, with the export that it hides
+
+    @property
+    def is_over_listing(self) -> Bools:
+        """The farms that are named for declaring clearly more than their connections."""
+        return self.import_kw + self.beyond_kw > CONNECTION_SLACK * self.import_kw
 
     def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
         """By slot, the most that these farms charge under an allowance."""
@@ -72,9 +78,9 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     usual_kw = np.repeat(import_kw[:, None], DAY_PARTS, 1)
     usual_kw[~is_unheard] = unpack(b"".join(state.peaks.get(i, b"") for i in ids)).reshape(-1, DAY_PARTS)
     highest_kw = np.maximum(highest_kw, usual_kw.max(1))
-    is_beyond = (highest_kw > CONNECTION_SLACK * import_kw) & ~np.isin(ids, feeder.overruled)
-    beyond_kw = is_beyond * (highest_kw - import_kw).clip(0)
-    usual_beyond_kw = is_beyond[:, None] * (usual_kw - import_kw[:, None]).clip(0)
+    is_believed = ~np.isin(ids, feeder.overruled)
+    beyond_kw = is_believed * (highest_kw - import_kw).clip(0)
+    usual_beyond_kw = is_believed[:, None] * (usual_kw - import_kw[:, None]).clip(0)
     usual_kw = np.minimum(usual_kw, import_kw[:, None]).repeat(DAY // DAY_PARTS, 1)
 
     peak_kw = np.minimum(rise * highest_kw, import_kw)
@@ -93,6 +99,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         battery_kw,
         is_unheard,
         usual_kw,
+        np.minimum(highest_kw, import_kw),
         peak_kw,
         bound_kw + beyond_kw[:, None],
         beyond_kw,

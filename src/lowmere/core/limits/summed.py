@@ -2,7 +2,7 @@
 
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
-farm that the live sum lacked. Where it was away, a farm therefore counts at a rounded peak instead.
+farm that the live sum lacked. A farm therefore withholds the time that it was away from its mean.
 """
 
 from collections.abc import Iterable
@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Bools, Floats, slots_from, unpack
+from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
-from lowmere.core.limits.peaks import HIGHEST_GRAIN, possible_demand_kw, rounded_up
-from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
+from lowmere.core.limits.peaks import possible_demand_kw
+from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
 
@@ -66,7 +66,8 @@ def farms_values(
 ) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
-    In its `unmetered_slots` it adds no mean load, and is at its connection on every day.
+    Its mean lacks the `withheld_part`. At a time of day with no sound reading, it is at its connection
+    on every day.
     `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
     Each of its `absences` is a start and an end, in intervals and fractions of one.
     """
@@ -74,12 +75,7 @@ def farms_values(
     load_kw = is_metered * (demand_kw - week.solar_kw)
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
-    away, intervals = np.zeros_like(load_kw), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
-    for first, end in absences:
-        away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)
-    if away.any():
-        load_kw = load_kw + is_metered * away.clip(max=1) * (_cover_kw(demand_kw, now) - load_kw)
-    mean_kw = load_kw.mean(0)
+    mean_kw = ((1 - _withheld(week, now, absences)) * load_kw).mean(0)
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
@@ -89,15 +85,23 @@ def farms_values(
     )
 
 
-def unmetered_slots(week: Week, now: int) -> Bools:
-    """The slots with no sound reading in the week before interval `now`, as after a lost disk.
+def withheld_part(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> bytes:
+    """By slot, the part of its week that a farm leaves out of its mean, in 255ths; empty if there is none.
 
-    A farm names them beside its values, and the check counts its load there as an absent farm's.
+    That is the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
+    It says so beside its values, and the check reserves for that part as for an absent farm.
     """
-    return np.roll(~week.is_sound.any(0), now)
+    parts = np.ceil(255 * _withheld(week, now, absences).mean(0)[slots_from(-now)])
+    return bytes(parts.astype(np.uint8)) if parts.any() else b""
 
 
-def _cover_kw(demand_kw: Floats, now: int) -> Floats:
-    """By interval from `now`, the week's highest demand in that part of the day, rounded up."""
-    peaks_kw = demand_kw.max(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1)
-    return rounded_up(peaks_kw, HIGHEST_GRAIN).repeat(DAY // DAY_PARTS)[slots_from(now)]
+def unpack_withheld(data: bytes) -> Floats:
+    """A `withheld_part`, from 0 to 1."""
+    return np.frombuffer(data.ljust(DAY, b"\0"), np.uint8, DAY) / 255
+
+
+def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:
+    away, intervals = np.zeros((WEEK_DAYS, DAY)), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
+    for first, end in absences:
+        away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)
+    return np.where(week.is_sound.any(0), away.clip(max=1), 1.0)

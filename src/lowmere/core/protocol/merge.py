@@ -91,13 +91,13 @@ class CheckedMerge:
         checked: Sequence[str],
         summed_kw: Floats | None,
         noise_factor: float = 1.0,
-        unmetered: Mapping[str, bytes] | None = None,
+        withheld: Mapping[str, bytes] | None = None,
     ) -> Decision:
         """What to publish, given the sum of the `checked` farms' values, or None if there is none."""
         noise_kw = noise_factor * self._noise_kw
         known, candidate = load_state(proposal.state), proposal.candidates[0]
         passes, limit, known, result = check_round(
-            self._feeder, known, outlook, checked, summed_kw, noise_kw, unmetered
+            self._feeder, known, outlook, checked, summed_kw, noise_kw, withheld
         )
         price = self._next_price(
             known.learned_price, limit, checked, summed_kw if result.summed_kw else None, noise_kw

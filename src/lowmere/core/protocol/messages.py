@@ -253,8 +253,7 @@ class MaskedShare(Message, frozen=True):
     seeds: bytes
     connection: GridConnection  # that the values are proved to fit
     sum_format: Number
-    # The packed slots for which the farm has no reading, and so adds no load.
-    unmetered: Annotated[bytes, Meta(max_length=DAY // 8)] = b""
+    withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # from its mean load: see `withheld_part`
 
 
 class Query(Message, frozen=True):

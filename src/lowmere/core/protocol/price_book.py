@@ -137,6 +137,7 @@ class PriceBook:
             currency=self.currency,
             repeating=self._repeating(MAIN_TARIFF),
             other_tariffs=others,
+            branches=tuple((each.branch_id, float(each.cap_kw)) for each in feeder.branches),
             export_cap_kw=UNSET if feeder.export_cap_kw is None else float(feeder.export_cap_kw),
         )
         if len(farms) <= 1:

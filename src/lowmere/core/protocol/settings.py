@@ -15,7 +15,6 @@ from lowmere.core.grid.tariff import (
     PRICE_HISTORY,
     RoundInputs,
     TariffPrices,
-    coming_caps,
 )
 from lowmere.core.grid.time import Timetable
 
@@ -160,6 +159,6 @@ def outlook_at(
         prices.import_price,
         prices.export_price,
         cap_kw,
-        *coming_caps(now, cap_kw, [span for branch_id, span in spans if not branch_id]),
+        b"",
         branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id),
-    )
+    ).under(span for branch_id, span in spans if not branch_id)

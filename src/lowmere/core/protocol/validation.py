@@ -48,6 +48,10 @@ def validate_outlook(outlook: RoundInputs) -> None:
         for interval in start, end:
             _require_between("outlook.branch_caps", interval, -MAX_INTERVAL, MAX_INTERVAL)
     _require_between("outlook.export_cap_kw", outlook.export_limit_kw, 0, math.inf)
+    for _, cap_kw in outlook.later_caps:
+        _require_between("outlook.later_caps", cap_kw, -MAX_FLOAT32, MAX_FLOAT32)
+    for _, cap_kw in outlook.branches:
+        _require_between("outlook.branches", cap_kw, 0, MAX_FLOAT32)
     _require_between("outlook.reference_price", outlook.reference_price, 0, MAX_FLOAT32)
     _require_between("len(outlook.currency)", len(outlook.currency), 0, MAX_CURRENCY)
     try:

@@ -60,15 +60,12 @@ class SiteTraces:
         return mean_kw
 
     def hiding_kw(self, now: int) -> Floats:
-        """By interval from `now`, what the farm adds to that mean, to hide its load while it was absent."""
+        """By interval from `now`, the change in that mean when its load while it was absent is left out."""
         intervals = np.arange(now - 7 * DAY, now).reshape(7, DAY)
         away = sum(
             (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
         )
-        week = self._week_before(now)
-        peaks_kw = np.roll(self._with_spikes_kw(week).max(0), now).reshape(6, -1).max(1).clip(1)
-        cover_kw = np.roll((1.25 ** np.ceil(np.log(peaks_kw) / np.log(1.25))).repeat(DAY // 6), -now)
-        added_kw: Floats = (away * week.is_sound.any(0) * (cover_kw - self.loads_kw(now))).mean(0)
+        added_kw: Floats = -(away * self.loads_kw(now)).mean(0)
         return added_kw
 
     def demands_kw(self, now: int) -> Floats:

@@ -10,7 +10,7 @@ from lowmere.core.grid.site import Amount, Branch, checked_id
 from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import unsummed_warning
 from lowmere.core.protocol.codec import encode
-from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
+from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.check_settings import refuse_a_firm_cap_above
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
@@ -20,6 +20,7 @@ from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
+from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
 from lowmere.store.layout import FeederKeys
 
 routes = Routes(use_the_clock=True)
@@ -102,12 +103,39 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     writes, consequence = list[Put](), ""
     if not old or body.cap_kw < old.cap_kw or wanted != members:
         writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
+    if (
+        old
+        and body.cap_kw > old.cap_kw
+        and (end_s := await last_cap_ends_s(call, feeder_id)) > call.clock.now_s()
+    ):
+        held = _holding_their_parts(register, members, body.cap_kw / old.cap_kw, call.clock.now_s(), end_s)
+        writes.append(put_enrolments(feeder_id, register.enrolments | held))
     if was.has_two_meters:
         consequence += " The farms' live sum now steers the feeder, and its meters only check that."
     words = f"a cap of {body.cap_kw:g} kW and {len(wanted)} site(s)"
     event = AuditEvent(f"gave branch {name} of feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id)
     await call.commit(event, put_roster(feeder), *writes)
     return Done(f"Branch {name} has {words}.{consequence}{unsummed_warning(was, feeder)}")
+
+
+def _holding_their_parts(
+    register: Register, site_ids: set[str], rise: float, now_s: float, end_s: float
+) -> dict[str, Enrolment]:
+    """These farms' enrolments, each holding the same part of a branch whose cap rises by this factor.
+
+    One that doesn't hear of the rise keeps that part of any temporary cap, and those last until `end_s`.
+    What it holds of the feeder's cap stays as it is.
+    """
+    held, until_s = {}, min(end_s, now_s + SHARE_RELEASE_S)
+    for site_id in sorted(site_ids):
+        each, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+        of_branch_kw = rise * max(register.sites[site_id].share_kw, each.held_at(now_s) / each.held_rise)
+        if each.key != NEW.key and taken_kw:
+            held_until_s = max(each.held_until_s, until_s)
+            held[site_id] = replace(
+                each, held_kw=taken_kw, held_until_s=held_until_s, held_rise=taken_kw / of_branch_kw
+            )
+    return held
 
 
 @routes.delete("/api/v1/feeders/{feeder_id}/branches/{branch_id}", role="operator")

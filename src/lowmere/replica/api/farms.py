@@ -214,9 +214,10 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     if is_refitted(was, site):
         enrolment = replace(enrolment, refitted_s=now_s)
     is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
-    held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
     heard_kw = max(enrolment.held_at(now_s) / enrolment.held_rise, was.share_kw)  # the most, unscaled
-    rise = held_kw / heard_kw if held_kw > heard_kw > 0 else 1.0
+    is_held = is_held or heard_kw > max(taken_kw, site.share_kw)  # after a rise of its branch's cap
+    held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
+    rise = held_kw / heard_kw if held_kw and heard_kw else 1.0
     after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=rise))
     _must_fit(call, register, after)
     doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
@@ -337,7 +338,7 @@ def _with_rises_undone(register: Register, cap_kw: float) -> dict[str, Enrolment
     """The enrolments under this cap. If it is lower, what was held as a part of the cap falls with it."""
     fall, enrolments = min(cap_kw / register.feeder.cap_kw, 1.0), {}
     for site_id, each in register.enrolments.items():
-        rise = max(each.held_rise * fall, 1.0)
+        rise = max(each.held_rise * fall, min(each.held_rise, 1.0))
         enrolments[site_id] = replace(each, held_kw=each.held_kw / each.held_rise * rise, held_rise=rise)
     return enrolments
 

@@ -74,12 +74,12 @@ class LimitSelector:
 
     def is_under_unchecked_cut(self, moment: Clocks) -> bool:
         """Whether the cap in force is lower than its outcome was checked for. It then acts as in fallback."""
-        return bool(self._trust.outcome and self._binding()[1][int(moment.now_s // INTERVAL_S) % DAY])
+        return bool(self._trust.outcome and self._binding(moment)[1][int(moment.now_s // INTERVAL_S) % DAY])
 
-    def _binding(self) -> tuple[SafetyLimits, Bools]:
+    def _binding(self, moment: Clocks) -> tuple[SafetyLimits, Bools]:
         """The limits under every cap that it has heard. They rest only on what a boot would find."""
-        trust = self._trust
-        heard = filter(None, (trust.saved.outlook, trust.saved.revised))
+        trust, now = self._trust, int(moment.now_s // INTERVAL_S)
+        heard = (each.as_of(now) for each in (trust.saved.outlook, trust.saved.revised) if each)
         return binding_limits(
             trust.outcome.limit if trust.outcome else NO_OUTCOME, trust.site.branch_id, *heard
         )
@@ -93,11 +93,11 @@ class LimitSelector:
             self._usual_prices.hear(outlook)
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
             return ActiveLimits(
-                STARTING_POLICY, None, outlook, fallback=True, saved=self._binding()[0].closed()
+                STARTING_POLICY, None, outlook, fallback=True, saved=self._binding(moment)[0].closed()
             )
         outcome = self._trust.outcome
         assert outcome
-        limit, has_missed_round = self._binding()[0], moment.now_s >= outcome.missed_s
+        limit, has_missed_round = self._binding(moment)[0], moment.now_s >= outcome.missed_s
         policy = self._trust.policy
         if self.is_charging_held:
             policy = replace(policy, parameters=STARTING_POLICY.parameters)

@@ -25,7 +25,7 @@ from lowmere.core.control.planner import CELLS, BatteryParams, Plan, PlanInputs,
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.control.tracking import new_states
-from lowmere.core.grid.arrays import Floats, pack, pack_slots, slots_from, unpack
+from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
@@ -42,7 +42,7 @@ from lowmere.core.limits.envelope import (
 )
 from lowmere.core.limits.peaks import declaration
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.summed import farms_values, unmetered_slots
+from lowmere.core.limits.summed import farms_values, withheld_part
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
@@ -216,9 +216,9 @@ def check_vector(
     return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw, absences)
 
 
-def unmetered(farm: LocalFarm, now: int) -> bytes:
-    """The packed slots in which its `check_vector` holds no load, for want of a reading."""
-    return pack_slots(unmetered_slots(farm.history.week_before(now), now))
+def withheld(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> bytes:
+    """The `withheld_part` of the mean in its `check_vector`."""
+    return withheld_part(farm.history.week_before(now), now, absences)
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:

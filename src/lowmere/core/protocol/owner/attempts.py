@@ -54,7 +54,7 @@ class CheckEnded(NamedTuple):
     cause: str
     checked: tuple[str, ...] = ()
     summed_kw: Floats | None = None
-    unmetered: Mapping[str, bytes] | None = None  # as in their `MaskedShare`s
+    withheld: Mapping[str, bytes] | None = None  # as in their `MaskedShare`s
 
 
 Step = Attempted | Summed | Verified | CheckEnded | None
@@ -239,7 +239,7 @@ class Attempts:
         if session.partial.awaited():
             return self._await_relays(now, session)
         if not (undecided := session.undecided()):
-            return CheckEnded("", session.passed, session.reveal(), session.unmetered())
+            return CheckEnded("", session.passed, session.reveal(), session.withheld())
         silent = [keeper for group in undecided for keeper in group if keeper in session.silent()]
         if silent and not self._reached(now, session.ends_s):
             return None

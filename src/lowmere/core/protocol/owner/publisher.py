@@ -140,7 +140,7 @@ class Publisher:
     ) -> Decided:
         """The round's outcome and evidence, from the sum that its check `ended` with, or from none."""
         assert log.sealed and log.proposal
-        cause, checked, summed_kw, unmetered = ended
+        cause, checked, summed_kw, withheld = ended
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if (
             self.lost
@@ -150,7 +150,7 @@ class Publisher:
         ):
             proposal = config.merge.after_gap(proposal, opened.outlook)
         decision = config.merge.decide(
-            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts), unmetered
+            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts), withheld
         )
         if cause:
             reason = f"{decision.verdict.reason}: {cause}"

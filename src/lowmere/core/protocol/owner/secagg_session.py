@@ -138,9 +138,9 @@ class SecAggSession:
             self._sections = bytes(self._config.sections[each] for each in self.passed)
         self.partial.ask(self.passed)
 
-    def unmetered(self) -> dict[str, bytes]:
-        """By farm in the sum, any packed slots for which it has no reading."""
-        return {site_id: slots for site_id in self.passed if (slots := self.draws[site_id][1].unmetered)}
+    def withheld(self) -> dict[str, bytes]:
+        """By farm in the sum, any part of its week that it has withheld."""
+        return {site_id: part for site_id in self.passed if (part := self.draws[site_id][1].withheld)}
 
     def questions(self, keeper: str) -> list[Query | Unmask]:
         """What this farm has been asked as a keeper and has yet to answer."""
