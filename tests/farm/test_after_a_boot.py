@@ -1,8 +1,11 @@
 """The real program after a boot, and with a clock that disagrees with the coordinator's."""
 
 import asyncio
+import random
+import shutil
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -87,3 +90,18 @@ async def test_a_stalled_disk_is_a_problem_and_does_not_stop_the_controller(tmp_
         assert live.round == 1 and "for a write" in live.troubles["disk"]
     finally:
         is_back.set()
+
+
+@pytest.mark.parametrize("is_from_the_last_release", [False, True])
+async def test_learnt_addresses_outlast_the_data_folder(tmp_path, is_from_the_last_release):
+    rig = Rig(tmp_path)
+    await rig.boot()
+    if is_from_the_last_release:
+        Path(rig.config.data_dir, "replicas.json").write_text('{"format":1,"replicas":["moved:1"]}')
+        await rig.boot()
+    else:
+        rig.program.round_client.link.addresses.learn([["moved:1"]], random.Random(0))
+    await rig.program.stop()
+    shutil.rmtree(rig.config.data_dir)
+    await rig.boot()
+    assert "moved:1" in rig.program.round_client.link.addresses.all()

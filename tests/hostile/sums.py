@@ -56,7 +56,7 @@ class Attacked(World):
         keyring, wrap = self.farms[site_id].trust.keyring, masks._wrap
         honest = keyring.mask
 
-        def mask(levels, connection, groups, terms):
+        def mask(levels, connection, groups, *more):
             seated = enumerate(card.site_id for group in groups for card in group)
 
             def deal(key, seed, context):
@@ -66,7 +66,7 @@ class Attacked(World):
                 return bytes(masks.SEED_BYTES) if junk else wrap(key, keeper.encode().ljust(16), context)
 
             with mock.patch.object(masks, "_wrap", deal):
-                return honest(levels, connection, groups, terms)
+                return honest(levels, connection, groups, *more)
 
         keyring.mask = mask
 

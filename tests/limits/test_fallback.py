@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.repeating_tariff import Rate, RepeatingTariff
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import UsualPrices, prices
 from lowmere.core.limits.envelope import SafetyLimits, fallback_life
@@ -19,6 +20,7 @@ from tests.limits.coop import FEEDER, Coop
 NOW = 20_000 * DAY
 SITE = Site("farm", 70.0, Battery(200.0, 100.0, 0.95, 0.01))
 CHEAP_FIRST = np.where(np.arange(DAY) < 4, 0.01, 0.5)
+REPEATING = RepeatingTariff("UTC", 0.5, 0.0, (Rate("00:00", "01:00", import_price=0.01),))
 
 
 def flat(value):
@@ -26,7 +28,8 @@ def flat(value):
 
 
 def outlook(*caps):
-    return outlook_at(NOW, 1000.0, [Prices(NOW, pack(CHEAP_FIRST), flat(0.0), 0)], caps)
+    """Its tariff repeats, so the prices outlast the fallback."""
+    return replace(outlook_at(NOW, 1000.0, [], caps), repeating=REPEATING)
 
 
 def issued(*caps):

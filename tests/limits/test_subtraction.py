@@ -19,7 +19,7 @@ from tests.protocol.world import FIRST, World
 
 ONE = "farm-03"
 TICKS = 90  # in an interval
-A_TOTAL = still_open("a limit of any accurate total: see docs/limits.md")
+A_TOTAL = still_open("accurate totals show a farm that stands out")
 
 
 def explained(true_kw, *seen_kw):

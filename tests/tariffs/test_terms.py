@@ -92,7 +92,7 @@ def test_a_farm_that_is_moved_to_another_tariff_does_not_plan_on_the_old_one_in_
     world.tell("farm-00", SiteConfig(replace(farm.trust.listed, tariff_id="flat"), 1, 99))
     world.tell("farm-00", FallBack(2))
     outlook = farm.limits.active_limits(world.moment).outlook
-    assert prices(outlook, heard.now + 5 * DAY, DAY)[0] == pytest.approx(0.25)
+    assert prices(outlook, heard.now + 3 * DAY, DAY)[0] == pytest.approx(0.25)
 
 
 def test_a_markets_price_is_added_to_the_rates_and_is_unknown_until_it_is_fetched():

@@ -214,19 +214,22 @@ def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
 
 
 @lru_cache(maxsize=64)
-def binding_limits(limits: SafetyLimits, branch_id: str, *heard: RoundInputs) -> tuple[SafetyLimits, Bools]:
+def binding_limits(
+    limits: SafetyLimits, branch_id: str, *heard: RoundInputs, now: int = 0
+) -> tuple[SafetyLimits, Bools]:
     """The tightest of the feeder's limits and those of a farm's branch, and their `unchecked_cuts`.
 
-    Both are under the caps that it has `heard` of. A branch that the round did not check allows no charging.
+    Both are under the caps that it has `heard` of, as of interval `now`.
+    A branch that the round did not check allows no charging.
     """
-    feeder, is_cut = _under(limits, heard)
+    feeder, is_cut = _under(limits, heard, now)
     if not (own := dict(limits.branches).get(branch_id)):
         if not branch_id:
             return feeder, is_cut
         caps = tuple(_on_branch(each, branch_id, each.nominal_cap_kw) for each in heard)
-        return _under(feeder, caps)[0].closed(), is_cut
+        return _under(feeder, caps, now)[0].closed(), is_cut
     caps = tuple(_on_branch(each, branch_id, own.nominal_cap_kw) for each in heard)
-    own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps)
+    own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps, now)
 
     def of_both(name: str) -> Floats:
         return np.array([unpack(getattr(each, name)) for each in (feeder, own)])
@@ -254,8 +257,8 @@ def _on_branch(heard: RoundInputs, branch_id: str, assumed_kw: float) -> RoundIn
     return heard.on_branch(branch_id, dict(heard.branches).get(branch_id, assumed_kw))
 
 
-def _under(limits: SafetyLimits, heard: tuple[RoundInputs, ...]) -> tuple[SafetyLimits, Bools]:
-    is_cut = unpack_slots(limits.unchecked)
+def _under(limits: SafetyLimits, heard: tuple[RoundInputs, ...], now: int) -> tuple[SafetyLimits, Bools]:
+    is_cut, heard = unpack_slots(limits.unchecked), tuple(each.as_of(now) for each in heard)
     for caps in heard:
         limits, is_cut = without_deep_cuts(limits, caps), is_cut | unchecked_cuts(limits, caps)
     scale = np.min([unpack(limits.share_scale), *map(share_scale, heard)], axis=0)

@@ -79,9 +79,9 @@ class LimitSelector:
     def _binding(self, moment: Clocks) -> tuple[SafetyLimits, Bools]:
         """The limits under every cap that it has heard. They rest only on what a boot would find."""
         trust, now = self._trust, int(moment.now_s // INTERVAL_S)
-        heard = (each.as_of(now) for each in (trust.saved.outlook, trust.saved.revised) if each)
+        heard = filter(None, (trust.saved.outlook, trust.saved.revised))
         return binding_limits(
-            trust.outcome.limit if trust.outcome else NO_OUTCOME, trust.site.branch_id, *heard
+            trust.outcome.limit if trust.outcome else NO_OUTCOME, trust.site.branch_id, *heard, now=now
         )
 
     def active_limits(self, moment: Clocks) -> ActiveLimits:

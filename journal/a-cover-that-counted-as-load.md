@@ -1,0 +1,12 @@
+# The cover for an absence counted as measured load
+
+**How it showed.** Found by an independent check of the rounds. Three farms' lines were cut for nine minutes. After they had healed, rounds were refused and batteries discharged, for load that nobody drew.
+
+**Cause.** The mean less the live sums would show an absent farm, so the farm put a rounded peak in its mean for that time. The owner took it for a reading.
+
+**Fix.** The farm adds nothing for that time, and says what part of its week that is. The owner knew that already. The check reserves that part of its declared peak, but no more than its usual peak, which bounds its whole mean.
+[A time with no reading](a-guess-in-the-hourly-sum.md) is the same, with a part of 1.
+
+**Test.** `test_time_away_from_the_live_sum_is_reserved_for_and_asks_for_no_discharge` in `tests/limits/test_missing_readings.py`.
+
+**Cost.** The reserve can still refuse a round on a feeder that is nearly full, as an absent farm's does: the true load may not be shown, and P3 needs a bound.
