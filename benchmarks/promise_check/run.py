@@ -35,6 +35,7 @@ class Run:
                 await self._explain_every_round()
                 await self._prove_the_month()
                 await self._misspell_a_config()
+                await self._coop.look("all rounds")  # so that none is missing only because nobody read it
                 if self._options.ending:
                     await self._end_with(self._options.ending)
                 self._over.set()

@@ -61,6 +61,7 @@ class Sampled(NamedTuple):
     signal: HeardSignal | None  # the fresh one that it holds
     load_kw: float
     battery_kw: float  # from now until its next sample
+    measured_kw: float | None = None  # the battery's true power before this command, if it may lag or stall
 
 
 class MeterRead(NamedTuple):

@@ -8,18 +8,23 @@ import time
 
 from tests.schedules.sweep import describe
 from tests.schedules.whole.scenario import Scenario, drawn
+from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.world import World
+
+
+def played(scenario: Scenario) -> World:
+    return World(scenario).run(check_the_proof if scenario.least_s else None)
 
 
 def attempt(scenario: Scenario) -> tuple[bool, str]:
     """Whether the seed failed, and a line about it."""
     started_s = time.process_time()
-    world = World(scenario).run()
+    world = played(scenario)
     means = ", ".join(f"{name} at {part:.0%} of its cap" for name, part in world.checker.highest.items())
     took = f"{world.loop.time():.0f} s in {time.process_time() - started_s:.1f}"
     return bool(
         world.breach
-    ), f"seed {scenario.seed} ({scenario.kind}, {took}): {world.breach or means or 'kept'}"
+    ), f"seed {scenario.seed} ({scenario.kind}, {took}): {world.breach or means or 'kept; no cap was judged'}"
 
 
 def main() -> int:
@@ -36,7 +41,7 @@ def main() -> int:
     options = parser.parse_args()
     scenarios = [drawn(options.first + n, options.short) for n in range(options.count)]
     if options.trace:
-        world = World(scenarios[0]).run()
+        world = played(scenarios[0])
         for index, (now_s, event) in enumerate(world.history):
             print(f"{index:5} {now_s:8.3f} {describe(event)}")
         print(world.breach or "Every promise was kept.")

@@ -225,13 +225,12 @@ class WholeChecker(LiveChecker):
         self._samples[site_id] = sample
         if sample.signal:
             self._used(site_id, sample.signal)
-        most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw)
+        most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw, sample.measured_kw)
         if battery_kw > 0:
             draw_kw, connection_kw = sample.load_kw + battery_kw, self._sites[site_id].import_kw
             self._expect(
                 Invariant.CONNECTION, draw_kw <= connection_kw + 0.01, "{}: {:.1f} kW", site_id, draw_kw
             )
-        if battery_kw > 0 and not self._scenario.late_s:  # The bound takes a command for the battery's power.
             figures = site_id, battery_kw, most_kw
             self._expect(Invariant.GRANT, battery_kw <= most_kw + 0.01, "{}: {:.1f} kW of {:.1f}", *figures)
 

@@ -77,6 +77,7 @@ class Yard:
         self.rise, self.is_stalled = 1.0, False
         self.fixed_kw: tuple[float, float] | None = None  # demand and sun, in place of the usual
         self.is_meter_silent = False
+        self.read_kw = 0.0  # the battery's power when it was last read
         is_sunny = usual_kw(site, FIRST)[1] > 0  # Then it is nearly full, so only curtailing keeps the cap.
         self.stored_kwh = rng.uniform(97, 100) if is_sunny else rng.uniform(site.backup_kwh, 30)
         self.on_command: Callable[[float], None] = lambda kw: None
@@ -119,7 +120,7 @@ class Yard:
         self._demand_kw = self.rise * demand_kw + self._rng.uniform(-0.1, 0.1)
 
     async def read(self) -> DeviceSample:
-        battery_kw = self.battery_kw
+        battery_kw = self.read_kw = self.battery_kw
         grid_kw = math.nan if self.is_meter_silent else self.load_kw + battery_kw
         return DeviceSample(grid_kw, self.solar_kw, battery_kw, self.stored_kwh)
 

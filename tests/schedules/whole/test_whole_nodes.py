@@ -8,6 +8,7 @@ import pytest
 from tests.schedules.whole import plant, transcript
 from tests.schedules.whole.planted import PLANTED
 from tests.schedules.whole.scenario import Fault, Scenario, drawn
+from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.world import World
 from tests.schedules.whole.written import SCENARIOS
 
@@ -21,7 +22,7 @@ def test_whole_nodes_are_held_to_every_promise_through_a_change_of_owner():
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(len(plant.KINDS)), ids=plant.KINDS)
 def test_a_quarter_hour_of_seeded_faults_keeps_every_promise_and_cap(seed):
-    world = World(drawn(seed)).run()
+    world = World(drawn(seed)).run(check_the_proof)
     assert not world.breach, f"python -m tests.schedules.whole --first {seed} --trace"
     assert max(world.checker.highest.values()) > 0.6, "no cap was approached, so none was tested"
 

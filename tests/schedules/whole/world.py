@@ -256,7 +256,8 @@ class World:
         if client.clock_is_wrong and all(each.kind != "wrong_clock" for each in self.scenario.faults):
             self.record(events.Unwell((f"{site_id} takes its right clock for wrong",)))
         signal = client.machine.battery.fresh_signal(moment.uptime_s)
-        self.record(history.Sampled(site_id, signal, self.yards[site_id].load_kw, battery_kw))
+        yard = self.yards[site_id]
+        self.record(history.Sampled(site_id, signal, yard.load_kw, battery_kw, yard.read_kw))
 
     def _committed(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> None:
         puts = {each.key.split("/")[2]: each.value for each in operations if isinstance(each, Put)}

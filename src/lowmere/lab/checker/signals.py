@@ -108,6 +108,7 @@ class GrantBound:
         self._newest: dict[int, int] = {}  # by fence: when it was issued
         self._waiting: list[_Heard] = []
         self._grant_kw, self._power_kw = 0.0, 0.0  # at the last step
+        self._measured_kw = 0.0  # as this one begins
         self._samples: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time and kW, newest first
         self._increments: deque[tuple[int, float, float]] = deque(maxlen=_KEPT)  # fence, time of issue and kW
         self._binds_until_s, self._award_until_s = math.nan, -math.inf
@@ -128,11 +129,15 @@ class GrantBound:
                 self._increments.append((signal.fence, at_s, signal.increment / WHOLE * self._battery_kw))
         return is_new
 
-    def step(self, now_s: float, power_kw: float) -> tuple[float, bool]:
-        """The bounds, as in `Grants`, for a step in which the battery then gave `power_kw`."""
+    def step(self, now_s: float, power_kw: float, measured_kw: float | None = None) -> tuple[float, bool]:
+        """The bounds, as in `Grants`, for a step in which the battery was set to `power_kw`.
+
+        `measured_kw` is its true power as the step began, if it may lag or stall.
+        """
+        self._measured_kw = self._power_kw if measured_kw is None else measured_kw
         if math.isnan(self._binds_until_s):  # It has just booted.
             self._binds_until_s = now_s + BINDING_S
-        self._samples.appendleft((now_s, self._power_kw))
+        self._samples.appendleft((now_s, self._measured_kw))
         if self._waiting:
             self._take_waiting(now_s)
         self._power_kw, most_kw = power_kw, self._grant_kw
@@ -167,8 +172,9 @@ class GrantBound:
     def _granted_kw(self, heard: _Heard, now_s: float) -> float:
         signal, is_in_time = heard.signal, now_s <= heard.issued_s + INCREMENT_LIFE_S
         if signal.discharge > 0:
-            return min(self._power_kw, 0.0) - signal.discharge / WHOLE * self._battery_kw
-        base_kw = min(self._power_kw, (1 - signal.cut / WHOLE) * self._power_kw, self._counted_kw(heard))
+            return min(self._measured_kw, 0.0) - signal.discharge / WHOLE * self._battery_kw
+        left_kw = (1 - signal.cut / WHOLE) * self._measured_kw if signal.cut else math.inf
+        base_kw = min(self._power_kw, left_kw, self._counted_kw(heard))
         return max(base_kw + is_in_time * signal.increment / WHOLE * self._battery_kw, 0.0)
 
     def _counted_kw(self, heard: _Heard) -> float:
