@@ -1,4 +1,6 @@
-"""A replica that is replaced with fewer workers must not go on offering their ports to farms."""
+"""Farms must not be offered the ports of a removed replica, or of workers that a replacement lacks."""
+
+import pytest
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Welcome
@@ -9,10 +11,11 @@ from tests.coordinator.pipes import Farm
 from tests.coordinator.test_resignations import FARMS, three_workers
 
 
-async def test_farms_are_no_longer_told_of_a_worker_that_its_replica_lacks(monkeypatch, tmp_path):
+@pytest.mark.parametrize(("replica", "index"), [("b", 1), ("removed", 0)])
+async def test_farms_are_no_longer_told_of_a_former_worker(monkeypatch, tmp_path, replica, index):
     async with three_workers(monkeypatch, tmp_path) as scene:
-        former = WorkerId("b", 1, "127.0.0.1:1", "former")
-        scene.put(f"{layout.WORKERS}b/1", encode(Heartbeat(former, 0.0)))
+        former = WorkerId(replica, index, "127.0.0.1:1", "former")
+        scene.put(f"{layout.WORKERS}{replica}/{index}", encode(Heartbeat(former, 0.0)))
         farm = scene.connect("a", Farm(FARMS[0]))
         await scene.beats(3)
         offered = farm.of_kind(Welcome)[-1].replicas

@@ -10,6 +10,7 @@ from pathlib import Path
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
+from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Timings
 from lowmere.replica.coordinator import link_messages as wire
 from lowmere.replica.coordinator import placement
@@ -174,7 +175,7 @@ class Worker:
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
             for owner in self.owners():
-                _inform(owner, view)
+                _inform(owner, view, self._own.replicas)
             verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._resignations.review(view, self.owners())
@@ -244,7 +245,7 @@ class Worker:
         )
         running = self._resignations.run_owner(owner, view.settings)
         self._ownerships[feeder_id] = owner, tasks.create_task(running)
-        _inform(owner, view)
+        _inform(owner, view, self._own.replicas)
 
     def _is_clock_disputed(self) -> bool:
         return self._clock_judge.is_disputed(read_clocks(self._clock))
@@ -365,9 +366,10 @@ def _now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
-def _inform(owner: Owner, view: ClusterView) -> None:
-    timings = view.timings
-    owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(view.missed)))
+def _inform(owner: Owner, view: ClusterView, listed: ReplicaList) -> None:
+    timings, names = view.timings, {replica.name for replica in listed.replicas}
+    workers = (each for each in view.missed if each.replica in names)  # A removed one's heartbeats stay.
+    owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(workers)))
     owner.feedback.doubt_clock(view.clock_error_s)
     if machine := owner.machine:
         machine.deadline_delay_s = placement.deadline_delay_s(
