@@ -10,8 +10,10 @@ stops, and is later tried at a tenth of its power. The first rule convicted on o
 within 50 minutes. Now a mirrored step only stops the battery, and that stop is the next test. A second version accused an empty battery whose refused
 steps the load happened to match, so a match must now be prompt. Withdrawing the farm's pass was considered, and not built: a false verdict would need
 a visit.
+A third forgot the setpoints that were sent while the meter was silent, and accused sound batteries 8 times in 30 hours of such gaps.
 
 **Test.** `tests/farm/test_cross_check.py`. None of its 30 sound farms is accused. On the real programs the farm is now over its connection for 0 s.
 
-**Cost.** After a repair, a battery may wait five minutes. A load that switches against a step can stop it for one turn. The effect on saving was not
+**Cost.** In 180 simulated hours of sound farms with switching loads, it still gave three false verdicts, all with figures polled every 5 to 10 s.
+After a repair, a battery may wait five minutes. A load that switches against a step can stop it for one turn. The effect on saving was not
 measured.

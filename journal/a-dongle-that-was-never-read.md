@@ -5,7 +5,7 @@ projects' public bug reports.
 
 **Cause.** The client hung up at every silence.
 
-**Fix.** A new connection is kept after its first timeout. Keeping it after any failure broke recovery from a dead transport.
+**Fix.** A new connection is kept after its first timeout, and the request is sent again. Keeping it after any failure broke recovery from a dead transport.
 
 **Test.** `tests/drivers/test_modbus.py`.
 

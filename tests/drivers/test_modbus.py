@@ -21,7 +21,7 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import ModbusServer
-from tests.drivers.rig import SITE, blocks, driver_for, opened, read_until
+from tests.drivers.rig import SITE, blocks, driver_for, opened
 
 ACME, BENCH = blocks("adding-a-modbus-device.md", "toml")
 HOLDING, INPUT, WRITE_ONE, WRITE_MANY = 3, 4, 6, 16
@@ -307,4 +307,4 @@ async def test_a_dongle_that_drops_the_first_request_of_each_connection_is_read(
     async with await asyncio.start_server(relay, LOOPBACK, 0) as dongle:
         table = table_for(acme, tmp_path) | {"port": dongle.sockets[0].getsockname()[1]}
         async with opened(table, folder=tmp_path) as driver:
-            await read_until(driver, lambda sample: sample.grid_kw == 41)
+            assert (await driver.read()).grid_kw == 41

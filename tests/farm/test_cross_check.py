@@ -93,3 +93,14 @@ async def test_a_sound_farm_with_switching_loads_is_not_accused(tmp_path, delay_
             farm.extra_kw = draws.choice((0, 10, 25, 50))
         await farm.second()
         assert not farm.program.loop._cross_check.fault
+
+
+async def test_a_late_battery_is_not_accused_of_what_it_was_told_as_its_meter_fell_silent(tmp_path):
+    farm = PhysicalRig(tmp_path, 9)
+    farm.spoil = lambda sample: sample._replace(grid_kw=math.nan) if farm.time_s % 60 in (3, 6) else sample
+    await farm.boot()
+    farm.publish()
+    for _ in range(30):
+        await farm.second()
+        farm.extra_kw = 50.0
+        assert "setpoint" not in farm.program.loop.troubles

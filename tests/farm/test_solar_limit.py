@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE, Bounds
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import NewRoundInputs
-from tests.farm.rig import Rig
+from tests.farm.rig import NOW, SITE, Rig
+from tests.one_farm import read_sum
 
 
 async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported_if_refused(tmp_path):
@@ -101,3 +103,15 @@ async def test_a_farm_declares_that_it_curtails_only_while_its_inverter_obeys(tm
     await rig.boot()
     await rig.run(90)
     assert (rig.open(1).contribution.curtails is True) == (flaw is None)
+
+
+async def test_a_farm_that_has_not_stated_its_solar_charges_nothing_and_counts_at_its_connection(tmp_path):
+    rig = Rig(tmp_path)
+    rig.config = replace(rig.config, driver={"kind": "mqtt"})
+    await rig.boot()
+    rig.publish()
+    await rig.run(9)
+    assert rig.battery_kw == 0
+    assert read_sum(check_vector(rig.program.loop.battery, NOW)).days_kw == pytest.approx(
+        SITE.connection_kw[0]
+    )

@@ -25,7 +25,7 @@ async def with_a_backup(folder, monkeypatch, backup_kwh, stored_kwh, prices):
     return rig
 
 
-@pytest.mark.parametrize("prices", [FLAT], ids=["flat"])
+@pytest.mark.parametrize("prices", [FLAT, NO_PRICES], ids=["flat", "no prices"])
 @pytest.mark.parametrize(("backup_kwh", "stored_kwh"), [(10.0, 7.0), (3.0, 0.0), (40.0, 30.0)])
 async def test_a_used_backup_is_refilled_to_the_end(tmp_path, monkeypatch, backup_kwh, stored_kwh, prices):
     rig = await with_a_backup(tmp_path, monkeypatch, backup_kwh, stored_kwh, prices)

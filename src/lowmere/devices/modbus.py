@@ -45,6 +45,7 @@ class ModbusClient:
         self.host, self.port = host, port
         self._client: AsyncModbusTcpClient | None = None
         self._lock = asyncio.Lock()
+        self._is_silent = False  # whether the last request went unanswered
 
     async def ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
         """The registers in the answer to a request. It connects first if need be. Raises OSError."""
@@ -66,11 +67,15 @@ class ModbusClient:
             response = await request(self._client)
         except Exception:  # After a hang-up as it connected, pymodbus takes a dead transport for a live one.
             # Some dongles drop the requests of a connection's first second, so it is kept for one more.
-            if not (is_new and time.monotonic() - asked_s > 0.9 * TIMEOUT_S):
+            if not (is_kept := is_new and time.monotonic() - asked_s > 0.9 * TIMEOUT_S):
                 self.close()
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError from None  # which pymodbus turns into an error of its own
+            was_silent, self._is_silent = self._is_silent, True
+            if is_kept and not was_silent:  # A device that stays silent costs each request only one timeout.
+                return await self._ask(request)
             raise NoAnswer("does not answer") from None
+        self._is_silent = False
         if isinstance(response, PDUexception):
             kind = Busy if response.exception_code in _BUSY_CODES else Refused
             raise kind(f"refuses a request, with Modbus exception {response.exception_code}")

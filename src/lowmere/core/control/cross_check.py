@@ -95,6 +95,7 @@ class CrossCheck:
     def __init__(self) -> None:
         self.fault: Fault | None = None  # until both figures have followed a step
         self._moments: deque[_Moment] = deque()
+        self._commands: deque[tuple[float, float]] = deque()  # when each was sent, and its kW
         self._steps: list[_Step] = []
         self._told_kw, self._told_until_s = 0.0, -math.inf
         self._least_step_kw = LEAST_MOVE_KW
@@ -122,6 +123,9 @@ class CrossCheck:
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
         """The driver has taken a command. One that failed has no `hold_s`, as nothing is known of it."""
         self._told_kw, self._told_until_s = setpoint_kw, now_s + hold_s
+        self._commands.append((now_s, setpoint_kw))
+        while self._commands[0][0] < now_s - 2 * MAX_RESPONSE_S:
+            self._commands.popleft()
 
     def checked(self, now_s: float, sample: DeviceSample, rated_kw: float, response_s: float) -> DeviceSample:
         """Take a sample. It is returned with no figure for the battery's power, if that is false."""
@@ -241,6 +245,7 @@ class CrossCheck:
         recent = [*self._since(start_s), now]
         # Until it has had time to answer, it may still be doing what it did before it was first told.
         told_kw = [0.0 if is_known else recent[0].battery_kw, 0.0, *(each.told_kw for each in recent)]
+        told_kw += [kw for sent_s, kw in self._commands if sent_s >= start_s]  # A silent meter leaves gaps.
         least_kw, most_kw = (1 + MATCH) * min(told_kw), (1 + MATCH) * max(told_kw)
         if least_kw - self._least_step_kw <= now.battery_kw <= most_kw + self._least_step_kw:
             return None

@@ -40,8 +40,8 @@ from lowmere.core.limits.envelope import (
     expected_price,
     planned_limit_kw,
 )
-from lowmere.core.limits.peaks import declaration
-from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.peaks import Declaration, declaration, possible_demand_kw
+from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
 from lowmere.core.limits.summed import farms_values, withheld_part
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
@@ -89,6 +89,7 @@ class LocalFarm(Protocol):
     history: MeterHistory
     model: Model
     planning: Planning
+    knows_solar: bool
 
     @property
     def site(self) -> Site:
@@ -139,6 +140,9 @@ def local_update(
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     declared = declaration(site, farm.history, now, farm.shadow_kw)
+    if not farm.knows_solar:
+        import_kw = site.connection_kw[0]
+        declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
     tariff = prices(outlook, now - DAY, 2 * DAY)
     no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, *declared)
     if not has_battery(site) or tariff is None or before.known < DAY:
@@ -179,7 +183,8 @@ def _twice(day: Floats) -> Floats:
 def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
     """The farm's bids from interval `now`, planned with the candidate's parameters and the `active` prices.
 
-    In shadow mode, with no prices, or with a meter that seems to hide load, it bids nothing.
+    In shadow mode, or with load that may be hidden, it bids nothing. With no prices it bids only for room
+    that is free, to refill its backup or to keep full.
     """
     site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
     week, parameters = history.week_before(now), unpack(candidate.parameters)
@@ -188,7 +193,10 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
     headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
-    if has_battery(site) and tariff and not farm.shadow_kw and not (reading and math.isnan(reading[0])):
+    may_hide_load = not farm.knows_solar or (reading and math.isnan(reading[0]))
+    if may_charge := has_battery(site) and not (farm.shadow_kw or may_hide_load):
+        wanted_kw[0] = site.battery.kw
+    if may_charge and tariff:
         envelope = _envelope(farm, week, now, active.policy, active.limit)
         inputs = _plan_inputs(active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
         situation = _situation(farm, now, week[:2], reading, active.outlook)
@@ -213,7 +221,16 @@ def check_vector(
     farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[float, float]] = ()
 ) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
-    return farms_values(farm.site, farm.history.week_before(now), now, bids, farm.shadow_kw, absences)
+    return farms_values(farm.site, _checked_week(farm, now), now, bids, farm.shadow_kw, absences)
+
+
+def _checked_week(farm: LocalFarm, now: int) -> Week:
+    """The week before interval `now`. Panels that nobody has stated may hide demand up to the connection."""
+    week = farm.history.week_before(now)
+    if farm.knows_solar:
+        return week
+    hidden_kw = (farm.site.connection_kw[0] - possible_demand_kw(farm.site, week)).clip(0)
+    return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
 
 
 def withheld(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> bytes:
@@ -232,23 +249,24 @@ def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
 def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
     """What the control step needs in an interval that has been observed.
 
-    With a reading that can't be trusted the battery stays idle. With no prices it only keeps to the share.
+    With a reading that can't be trusted the battery stays idle. With no prices it has bounds, and no targets.
     """
     site, battery = farm.site, BatteryParams.of(farm.site)
     share_kw = binding_share_kw(site, interval, active)
     bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
     if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
         return StepInputs(Targets(), bounds, battery._replace(kw=0.0))
-    if (tariff := prices(active.outlook, interval, DAY)) is None:
-        return StepInputs(Targets(), bounds, battery)
-    plan, envelope = _plan(farm, interval, active, tariff, 1)
-    farm.planning.leftover.note(interval + 1, plan.values[0], float(tariff[0].max()))
-    targets = targets_at(plan.values[0], plan.inputs, 0, battery)
+    envelope, targets = _envelope_in_force(farm, interval, active), Targets()
+    if tariff := prices(active.outlook, interval, DAY):
+        plan = _plan(farm, interval, active, tariff, envelope, 1)
+        farm.planning.leftover.note(interval + 1, plan.values[0], float(tariff[0].max()))
+        targets = targets_at(plan.values[0], plan.inputs, 0, battery)
+        targets = targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0]))
     demand_kw, solar_kw = farm.history.at(interval)
     allowance_kw, limit = float(envelope.allowance_kw[0]), active.current_limit
     awarded_kw = award_kw(site, limit, active.bids, interval, demand_kw - solar_kw) if limit else None
     return StepInputs(
-        targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
+        targets,
         Bounds(allowance_kw, allowance_kw if awarded_kw is None else float(awarded_kw), *bounds[2:]),
         battery,
     )
@@ -259,14 +277,13 @@ def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLi
     tariff = prices(active.outlook, interval, DAY)
     if not has_battery(farm.site) or math.isnan(farm.history.at(interval)[0]) or tariff is None:
         return None
-    expected = day_ahead(farm.site, _plan(farm, interval, active, tariff, DAY)[0], stored_kwh)
+    plan = _plan(farm, interval, active, tariff, _envelope_in_force(farm, interval, active), DAY)
+    expected = day_ahead(farm.site, plan, stored_kwh)
     return expected._replace(import_price=tariff[0])
 
 
-def _plan(
-    farm: LocalFarm, interval: int, active: ActiveLimits, tariff: tuple[Floats, Floats], steps: int
-) -> tuple[Plan, OperatingEnvelope]:
-    """The plan from `interval`, with values for `steps` intervals. It counts on the awards to come."""
+def _envelope_in_force(farm: LocalFarm, interval: int, active: ActiveLimits) -> OperatingEnvelope:
+    """The farm's limits from `interval`, at its present load."""
     policy, limit, week = active.policy, active.current_limit, farm.history.week_before(interval)
     reading, rise = farm.history.at(interval), None
     if (held := active.restrictions) and not limit:
@@ -275,10 +292,23 @@ def _plan(
     if held and active.fallback:
         shares_kw = farm.site.share_kw * unpack(held.share_scale)[slots_from(interval)]
         envelope = envelope._replace(planned_limit_kw=np.minimum(envelope.planned_limit_kw, shares_kw))
+    return envelope
+
+
+def _plan(
+    farm: LocalFarm,
+    interval: int,
+    active: ActiveLimits,
+    tariff: tuple[Floats, Floats],
+    envelope: OperatingEnvelope,
+    steps: int,
+) -> Plan:
+    """The plan from `interval`, with values for `steps` intervals. It counts on the awards to come."""
+    limit, week, reading = active.current_limit, farm.history.week_before(interval), farm.history.at(interval)
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
     inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)
     situation = _situation(farm, interval, week[:2], reading, active.outlook)
-    return farm.model.plan(unpack(policy.parameters), situation, inputs, steps), envelope
+    return farm.model.plan(unpack(active.policy.parameters), situation, inputs, steps)
 
 
 def _plan_inputs(
@@ -312,6 +342,7 @@ class StandaloneFarm:
     model: Model
     shadow_kw: float = 0.0
     planning: Planning = field(default_factory=Planning)
+    knows_solar: bool = True
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
