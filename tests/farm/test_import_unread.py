@@ -1,5 +1,6 @@
 """Every column of a meter's file is read, named as ignored, or refused with its cause."""
 
+import contextlib
 import random
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -10,6 +11,7 @@ from pytest import approx
 from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
+from tests.open_bugs import still_open
 
 HOUR = timedelta(hours=1)
 TIMES = [datetime(2024, 10, 25, tzinfo=UTC) + n * HOUR for n in range(96)]  # across a change of the clocks
@@ -153,3 +155,9 @@ def test_demand_is_a_gap_where_it_needs_a_solar_figure_that_is_missing_by_day(re
     solar = [kw if kw and n not in lost else "unavailable" for n, kw in enumerate(SUN)]
     found = read(table(["import_kw", "export_kw", "solar_kw"], USE, [0] * 96, solar))
     assert hourly(found)[0] == approx([USE[n] + SUN[n] for n in range(96) if n not in lost])
+
+
+@still_open("a few rises in a row can be real use")
+def test_a_running_total_of_a_few_rows_is_not_taken_for_readings(read):
+    with contextlib.suppress(UserError):
+        assert max(hourly(read(table(["Usage (kWh)"], [500 + 10 * n for n in range(96)])[:7]))[0]) < 500

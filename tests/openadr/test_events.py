@@ -26,6 +26,7 @@ from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
 from tests.coordinator.test_monitor import Store
+from tests.open_bugs import still_open
 from tests.openadr.vtn import event, running_vtn
 
 START = datetime(2040, 1, 1, tzinfo=UTC)
@@ -200,3 +201,8 @@ async def test_caps_are_stored_once_and_an_older_list_is_fenced():
         await store_event_caps(call, "north", [], (), old)
     assert caps_in(*await client.read(Get(key)), FIRST) == [replace(cap, announced=FIRST - 1)]
     assert len(await read_changes(client, 9)) == 1
+
+
+@still_open("only caps under the usual one are stored")
+def test_an_event_at_the_usual_cap_is_stored_so_that_it_holds_if_that_rises_while_the_server_is_away():
+    assert read([1000]) == ([("north", 0, 4, 1000)], "")

@@ -75,7 +75,8 @@ def test_the_terms_add_up_with_no_sum_for_both_allowances_and_in_a_refusal(page,
             expect(page.locator("#terms h2")).to_contain_text(f"round {both['round']}, at 17:30")
             for label in [*(each.label for each in TERM_WORDS.values()), "Total"]:
                 cells = page.locator("#terms tr", has_text=re.compile(f"^([+=] )?{label} ")).locator("td")
-                assert [float(each) for each in cells.all_inner_texts()] == [firm[label], bold[label]]
+                after_worst_day = cells.all_inner_texts()[bool(both["firm"]["why"][70]) :]
+                assert [float(each) for each in after_worst_day] == [firm[label], bold[label]]
             page.set_viewport_size({"width": 360, "height": 740})
             eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
 
@@ -95,4 +96,10 @@ def test_the_terms_add_up_with_no_sum_for_both_allowances_and_in_a_refusal(page,
             )
             page.evaluate("location.hash = ''")
             expect(page.locator("#terms .why")).to_contain_text("over the cap: ")
+            shown = page.inner_text("#terms").replace(",", "")
+            said_kw, tabled_kw = (
+                re.search(rf"{words}\s+([\d.]+)", shown)[1] for words in ("comes to", "Total")
+            )
+            assert float(tabled_kw) == pytest.approx(float(said_kw), abs=1)
+            assert page.evaluate("document.documentElement.scrollWidth") <= 360
             expect(page.locator("#day rect.closed")).to_have_count(96)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from lowmere.core.grid.arrays import Floats, slots_from, unpack
+from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
 from lowmere.core.limits.check import CapResult, CheckResult
@@ -58,6 +58,7 @@ class Breakdown(Struct, frozen=True):
     why: tuple[str, ...] = ("",) * DAY  # a few sentences, where it allows no charging from the grid
     # There the total leaves out the guard and an unannounced cut. This is the spare once they are counted.
     spare_to_charge_kw: tuple[float | None, ...] = (None,) * DAY
+    worst_day: "Breakdown | None" = None  # the check that closed those slots, with no battery charging
 
 
 class Wording(NamedTuple):
@@ -92,12 +93,18 @@ def breakdowns(evidence: Evidence) -> tuple[Breakdown | None, Breakdown | None]:
     prices = price_at(steps, 0.0 if isinstance(evidence, FixedLadderEvidence) else expected).tolist()
     awards = StoredCheck("awards", _AWARDS, even_award, verdict.award_terms, verdict.award_reserve_kw, prices)
     found = broken_down(fallback, evidence, wording)
-    return found and _explained(found, evidence), broken_down(awards, evidence, wording)
+    return found and _explained(found, evidence, wording), broken_down(awards, evidence, wording)
 
 
-def _explained(fallback: Breakdown, evidence: Evidence) -> Breakdown:
-    why = _why_closed(evidence.verdict, caps_kw := checked_caps_kw(evidence))
-    spare_kw = _rounded(caps_kw - Terms.from_stored(evidence.verdict.idle_terms).total_kw)
+def _explained(fallback: Breakdown, evidence: Evidence, wording: Wording) -> Breakdown:
+    verdict, idle = evidence.verdict, Terms.from_stored(evidence.verdict.idle_terms)
+    why = _why_closed(verdict, caps_kw := checked_caps_kw(evidence))
+    spare_kw = _rounded(caps_kw - idle.total_kw)
+    if any(why):
+        check = StoredCheck(
+            "worst day", "", verdict.allowance, verdict.idle_terms, pack(idle.total_kw - idle.summed_kw)
+        )
+        fallback = replace(fallback, worst_day=broken_down(check, evidence, wording))
     shown_kw = tuple(kw if text else None for kw, text in zip(spare_kw, why, strict=True))
     return replace(fallback, why=why, spare_to_charge_kw=shown_kw)
 

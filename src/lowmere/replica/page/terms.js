@@ -25,7 +25,7 @@ export function showTerms({ why }, at) {
   if (byId("slot").value !== picked) byId("slot").value = picked;
   const slot = picked ? TIMES.indexOf(picked) : why.tightest_slot;
   const time = clock(intervals.find((interval) => interval % TIMES.length === slot) * SLOT_S);
-  const columns = [why.firm, why.bold].filter(Boolean);
+  const columns = [why.firm.why[slot] && why.firm.worst_day, why.firm, why.bold].filter(Boolean);
 
   const row = (kind, label, meaning, cell) =>
     h(kind, h("th", { scope: "row" }, label, " ", meaning && h("span.note", meaning)), columns.map(cell));
@@ -39,7 +39,6 @@ export function showTerms({ why }, at) {
   // With no sum the total rests on guesses, so being over the cap is no alarm.
   const spare = ({ spare_kw }) =>
     h(spare_kw[slot] < 0 && why.summed_kw.length ? "td.bad" : "td", places(spare_kw[slot], 1));
-  const toCharge = ({ spare_to_charge_kw: kw }) => h("td", kw[slot] === null ? "" : places(kw[slot], 1));
   const nothing = (title) => (title === "awards" ? "none" : "closed");
   const allowance = ({ title, allowance, price }) =>
     h("td", price[slot] !== null ? "by bids" : allowance[slot] === null ? nothing(title) : places(allowance[slot], 4));
@@ -65,8 +64,6 @@ export function showTerms({ why }, at) {
         row("tr.result", "= Total", "", kwOf((column) => column.total_kw)),
         row("tr", "Cap", "", kwOf(() => why.caps_kw)),
         row("tr", "Spare", "the cap less the total", spare),
-        why.firm.spare_to_charge_kw[slot] !== null &&
-          row("tr.part", "with guard and cut", "must be above zero for any fallback allowance", toCharge),
         row("tr.result", "Allowance", why.firm.allowance_unit, allowance),
         columns.some((column) => column.price[slot] !== null) &&
           row("tr.result", "Price", "of congestion, as a part of the mean import price", price),
