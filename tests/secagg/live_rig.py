@@ -53,7 +53,7 @@ class Farm:
 
     def hear(self, message: LiveToFarm) -> LiveFromFarm | None:
         try:
-            reply = self.machine.received(self.feeder.now_s, message)
+            reply = self.machine.received(self.feeder.uptime_s, message)
         except Refusal as refusal:
             self.feeder.refusals.append((self.site_id, str(refusal)))
             return None
@@ -64,11 +64,11 @@ class Farm:
             if reply.ciphers or reply.tick not in self.sent_kw:
                 self.sent_kw[reply.tick] = self.feeder.kw[self.place]
             if reply.repeats:
-                self.feeder.after(self.machine.repeat_due_s - self.feeder.now_s, self._repeat)
+                self.feeder.after(self.machine.repeat_due_s - self.feeder.uptime_s, self._repeat)
         return self.tamper(reply)
 
     def _repeat(self) -> None:
-        if (report := self.machine.repeat(self.feeder.now_s + 1e-3)) and (said := self._said(report)):
+        if (report := self.machine.repeat(self.feeder.uptime_s + 1e-3)) and (said := self._said(report)):
             self.feeder.send(self, said)
 
 
@@ -78,6 +78,7 @@ class Feeder:
     def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0, repeats: bool = True) -> None:
         self.repeats = repeats  # whether farms send reports unasked
         self.rng, self.now_s, self.fence = np.random.default_rng(seed), START_S, 0
+        self.set_back_s = 0.0  # The farms' uptime does not go back with the clock.
         self.farms = [Farm(self, place) for place in range(count)]
         self.by_id = {farm.site_id: farm for farm in self.farms}
         ranges = Ranges.of_draws(np.full(count, LOW_KW), np.full(count, HIGH_KW))
@@ -97,6 +98,10 @@ class Feeder:
         self.new_owner()
         for farm in self.farms:
             self.connect(farm)
+
+    @property
+    def uptime_s(self) -> float:
+        return self.now_s + self.set_back_s
 
     def new_owner(self) -> None:
         """Replace the owner. Every connection is lost."""

@@ -277,9 +277,26 @@ def test_a_farm_spends_each_pad_once_and_never_makes_the_same_pads_again(asked):
     feeder.kw[:], ciphers = 30.0, []
     for _ in range(2):
         farm.hear(Deal(query.terms, Range(LOW_KW, HIGH_KW)))
-        polls = (replace(poll, tick=query.terms.first_tick + slot) for slot in range(EPOCH_TICKS))
-        ciphers.append([farm.hear(each).ciphers.popitem()[1] for each in polls])
+        ciphers.append([])
+        for slot in range(EPOCH_TICKS):
+            feeder.now_s += 10
+            ciphers[-1].append(
+                farm.hear(replace(poll, tick=query.terms.first_tick + slot)).ciphers.popitem()[1]
+            )
     assert np.mean(np.equal(*ciphers)) < 0.04 and len(set(ciphers[0])) > 110
+
+
+def test_an_owner_that_polls_without_pause_gets_few_values_of_one_sample(asked):
+    _, farm, _, last = asked
+    reports = [farm.hear(Poll(last.entry.tick + ahead, (last.epoch,))) for ahead in range(1, 200)]
+    assert 0 < sum(bool(each.ciphers) for each in reports) <= 12
+
+
+def test_keepers_open_no_sum_of_one_farm_among_ranges_of_no_width():
+    feeder = Feeder(9)
+    feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([0] * 9, [HIGH_KW] + [0] * 8)))
+    feeder.run(5)
+    assert not feeder.run(20)
 
 
 def test_partial_sums_from_separate_aggregators_add_up_to_the_whole():
@@ -313,8 +330,8 @@ def test_partial_sums_from_separate_aggregators_add_up_to_the_whole():
 
 
 def test_an_owner_that_cheats_can_read_a_farms_draw_as_docs_security_says():
-    """It gives the others ranges of no width, and polls for one sample until the noise averages out."""
+    """It gives the others ranges of 1 kW, and averages the noise out over an hour."""
     feeder = Feeder(9, noise_kw=22.5)
-    feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([0] * 9, [HIGH_KW] + [0] * 8)))
+    feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([0] * 9, [HIGH_KW] + [1] * 8)))
     feeder.next_kw = lambda: np.full(9, 37.0)
-    assert np.mean([each.total_kw for each in feeder.run(360)[5:]]) == pytest.approx(37, abs=4)
+    assert np.mean([each.total_kw - 8 for each in feeder.run(360)[5:]]) == pytest.approx(37, abs=4)

@@ -348,7 +348,7 @@ def test_after_a_pause_reports_are_as_old_as_the_clock_says():
 def test_ticks_go_on_when_the_clock_is_set_back():
     feeder = Feeder()
     feeder.run(3)
-    feeder.now_s -= 100
+    feeder.now_s, feeder.set_back_s = feeder.now_s - 100, 100
     for farm in feeder.farms:
         farm.free_s = {True: 0.0, False: 0.0}
     feeder.owner.advance(feeder.now_s)

@@ -48,6 +48,8 @@ from lowmere.core.secagg.ranges import Integers
 
 # Reports that a farm may send unasked after a poll. With their acks, polls at every tick cost 38 MB a month.
 MOST_REPEATS = 30
+# It earns two values a tick, and can save up so many. More would let an owner average the noise away.
+MOST_SAVED_VALUES = 12
 _MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
 
 T = TypeVar("T")
@@ -73,6 +75,7 @@ class FarmLiveSum:
         self.can_repeat: Callable[[float], bool] = lambda uptime_s: False
         self.repeat_due_s = math.inf  # the uptime of the report that it has promised
         self._polled = self._repeats = 0  # the last poll's tick, and the reports since
+        self._spent_until_s = -math.inf  # the uptime by which it will have earned the values that it has sent
         # The seam for faults. Each is given an honest value, and returns the one that is used.
         self.kw_hook: Callable[[Quantity, float], float] | None = None
         self.level_hook: Callable[[int], int] | None = None
@@ -134,8 +137,10 @@ class FarmLiveSum:
         repeats = self._repeats < MOST_REPEATS and self.can_repeat(uptime_s)
         self.repeat_due_s = self.repeat_due_s + TICK_S if repeats else math.inf
         sample, ciphers, beyond = self.read_kw(uptime_s), {}, 0
-        if not sample:
+        spent_until_s = max(self._spent_until_s, uptime_s) + TICK_S / 2
+        if not sample or spent_until_s > uptime_s + MOST_SAVED_VALUES * TICK_S / 2:
             return Report(tick, {}, 0, repeats)
+        self._spent_until_s = spent_until_s
         for name, pads, import_kw in self._stocks.values():
             quantity = pads.terms.quantity
             kw = self.kw_hook(quantity, sample[quantity]) if self.kw_hook else sample[quantity]

@@ -20,7 +20,7 @@ from lowmere.core.secagg.live.shares import (
     binding,
     seal_of,
 )
-from lowmere.core.secagg.live.values import NOISE_WORDS, is_summable, noise_units
+from lowmere.core.secagg.live.values import NOISE_WORDS, Quantity, is_summable, noise_units
 from lowmere.core.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, check_groups
 from lowmere.core.secagg.proof import SKETCH_WORDS, Challenge
 from lowmere.core.secagg.ranges import Integers
@@ -46,6 +46,7 @@ class Keeper:
         self._farm_numbers: dict[str, int] = {}
         self._farms, self._seeds = np.zeros(0, np.int64), np.zeros((0, 16), np.uint8)  # by the stock's number
         self._sections = np.zeros(0, np.int64)  # likewise
+        self._can_hide = np.zeros(0, bool)  # A draw whose range has no width hides no other.
         self._shares, self._answered = PadShares(terms.first_tick, 0), -1
 
     def sketch(self, first: int, challenge: int, claims: Sequence[Claim]) -> tuple[bytes, bytes]:
@@ -95,7 +96,7 @@ class Keeper:
         totals = [0] * (sections.max() + 1)
         for section in np.flatnonzero(np.bincount(sections)):
             rows = sections == section
-            _require_fresh(ages[rows])
+            _require_fresh(ages[rows & self._can_hide[numbers]])
             total = self._shares.total(numbers[rows], entry.tick - ages[rows], ciphers[rows])
             # Only the group knows its seeds. Any change to the entry changes the noise, so it never cancels.
             secret = hashlib.sha256(self.digest + self._seeds[numbers[rows]].tobytes() + asked)
@@ -114,6 +115,8 @@ class Keeper:
         self._claims += claims
         self._farms = np.concatenate([self._farms, farms])
         self._sections = np.append(self._sections, [claim.section for claim in claims])
+        can_hide = [claim.range.span_kw > 0 or self.terms.quantity != Quantity.DRAW for claim in claims]
+        self._can_hide = np.append(self._can_hide, np.array(can_hide, bool))
         self._seeds = np.pad(self._seeds, ((0, len(claims)), (0, 0)))
         self._shares.reserve(len(self._claims))
 
