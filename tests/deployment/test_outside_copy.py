@@ -1,6 +1,7 @@
 """With `outside_copy`, a confirmed change outlives a lone replica's rollback, and the loss of every disk."""
 
 import contextlib
+import os
 import shutil
 from pathlib import Path
 
@@ -169,3 +170,12 @@ def test_a_replacement_that_is_made_but_not_confirmed_still_writes_its_folder(tm
         done = coop.run("replicas", "replace", "replica-2")
         assert done.returncode == 3 and "made, but was not confirmed" in done.stdout, done.stderr
         assert (tmp_path / "replicas/replica-2/replica.toml").exists()
+
+
+def test_one_replicas_storage_that_hangs_keeps_no_other_waiting(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        coop.stop_all()
+        (tmp_path / "elsewhere/2").unlink(missing_ok=True)
+        os.mkfifo(tmp_path / "elsewhere/2")
+        coop.start_all()
+        assert first_answer(coop, coop.token) == 200

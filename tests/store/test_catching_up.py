@@ -135,6 +135,18 @@ async def test_a_store_that_is_ahead_of_its_copy_is_left_alone(tmp_path):
     assert call.client.items == before
 
 
+async def test_a_confirmed_restore_outlives_a_rollback(tmp_path):
+    (config,), call = with_copies(tmp_path), await founded()
+    await add_cap(call, "feeder", NewTemporaryCap(500))
+    backup, (cap,) = await backup_of(call), await list_caps(call, "feeder")
+    await cancel_cap(call, "feeder", cap.id)
+    image = copy.deepcopy(call.client)
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    await OutsideCopy(config, call.client, CLOCK).catch_up()
+    await catch_up(config, image, CLOCK, 0)
+    assert await state_of(image) == await state_of(call.client)
+
+
 async def test_the_operators_choice_of_an_earlier_backup_stands(tmp_path):
     (config,), call = with_copies(tmp_path), await founded()
     earlier = await backup_of(call)

@@ -8,6 +8,7 @@ the replica that confirmed it, so each also waits for the others that are still 
 import asyncio
 import contextlib
 import logging
+import threading
 from collections.abc import Callable
 from pathlib import Path
 
@@ -34,6 +35,7 @@ log = logging.getLogger(__name__)
 COMPARING = "It answers nobody until it has compared the store with its outside copy."
 LOOK_S = 0.1  # between surveys of the replicas
 RETRY_S = 1.0
+STORAGE_S = 10.0  # for the copy's first byte, where other replicas wait for this one
 
 
 async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str], None]) -> None:
@@ -94,6 +96,8 @@ async def _try_once(config: ReplicaConfig, clock: Clock, link: SupervisorClient)
     urls = {peer.name: peer.client_url for peer in peers} | {member.name: member.local_client_url}
     client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
     try:
+        if len(peers) > 1:
+            await _check_storage_answers(Path(str(config.outside_copy)))
         await catch_up(config, client, clock, voter.recovery_epoch)
     except (StoreUnavailable, Unavailable):
         return COMPARING
@@ -105,6 +109,19 @@ async def _try_once(config: ReplicaConfig, clock: Clock, link: SupervisorClient)
     finally:
         await client.close()
     return ""
+
+
+async def _check_storage_answers(path: Path) -> None:
+    """Raises TimeoutError if it hangs, as a network share can. Its thread must not hold up our exit."""
+
+    def read() -> None:
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            file.read(1)
+
+    (reading := threading.Thread(target=read, daemon=True)).start()
+    await asyncio.to_thread(reading.join, STORAGE_S)
+    if reading.is_alive():
+        raise TimeoutError(f"its storage did not answer within {STORAGE_S:g} s")
 
 
 def _voter(found: dict[str, Status], own_name: str) -> Status | None:

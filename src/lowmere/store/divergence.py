@@ -30,8 +30,14 @@ def changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
 
 
 def is_behind(live: Values, saved: Values) -> bool:
-    """Whether the store is empty, or lacks a change that the backup has."""
-    return layout.SETTINGS not in live or bool(changes_only_in(saved, live))
+    """Whether the store is empty, or lacks a change that the backup has.
+
+    An operator's restore changes prices and caps too. It counts unless the store has since gone its own way.
+    """
+    if layout.SETTINGS not in live or changes_only_in(saved, live):
+        return True
+    restores = (each for each in entries_only_in(saved, live) if each.kind == AuditKind.RESTORE)
+    return any(not each.target for each in restores) and not changes_only_in(live, saved)
 
 
 def is_only_behind(live: Values, saved: Values) -> bool:

@@ -110,10 +110,10 @@ async def restore(
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
     last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
-    lacks_changes = not settings or changes_only_in(backup.values, changes)
+    lacks_changes = is_behind(changes | {each.key: each.value for each in settings}, backup.values)
     no_rises_until_s = lost_s + SHARE_RELEASE_S if lacks_changes else last.no_rises_until_s
     # An interrupted restore may have put back all that was lost. The operator must still hear of the loss.
-    is_whole = bool(lacks_changes) or last.is_whole
+    is_whole = lacks_changes or last.is_whole
     hold = RecoveryMarker(
         layout.LAST,
         max(recovery_epoch, last.recovery_epoch),
@@ -149,7 +149,8 @@ async def restore(
         is_sound = last.first_round <= first_round  # A wrong clock may have dated the last marker.
         if is_sound and not is_unsure and not _has_lost_rounds(live, saved, last.first_round):
             gap = last  # It was only turned back, so the open round goes on as after a failover.
-        if not await change(client, who, AuditEvent(f"{what}: done", AuditKind.RESTORE), ours, gap.writes()):
+        done = AuditEvent(f"{what}: done", AuditKind.RESTORE, copy_of)
+        if not await change(client, who, done, ours, gap.writes()):
             raise _overtaken()
     except StoreUnavailable as error:
         raise Unavailable(
