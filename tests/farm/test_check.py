@@ -7,7 +7,7 @@ import random
 import shutil
 import time
 from collections import deque
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from unittest.mock import Mock
 
 import pytest
@@ -25,6 +25,7 @@ from lowmere.farm.going_live import edit_config
 from lowmere.farm.status import claim
 from lowmere.runtime.config import BadConfig
 from tests.farm.rig import farm_toml
+from tests.open_bugs import still_open
 
 SITE = Site("dairy", 50.0, Battery(200.0, 50.0, 0.95, 0.03), import_kw=69.0, backup_kwh=40.0)
 
@@ -214,6 +215,22 @@ async def test_a_meter_that_was_not_seen_to_export_passes_only_if_the_load_never
 async def test_a_sound_installation_passes_with_any_lag_of_its_meter_and_any_load(delay_s):
     for lag_s, load_kw in itertools.product(range(11), (1, 8, 20, 40)):
         await checked(Installation(delay_s=delay_s, meter_lag_s=lag_s, load_kw=lambda _, kw=load_kw: kw))
+
+
+@still_open("the controller, which would hear a grant, is stopped")
+async def test_it_charges_nothing_that_no_round_has_allowed():
+    await checked(installation := Installation())
+    assert max(kw for _, kw, _ in installation.commands) <= 0
+
+
+@still_open("a solar figure of 0 looks alike in any unit")
+async def test_a_solar_unit_that_is_too_small_does_not_pass_after_dark():
+    class WattsForKw(Installation):
+        async def read(self):
+            return (await super().read())._replace(solar_kw=self.solar_kw / 1000)
+
+    with suppress(Failed, Undecided):
+        assert not await checked(WattsForKw(), display_percent=50)
 
 
 async def test_it_gives_back_what_it_has_charged():

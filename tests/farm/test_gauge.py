@@ -169,7 +169,7 @@ async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted(tmp_pat
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
 
 
-@still_open("it looks like an inverter that charged by itself: see docs/limits.md")
+@still_open("it looks like an inverter that charged by itself")
 async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(tmp_path):
     farm = Farm(tmp_path, 60.0)
     await farm.run(-50, 60)
