@@ -115,3 +115,12 @@ async def test_a_farm_that_has_not_stated_its_solar_charges_nothing_and_counts_a
     assert read_sum(check_vector(rig.program.loop.battery, NOW)).days_kw == pytest.approx(
         SITE.connection_kw[0]
     )
+
+
+async def test_solar_still_covers_the_farms_own_load_while_its_battery_is_silent(tmp_path):
+    rig = Rig(tmp_path)
+    rig.can_curtail, rig.limit_solar = True, obey
+    rig.spoil = lambda sample: sample._replace(battery_kw=math.nan)
+    await rig.boot()
+    await rig.run(9)
+    assert rig.program.loop.command.solar_limit_kw == rig.load_kw

@@ -21,7 +21,12 @@ from lowmere.core.grid.site import Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
-from lowmere.core.protocol.farm.curtailment import ExportShare, InverterWatch, export_share
+from lowmere.core.protocol.farm.curtailment import (
+    ExportShare,
+    InverterWatch,
+    export_share,
+    limit_without_battery_kw,
+)
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver
@@ -162,7 +167,9 @@ class BatteryController:
         if (share_kw := self.export_share_kw) is None:
             return command
         limit_kw = float(self.control_state["solar_limit_kw"])
-        if not command.is_tracked or isinstance(sample, SampleWithoutSolar):
+        if command.troubles.keys() == {"battery"} and not isinstance(sample, SampleWithoutSolar):
+            limit_kw = limit_without_battery_kw(self.control_state, moment, sample, share_kw)
+        elif not command.is_tracked or isinstance(sample, SampleWithoutSolar):
             limit_kw = self.control_state["solar_limit_kw"] = share_kw
         return command._replace(solar_limit_kw=limit_kw, solar_fallback_kw=share_kw)
 

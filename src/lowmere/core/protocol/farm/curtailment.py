@@ -2,11 +2,14 @@
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from lowmere.core.control.export import SOLAR_LATE_S
+from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw
+from lowmere.core.control.tracking import ControlSample
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.export import needed_share_of, share_of
+from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
 
 OBEYS_WITHIN_S = 2 * SOLAR_LATE_S  # for the inverter to follow a limit, and its figure to show that
@@ -43,6 +46,16 @@ def export_share(
         return ExportShare(0.0, needed_kw)
     branch_id = site.branch_id if trust.limit else None  # It may have been moved since.
     return ExportShare((share_of(limit, site.site_id, branch_id) or 0.0) * export_kw, needed_kw)
+
+
+def limit_without_battery_kw(state: Any, moment: Clocks, sample: DeviceSample, share_kw: float) -> float:
+    """Sets the limit on solar while the battery is silent. Whatever that does counts as demand."""
+    known = ControlSample(
+        *map(float, (moment.now_s, sample.grid_kw + sample.solar_kw, sample.solar_kw, 0, 0, 0))
+    )
+    limit_kw = solar_limit_kw(state, float(moment.uptime_s), known, state["solar_limit_kw"], float(share_kw))
+    state["solar_limit_kw"] = limit_kw
+    return float(limit_kw)
 
 
 class InverterWatch:
