@@ -42,3 +42,4 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(statio
     assert len(await station.problems(f"{name}, the cap of")) == 1
     verdicts = {row["constraint"]: row["over_cap"] for row in await rows(station.scene.store)}
     assert verdicts == {"import": "no", name: "yes"}
+    assert (await station.gauges())["measured_breaches"] == (name != "export"), "the alert rule goes by this"

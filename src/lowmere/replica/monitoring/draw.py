@@ -70,6 +70,11 @@ class LiveDraw(Struct, frozen=True):
     overloads: tuple[Alarm, ...] = ()  # for each cap that its flow was last known to have been over for long
 
     @property
+    def import_breach_count(self) -> int:
+        """Against its own cap and its branches'."""
+        return len(self.breaches) + sum(each.kind == AlarmKind.CAP_BREACHED for each in self.other_breaches)
+
+    @property
     def export_breach_count(self) -> int:
         """Against its export cap, or with none, its own cap."""
         return len(self.export_breaches) + sum(

@@ -69,8 +69,8 @@ FEEDER: Gauges[FeederHealth] = {
         lambda feeder: feeder.live.export_breach_count if feeder.live else 0,
     ),
     "measured_breaches": (
-        "Intervals of the last hour whose measured mean was over the cap.",
-        lambda feeder: len(feeder.live.breaches) if feeder.live else 0,
+        "Intervals of the last hour whose measured mean was over the feeder's cap or a branch's.",
+        lambda feeder: feeder.live.import_breach_count if feeder.live else 0,
     ),
     "meter_alarms": (
         "Alarms about its meters: silent, late, stuck, differing or never heard.",
