@@ -1,0 +1,11 @@
+# Curtailment overloaded a branch whose pumps were cut off
+
+**How it showed.** A reading of the journal found it, and an independent check ran it: with five of its farms stopped, a branch went from 63% to 131% of its cap.
+
+**Cause.** All reserves together counted for at most half the branch's cap when a cut in export was sized.
+
+**Fix.** Absent farms, and other load that was measured or stated, count in full. The branch now stays at 48%. The guard and sites at their connections still count for at most half. In a roll-out those pass both caps together, and the export cap would never be held.
+
+**Test.** `test_load_that_lives_on_its_neighbours_sun_keeps_it_whoever_is_cut_off` in `tests/sim/test_constraints.py`.
+
+**Cost.** If the absent farms' load stops unseen, export can pass its cap: see [the case with no signal](import-caps-that-need-the-sun.md).
