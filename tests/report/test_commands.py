@@ -19,7 +19,8 @@ from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent
 from lowmere.lab.fleet.folder import HISTORY, read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.report.baselines import planning_alone, uncoordinated
-from lowmere.lab.report.page import answers, page
+from lowmere.lab.report.headlines import answers
+from lowmere.lab.report.page import page
 from lowmere.lab.report.run import Measured, MeterTotals, read_run, totals
 from lowmere.lab.report.score import examine, score
 from lowmere.lab.run.accounting import Accounting

@@ -12,13 +12,15 @@ from msgspec.structs import replace
 from lowmere import research
 from lowmere.lab.checker.breaches import judge_breaches
 from lowmere.lab.checker.invariants import CheckReport, Invariant
-from lowmere.lab.report.page import answers, page
+from lowmere.lab.report.headlines import answers
+from lowmere.lab.report.page import page
 from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import examine
 from lowmere.lab.report.sweep import SweepRun, write_comparison
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.store_records import Layout
 from lowmere.store.audit import AuditKind
+from tests.open_bugs import still_open
 from tests.report.test_what_befell_a_run import action
 from tests.sim.test_constraints import BRANCH_KW, EXPORT_KW, branched, sunny
 
@@ -62,6 +64,7 @@ def test_verify_finds_the_breach_of_an_operators_cap_on_a_branch():
     assert report.broken[Invariant.NO_BREACH] == 4
 
 
+@pytest.mark.slow
 def test_the_report_counts_the_rivals_breaches_of_a_branch(tmp_path):
     research.study(fleet := branched(), rounds=2, processes=1, out=tmp_path)
     found = examine(read_run(tmp_path, fleet))
@@ -69,6 +72,7 @@ def test_the_report_counts_the_rivals_breaches_of_a_branch(tmp_path):
     assert re.search(r"<td>Uncoordinated batteries</td><td>\d\d\.\d%</td><td>[1-9]", page(found, "run"))
 
 
+@pytest.mark.slow
 def test_research_counts_curtailment_as_the_summary_does(tmp_path):
     result = research.study(fleet := sunny(), rounds=3, processes=1, out=tmp_path)
     summary = read_run(tmp_path, fleet).manifest["summary"]
@@ -93,6 +97,7 @@ def test_a_run_is_read_only_with_its_own_fleet(tmp_path, has_folder):
         research.read_run(tmp_path / "run", dataclasses.replace(written, demand_kw=1.1 * written.demand_kw))
 
 
+@pytest.mark.slow
 def test_a_study_applies_lost_keepers_and_names_the_faults_that_it_cannot_apply(tmp_path):
     events = [
         {"round": 1, "do": "crash", "sites": 1.0},
@@ -140,9 +145,25 @@ def test_bad_input_to_research_is_a_user_error(mistake):
         mistake(research.generate_fleet(8, 8))
 
 
+@pytest.mark.slow
 def test_what_the_live_sum_overstates_is_shown_in_the_measured_draw_and_not_again_as_a_reserve(tmp_path):
     research.study(fleet := research.generate_fleet(16, 8, seed=1), rounds=2, processes=1, out=tmp_path)
     found = examine(read_run(tmp_path, fleet))
     gap_kw = np.nanmean(found.run.measured.draw_kw - found.lowmere.draw_kw)
     assert 20 < gap_kw == pytest.approx(np.nanmean(sum(found.overstated_kw.values())), abs=5)
     assert found.overstated_kw.keys().isdisjoint(found.reserves_kw)
+
+
+@pytest.mark.slow
+@still_open("what meters would add is only an estimate")
+def test_what_the_report_says_that_meters_would_add_is_what_a_study_with_them_gains(tmp_path):
+    fleet = research.generate_fleet(12, 8, seed=4)
+    without = research.study(fleet, processes=1, out=tmp_path).score.saving
+    gain = research.study(fleet, meters=True, processes=1).score.saving - without
+    assert examine(read_run(tmp_path, fleet)).meters_worth == pytest.approx(gain, rel=0.1)
+
+
+@pytest.mark.slow
+def test_the_year_is_given_with_its_worst_and_best_day_and_not_as_a_range(tmp_path):
+    research.study(fleet := research.generate_fleet(8, 11), processes=1, out=tmp_path)
+    assert "The run's worst day would make" in answers(examine(read_run(tmp_path, fleet)))[-1].detail

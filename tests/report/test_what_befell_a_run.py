@@ -17,7 +17,8 @@ from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.lab.report.page import answers, page
+from lowmere.lab.report.headlines import answers
+from lowmere.lab.report.page import page
 from lowmere.lab.report.run import read_measured, read_run, totals
 from lowmere.lab.report.score import examine
 from lowmere.lab.run.accounting import Accounting

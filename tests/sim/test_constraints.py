@@ -157,6 +157,7 @@ def test_sound_meters_are_not_taken_to_read_low_because_curtailment_offsets_a_cu
     assert [alarm for row in run.rows("rounds") for alarm in row["alarms"]] == []
 
 
+@pytest.mark.slow
 def test_sound_meters_are_not_taken_to_read_low_while_batteries_take_their_neighbours_sun(tmp_path):
     fleet = like_farms(True, export_cap_kw=EXPORT_KW)
     fleet.solar_kw[:14] = 6.5 * fleet.demand_kw[-1]
@@ -260,6 +261,7 @@ def from_round_2(run, name):
 
 
 @pytest.mark.parametrize("how", ["silent", "stuck", "half", "high", "reversed"])
+@pytest.mark.slow
 def test_no_fault_of_one_meter_makes_curtailment_overload_the_feeder(tmp_path, how):
     faults = {"events": [{"round": 2, "do": "meter", "how": how, "rounds": 3}]}
     run = study(living_on_its_sun(100.0, on_branch=0, metered=True), tmp_path, faults)
@@ -268,6 +270,7 @@ def test_no_fault_of_one_meter_makes_curtailment_overload_the_feeder(tmp_path, h
 
 @pytest.mark.parametrize(("export_cap_kw", "farms"), [(200.0, 3), (200.0, 5), (60.0, FARMS)])
 @pytest.mark.parametrize(("on_branch", "name"), [(16, "branch mill"), (0, "import")])
+@pytest.mark.slow
 def test_load_that_lives_on_its_neighbours_sun_keeps_it_whoever_is_cut_off(
     tmp_path, export_cap_kw, farms, on_branch, name
 ):
@@ -278,6 +281,7 @@ def test_load_that_lives_on_its_neighbours_sun_keeps_it_whoever_is_cut_off(
 
 
 @still_open("an import cap needs more solar than the export cap allows")
+@pytest.mark.slow
 def test_the_export_cap_is_held_if_that_load_stops_while_farms_are_cut_off(tmp_path):
     fleet = living_on_its_sun(60.0)
     fleet.demand_kw[:8, HISTORY + 8 :] /= 6

@@ -24,7 +24,8 @@ def report(
     ] = None,
 ) -> None:
     """Score a run, and write it up as one HTML page and a picture."""
-    from lowmere.lab.report.page import answers, page
+    from lowmere.lab.report.headlines import answers
+    from lowmere.lab.report.page import page
     from lowmere.lab.report.plots import write_picture
     from lowmere.lab.report.run import read_run
     from lowmere.lab.report.score import examine
