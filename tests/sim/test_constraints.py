@@ -248,7 +248,8 @@ def living_on_its_sun(export_cap_kw, on_branch=16, metered=False):
         replace(site, battery=battery, import_kw=130.0 if n < 8 else 70.0, branch_id="mill" * (n < on_branch))
         for n, site in enumerate(feeder.sites)
     )
-    feeder = replace(feeder, sites=sites, cap_kw=1600.0 if on_branch else 960.0)
+    sites = tuple(replace(site, share_kw=30.0) for site in sites)
+    feeder = replace(feeder, sites=sites, cap_kw=1600.0 if on_branch else 800.0)
     return dataclasses.replace(fleet, feeders=(feeder,))
 
 
