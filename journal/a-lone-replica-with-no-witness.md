@@ -12,7 +12,7 @@
 
 Letting farms and the operator's folder witness the newest change was turned down: a removed login that asks first would still be let in.
 
-**Test.** The last four of `tests/store/test_catching_up.py`, and the rollbacks with no settings in `tests/deployment/test_outside_copy.py`. The very last shows what is left, and is expected to fail.
+**Test.** Those of a lone replica in `tests/store/test_catching_up.py`, and the rollbacks with no settings in `tests/deployment/test_outside_copy.py`. The very last shows what is left, and is expected to fail.
 
 **Cost.** A step at the upgrade of a lone replica. Each of its changes waits for a whole backup to be written.
 

@@ -94,6 +94,7 @@ class AlarmKind(StrEnum):
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
     CLOCKS_DIFFER = "clocks_differ", NOTICE
     FEEDER_GIVEN_UP = "feeder_given_up", NOTICE
+    OUTSIDE_COPY_FAILING = "outside_copy_failing", ALARM
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
     REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", NOTICE
 

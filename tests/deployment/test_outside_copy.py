@@ -179,3 +179,17 @@ def test_one_replicas_storage_that_hangs_keeps_no_other_waiting(tmp_path):
         os.mkfifo(tmp_path / "elsewhere/2")
         coop.start_all()
         assert first_answer(coop, coop.token) == 200
+
+
+def test_most_copies_hold_a_change_once_it_is_confirmed_and_one_that_fails_is_told_of(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        files = [tmp_path / f"elsewhere/{number}" for number in range(3)]
+        coop.ask("replicas", "list", "--wait", 120)
+        eventually(lambda: all(each.exists() for each in files))
+        for name in b"first", b"second", b"third":
+            assert coop.request("POST", "/api/v1/operators", coop.token, b'{"name": "%s-1"}' % name)[0] == 200
+            assert sum(name + b"-1" in each.read_bytes() for each in files) >= 2
+        (tmp_path / "elsewhere").rename(tmp_path / "unmounted")
+        eventually(lambda: "outside_copy_failing" in coop.run("status").stdout)
+        (tmp_path / "unmounted").rename(tmp_path / "elsewhere")
+        eventually(lambda: "outside_copy_failing" not in coop.run("status").stdout)

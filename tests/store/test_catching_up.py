@@ -1,10 +1,12 @@
 """Whatever was changed, whichever image comes back and wherever its catching up is killed, each answer is a
 refusal or the last confirmed state. The store is a model; the copies, the gate and the changes are real."""
 
+import asyncio
 import contextlib
 import copy
 import itertools
 import random
+import time
 from pathlib import Path
 
 import pytest
@@ -28,12 +30,15 @@ from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
+from lowmere.store.copy_notes import CopyNote
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 from lowmere.store.restore import restore
+from tests.coordinator.pipes import settle
 from tests.coordinator.test_proof import draw
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
+from tests.enrolment.test_earlier_claims import Folder, Scene
 from tests.hostile.api import Member
 from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
@@ -215,6 +220,23 @@ async def test_a_change_is_confirmed_though_the_store_restarts_just_after_it(tmp
 def test_a_lone_replica_that_serves_other_machines_does_not_start_without_a_copy(tmp_path):
     with pytest.raises(BadConfig, match="`outside_copy` is missing"):
         with_a_witness(*configs_from_init(tmp_path, host="a.example"))
+
+
+def test_a_lone_replica_does_not_start_with_a_copy_in_its_own_folder(tmp_path):
+    (config,) = configs_from_init(tmp_path)
+    with pytest.raises(BadConfig, match="own folder"):
+        with_a_witness(replace(config, outside_copy=str(tmp_path / "coop/replicas/a/copy")))
+
+
+async def test_a_farms_new_keys_are_let_in_only_once_a_copy_holds_them():
+    latest = Folder(given_up := Folder())
+    store = Scene(given_up.claim)
+    store.put(layout.COPIES + "a", encode(CopyNote(time.time())))
+    admitting = asyncio.create_task(store.admits(latest.claim))
+    await settle()
+    assert not admitting.done()
+    store.put(layout.COPIES + "a", encode(CopyNote(time.time(), store.revision_of(layout.NOTICE))))
+    assert await admitting
 
 
 async def test_its_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path):

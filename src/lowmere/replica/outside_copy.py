@@ -6,6 +6,7 @@ See start_gate.py.
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -22,17 +23,19 @@ from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.checks import check_folder
 from lowmere.store import layout
 from lowmere.store.backup import Backup, read_store, save, unpack
-from lowmere.store.client import Client, Get, StoreUnavailable, under
+from lowmere.store.client import Client, Get, Put, StoreUnavailable, under
+from lowmere.store.copy_notes import CopyNote
 from lowmere.store.divergence import has_lost
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
 
-FOLLOW_S = 5.0  # between looks for rounds, and for changes that other replicas confirmed
+FOLLOW_S = 5.0  # between looks for rounds. A change is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
 DRAWS_S = 30.0  # after the end of a quarter-hour, by when its draws are stored
@@ -45,10 +48,9 @@ class OutsideCopy:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
         self._writing = asyncio.Lock()
-        self._holds = (
-            0,
-            0,
-        )  # the revision of the file's last change, round entry or vote; and its quarter-hour
+        # The revision of the file's last change, round entry or vote; and its quarter-hour.
+        self._holds = 0, 0
+        self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
 
     async def catch_up(self) -> None:
         """Returns once the file holds every change that was stored before the call. Raises Unavailable."""
@@ -68,15 +70,31 @@ class OutsideCopy:
 
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""
-        told = ""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch())
+            told = ""
+            while True:
+                self._has_news.clear()
+                try:
+                    await self.catch_up()
+                    told = ""
+                except Unavailable as error:
+                    if told != (told := str(error)):
+                        log.error("%s", error)
+                    self._holds = 0, 0  # so that the next write ends the failure
+                    await self._note(CopyNote(time.time(), failure=told))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_news.wait(), FOLLOW_S)
+
+    async def _watch(self) -> None:
         while True:
-            try:
-                await self.catch_up()
-                told = ""
-            except Unavailable as error:
-                if told != (told := str(error)):
-                    log.error("%s", error)
-            await asyncio.sleep(FOLLOW_S)
+            with contextlib.suppress(StoreUnavailable):
+                await self._client.watch(under(layout.CHANGES), self._has_news.set)
+            await asyncio.sleep(RETRY_S)
+
+    async def _note(self, note: CopyNote) -> None:
+        with contextlib.suppress(StoreUnavailable):
+            await self._notes.txn((), [Put(layout.COPIES + self._config.member.name, encode(note))])
 
     async def _write_if_behind(self) -> None:
         async with self._writing:
@@ -89,7 +107,10 @@ class OutsideCopy:
             )
             revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
             holds = revision, int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
-            if holds == self._holds or not settings or marker_in(gap).is_restoring:
+            if not settings or marker_in(gap).is_restoring:
+                return
+            if holds == self._holds:
+                await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
                 return
             values = await read_store(self._client)
             if [gap] != await self._client.read(Get(layout.GAP)):
@@ -97,6 +118,7 @@ class OutsideCopy:
             backup = Backup(self._config.member.cluster_id, self._clock.now_s(), values)
             await asyncio.to_thread(self._replace, backup)
             self._holds = holds
+            await self._note(CopyNote(time.time(), revision))
 
     def _replace(self, backup: Backup) -> None:
         """A file with anything that the store lacks is kept under another name."""
@@ -121,7 +143,14 @@ def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
     On loopback all its clients share its machine, so the user's state folder is as far off as any can be.
     """
     member = config.member
-    if config.outside_copy or len(current_peers(member)) > 1:
+    if len(current_peers(member)) > 1:
+        return config
+    if config.outside_copy:
+        if Path(config.outside_copy).resolve().is_relative_to(Path(config.signing_key).parent):
+            raise BadConfig(
+                f"`outside_copy`: {config.outside_copy} is in the replica's own folder, and would be rolled "
+                "back with it; choose storage that outlives this machine"
+            )
         return config
     if config.needs_its_copy:
         raise BadConfig(

@@ -33,6 +33,7 @@ openadr/turn          which replica polls the network operator's server; likewis
 openadr/links/R       each replica's link to that server; likewise
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
+notes/copies/R        how far each replica's outside copy has got; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
 absences/F            when its live sum lacked each farm, until that farm has been told
 tip/F                 names the last entry of the feeder's log
@@ -76,6 +77,7 @@ LIVE = ROOT + "live/"
 OPENADR_TURN = ROOT + "openadr/turn"
 OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
+COPIES = NOTES + "copies/"
 PAGES = NOTES + "pages/"
 ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"

@@ -158,7 +158,8 @@ async def restore(
         ) from None
     resumes = datetime.fromtimestamp(int(backup.settings.start_of(first_round)), UTC)
     awaits_review = layout.UNREVIEWED in live or layout.UNREVIEWED in saved
-    return Restored(taken, is_whole, len(writes), first_round, resumes, awaits_review, gap is not last)
+    skips_rounds = gap.first_round > max(backup.settings.round_at(now_s), 1) or gap is not last
+    return Restored(taken, is_whole, len(writes), first_round, resumes, awaits_review, skips_rounds)
 
 
 def _has_lost_rounds(live: Values, saved: Values, first_round: int) -> bool:

@@ -19,6 +19,7 @@ from lowmere.replica.coordinator.gateway import frame
 from lowmere.replica.coordinator.peer import Peer
 from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import Client, read_record
+from lowmere.store.copy_notes import until_copied
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register
 from lowmere.store.feeder_log import persist
 from lowmere.store.layout import FeederKeys
@@ -212,6 +213,7 @@ class RosterSync:
             is_stored = await change(
                 self._client, who, AuditEvent("rotated keys"), register.unchanged(), writes
             )
+            await until_copied(self._client)  # A farm drops its old keys once it is welcomed.
             await self.refresh()
             if not is_stored:
                 return

@@ -20,6 +20,7 @@ from lowmere.replica.monitoring.health import (
 from lowmere.replica.monitoring.openadr import openadr_alarms
 from lowmere.replica.monitoring.price_coverage import price_alarms
 from lowmere.runtime.clock import duration_in_words
+from lowmere.store.copy_notes import CopyNote
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
 
 MANY_REFUSALS = 3
@@ -128,6 +129,12 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
         text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
         yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, text)
+
+
+def copy_alarms(replicas: Iterable[ReplicaHealth], notes: dict[str, CopyNote]) -> Iterator[Alarm]:
+    """An alarm for each replica whose outside copy can't be written."""
+    for name in (each.name for each in replicas if each.name in notes and notes[each.name].failure):
+        yield Alarm(AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: it can't write its outside copy. See its log.")
 
 
 def _replica_faults(replica: ReplicaHealth) -> Iterator[Alarm]:

@@ -19,6 +19,7 @@ from lowmere.replica.monitoring.diagnosis import (
     NO_QUORUM,
     RESTORING,
     UNCOMPARED,
+    copy_alarms,
     find_alarms,
     with_alarms,
 )
@@ -38,6 +39,7 @@ from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable, revision_of, under, value_of
+from lowmere.store.copy_notes import fresh_notes
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.recovery_marker import HalfRestored, RecoveryMarker, marker_in, refuse_if_half_restored
@@ -185,7 +187,8 @@ class Monitor:
             tariff_until_s=priced_until_s(tariffs),
             tariffs=tariffs,
         )
-        return with_alarms(health, find_alarms(health, gap))
+        copies = fresh_notes(*await client.read(under(layout.COPIES)))
+        return with_alarms(health, [*find_alarms(health, gap), *copy_alarms(replicas, copies)])
 
     def _while_restoring(self, replicas: Sequence[ReplicaHealth], alarm: Alarm) -> Health:
         health = Health(False, True, self._member.name, self._clock.now_s(), tuple(replicas))
