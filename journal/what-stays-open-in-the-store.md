@@ -17,7 +17,6 @@ Each was on the project's own record, and an independent review listed it as a b
 
 | bug | options | test |
 |---|---|---|
-| A founder's disk from before its first signature for a feeder takes that feeder for new, so one thief can fork a version | Dropping the founder's claim leaves every new feeder's first round unsigned, with an alarm for an hour. Allowing it only refusals fails: the thief shows it a refusal first. Needing every replica's claim would work, but a refusal is final, so one slow signer would cost that round | `protocol/test_signer.py` |
 | A token that is sent unbound works at every replica | Refusing it breaks programs that follow the released manual. It also saves no token that was sent, since a thief can bind that | `deployment/test_open_bugs.py` |
 | etcd's ports have no flood limits | A proxy of our own would carry all of Raft. The firewall does it today. At the other ports, a stranger can't be told from a farm before the handshake | the same |
 | A cold start can fill the network with deals | One budget for the cluster needs workers to share their rates. The test shows only the cause; the overload was not run again | the same |

@@ -439,13 +439,14 @@ def test_a_revoked_key_makes_no_majority_with_a_stolen_one_for_a_later_round(clu
         verify_earlier(signed(3, B, THIEF), A.cluster_key, later)
 
 
-@still_open("a founder's first disk takes a feeder for new")
 def test_a_thief_cannot_fork_a_version_through_a_disk_that_has_never_signed(cluster):
     one, other = cluster.play(2, A), cluster.outcome(2, 1)
     cluster.erase("/lowmere/")
     cluster.disks[B.public_key].records.append(SigningRecord(is_complete=True))
     cluster.write(other)
-    cluster.look(B)
+    signer = Signer(cluster, cluster.clock, cluster.disks[B.public_key], lambda: B, int, lambda: False)
+    assert asyncio.run(signer._look())
+    cluster.ever += cluster._do(under(KEYS.votes))
     assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
 
 

@@ -114,3 +114,15 @@ async def test_a_copy_that_is_put_back_under_a_running_member_does_not_resume(
         await assert_waits(cluster, 0)
         cluster.start(2)
         await cluster.check()
+
+
+async def test_a_disk_counts_as_always_current_only_until_it_starts_without_a_proof(tmp_path: Path) -> None:
+    async with started_cluster(tmp_path, 3) as cluster:
+        await stop_cleanly(cluster, 0)
+        cluster.start(0)
+        await cluster.check()
+        assert not list(tmp_path.rglob("unproved"))
+        cluster.kill(1)
+        cluster.start(1)
+        await cluster.check()
+        assert len(list(tmp_path.rglob("unproved"))) == 1

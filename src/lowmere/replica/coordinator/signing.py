@@ -105,8 +105,9 @@ async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
 
     client = Client(member.local_client_url, member.tls.client(), None, kept)
     try:
+        disk, record = MemberDisk(member), RecordFile(member.data_dir)
         await Signer(
-            client, clock, RecordFile(member.data_dir), credentials, MemberDisk(member).recovery_epoch
+            client, clock, record, credentials, disk.recovery_epoch, disk.has_always_been_current
         ).run()
     finally:
         await client.close()
@@ -122,7 +123,10 @@ class Signer:
         disk: RecordStore,
         credentials: Callable[[], Credentials],
         recovery_epoch: Callable[[], int],
+        has_always_been_current: Callable[[], bool] = lambda: True,
     ) -> None:
+        """A disk that may once have been rolled back can't say that a feeder was never signed for."""
+        self._has_always_been_current = has_always_been_current
         self._client, self._clock, self._disk = client, clock, disk
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
@@ -206,7 +210,8 @@ class Signer:
         seen = DigestRead(
             position, named, head, votes_in(items), before_s, after_s, digest.revision, evidence
         )
-        vote, signed = vote_on(seen, own, last, self._record.is_complete and not last)
+        is_first = not last and self._record.is_complete and self._has_always_been_current()
+        vote, signed = vote_on(seen, own, last, is_first)
         if signed:
             await self._remember(feeder_id, signed)
         ours = [each for each in items if each.key == keys.vote(own.public_key)]

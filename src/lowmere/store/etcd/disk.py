@@ -7,6 +7,7 @@ previous/      the data before the last rejoin
 kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
 damaged-N/     data that failed its checks. It is never deleted either
 proof-holder   after a clean stop, the replica that can vouch that this disk is current
+unproved       etcd was once started without proof that this disk was current
 outside-copy   where this replica has written its `outside_copy`
 farm-keys      each farm's latest keys, as this replica has seen them
 signed.json    the last outcome that this replica signed for each feeder
@@ -68,6 +69,7 @@ class MemberDisk:
         self._owner = self.root / "owner.json"
         self.proof_holder = self.root / "proof-holder"
         self.outside_copy_mark = self.root / "outside-copy"
+        self._unproved = self.root / "unproved"
         self.scratch = self.root / "db.copy"
         self._verdict = self.etcd_dir / "damage"
         self.known_damage = ""  # as given to `mark_damaged`
@@ -102,6 +104,15 @@ class MemberDisk:
         self._write(
             self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, recovery_epoch))
         )
+
+    def mark_unproved(self) -> None:
+        """Durably records that the folder may be an old one, so that nothing in it is known to be whole."""
+        if self.has_always_been_current():
+            self._write(self._unproved, b"")
+
+    def has_always_been_current(self) -> bool:
+        """Whether etcd has only ever been started on this disk to found the cluster, or with a proof."""
+        return not self._unproved.exists()
 
     def mark_damaged(self, damage: str) -> None:
         """Has the data count as damaged until it is set aside, though its files may pass their checks."""

@@ -232,6 +232,8 @@ class Supervisor:
 
     async def _act(self, step: NextStep, seen: Observation, link: SupervisorClient) -> None:
         own = self._own
+        if step.action in (Action.START, Action.JOIN) and own.others:
+            own.disk.mark_unproved()
         if step.action is Action.FOUND:
             own.start(is_new=True)
         elif step.action is Action.START and seen.me.log:
