@@ -38,6 +38,9 @@ def parse() -> argparse.Namespace:
     add("--farm-faults", nargs="+", choices=FIELD_FAULTS, metavar="KIND", help=", ".join(FIELD_FAULTS))
     endings = "then restore a backup, recover from a minority, or rebuild with no disk left"
     add("--ending", choices=("restore", "recover", "rebuild"), help=endings)
+    add(
+        "--stop-when-ready", action="store_true", help="after each fault, stop a replica once that is allowed"
+    )
     add("--round-s", type=int, default=6, help="the length of a round")
     add("--recheck", action="store_true", help="only judge the record that is in the folder")
     add("--isolated", action="store_true", help=argparse.SUPPRESS)

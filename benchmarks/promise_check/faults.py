@@ -43,8 +43,11 @@ def noted(coop: Coop, what: str, machines: list[Machine], *traits: str) -> Itera
 
 
 class Faults:
+    stops_when_ready = False
+
     def __init__(self, coop: Coop, clients: Clients, seed: int) -> None:
         self._coop, self._clients, self._rng = coop, clients, random.Random(f"{seed} replicas")
+        self._turns = itertools.count()
 
     async def run(self, names: list[str] | None, for_s: float | None) -> None:
         """Each episode once, or as many as begin in this time."""
@@ -61,6 +64,14 @@ class Faults:
             await asyncio.sleep((phase_s - time.time()) % round_s)
             await EPISODES[name](self)
             await self._coop.settle()
+            if self.stops_when_ready:
+                await self._stop_the_next()
+
+    async def _stop_the_next(self) -> None:
+        """`replicas list --wait` has just said that any may be stopped. They take turns, with no draw."""
+        async with self.down([self.all[next(self._turns) % len(self.all)]], how="stop"):
+            await self._expect_progress()
+        await self._coop.settle()
 
     @property
     def all(self) -> list[Machine]:

@@ -22,6 +22,7 @@ class Run:
         self._options, self._coop = options, Coop(options.out, options.layout, options.round_s)
         self._clients = Clients(self._coop)
         self._faults = Faults(self._coop, self._clients, options.seed)
+        self._faults.stops_when_ready = options.stop_when_ready
         self._tasks, self._calm, self._over = asyncio.TaskGroup(), asyncio.Event(), asyncio.Event()
 
     async def run(self) -> None:
