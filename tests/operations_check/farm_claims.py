@@ -214,12 +214,14 @@ def restores_skip_numbers(record: Record, values: Values) -> Cases:
     """After a restore of lost data, rounds go on from the number that it gives, which no farm has heard"""
     for restore in record.confirmed("restore", "rebuild"):
         first = restore.answer["first_round"]
+        last = max((each.round for each in record["open"] if each.t < restore.start), default=0)
         for opened in _first(record["open"], "round").values():
             if opened.t < restore.start:
                 yield opened.round < first, (restore, opened)
-            elif record.start_of(opened.round) > restore.t and (
-                restore.answer.get("whole") or restore.answer.get("skips_rounds", True)
-            ):
+            elif not (restore.answer.get("whole") or restore.answer.get("skips_rounds", True)):
+                if opened.t > restore.t:  # Nothing was lost, so the open round goes on, and no earlier one.
+                    yield opened.round >= last, (restore, opened)
+            elif record.start_of(opened.round) > restore.t:
                 yield opened.round >= first, (restore, opened)
 
 

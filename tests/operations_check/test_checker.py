@@ -187,3 +187,11 @@ def test_a_restore_must_put_back_the_backups_cap_and_keep_a_later_one(listed_kw)
         "caps": call("caps", 46, [{"cap_kw": kw} for kw in listed_kw]),
     }
     assert (Invariant.CURRENT_READS in failed(events)) == (len(listed_kw) < 2)
+
+
+@pytest.mark.parametrize("round", [0, 7])
+def test_after_a_restore_that_skips_nothing_no_earlier_round_opens(round):
+    events = honest()
+    events["restore"]["answer"] = {"whole": False, "first_round": 8, "skips_rounds": False}
+    events["open after"]["round"] = round
+    assert (Invariant.NUMBERS_SKIPPED in failed(events)) == (round == 0)
