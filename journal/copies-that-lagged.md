@@ -13,3 +13,8 @@ A failure raises `outside_copy_failing`. Making a cold start wait for every repl
 **Cost.** Every replica writes its copy for each change, though changes that come together share a write.
 
 **Left.** The wait ends after about 5 s, or if the store stops answering, so that a slow share does not stop rotations. A change is then only as safe as it was before.
+
+## A replica with no copy
+
+The same check found that a replica with no copy of its own took a change while the others were still comparing, which made the loss permanent.
+Every API now waits for a quorum in which nobody is comparing. `test_a_replica_with_no_copy_waits_for_those_that_are_comparing`, in `tests/store/test_catching_up.py`, shows it.

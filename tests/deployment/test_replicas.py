@@ -86,7 +86,7 @@ def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Pat
             assert len(settled(coop)) == 3
             kept = CoopFolder(coop.operator).lists.list_cache
             assert kept.signed.body[0] == 1  # which an earlier release can read, after going back
-            assert kept.replicas.revocation[0] == kept.replicas.number
+            assert kept.replicas.revocations[-1][0] == kept.replicas.number
 
             # A renewal ends as an upgrade does: with a restart.
             (certificate,) = coop.ask("replicas", "renew", "second")["written"]

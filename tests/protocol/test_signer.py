@@ -427,7 +427,7 @@ def test_a_quiet_signer_seldom_reads_the_store_but_does_at_once_for_news(cluster
 
 def test_a_revoked_key_makes_no_majority_with_a_stolen_one_for_a_later_round(cluster):
     later = credentials(SIGNING, "adc", number=2)[0].replicas  # b is replaced in round 2
-    later = replace(later, revocation=(2, SETTINGS.start_of(2) + 600))
+    later = replace(later, revocations=((2, SETTINGS.start_of(2) + 600), (3, SETTINGS.start_of(9))))
 
     def signed(round: int, *replicas) -> SignedOutcome:
         forged = sign(cluster.outcome(round), *(each.key for each in replicas))

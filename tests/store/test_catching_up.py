@@ -31,6 +31,7 @@ from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
 from lowmere.store.copy_notes import CopyNote
+from lowmere.store.etcd.status import Status
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 from lowmere.store.restore import restore
@@ -39,7 +40,8 @@ from tests.coordinator.test_proof import draw
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
 from tests.enrolment.test_earlier_claims import Folder, Scene
-from tests.hostile.api import Member
+from tests.hostile import api
+from tests.hostile.api import Member, serving
 from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 from tests.schedules.etcd import Etcd
@@ -237,6 +239,22 @@ async def test_a_farms_new_keys_are_let_in_only_once_a_copy_holds_them():
     assert not admitting.done()
     store.put(layout.COPIES + "a", encode(CopyNote(time.time(), store.revision_of(layout.NOTICE))))
     assert await admitting
+
+
+async def test_a_replica_with_no_copy_waits_for_those_that_are_comparing(tmp_path, monkeypatch):
+    doubts, answers = {"b": "It is comparing."}, []
+
+    async def survey(*_):
+        return {name: Status(name, "", "voting", copy_doubt=doubts.get(name, "")) for name in "abc"}
+
+    async def first_request(scene, request):
+        answers.append((await scene.ask(request))[0])
+
+    monkeypatch.setattr(api.Scene, "survey", survey)
+    monkeypatch.setattr(api.Scene, "must", first_request)
+    async with serving(tmp_path, monkeypatch) as scene:
+        doubts.clear()
+        assert [*answers, (await scene.ask("GET operators"))[0]] == [503, 200]
 
 
 async def test_its_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path):

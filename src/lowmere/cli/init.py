@@ -85,6 +85,7 @@ def init(
     from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
+    from lowmere.replica.coordinator.config import read_replica_config
     from lowmere.replica.monitoring.roster_room import unseen_room
 
     servers = _servers(replica, workers)
@@ -157,6 +158,11 @@ def init(
         for each in rosters
         if (share := export_share(each)) is not None
     )
+    if any(read_replica_config(Path(each)).needs_its_copy for each in configs.values()):
+        warnings += (
+            "\nA lone replica starts only with `outside_copy` in its replica.toml: the path of an empty file "
+            "on storage that outlives its machine."
+        )
     show(
         {
             "operator": str(folder / "operator.toml"),

@@ -33,6 +33,7 @@ from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, newest, read_member_list, save_member_list
 
 WAITING = "not-yet-listed"  # a file in a new replica's folder, until it is admitted
+MOST_REVOCATIONS = 16  # The list goes with every outcome. A later one's date covers those that are dropped.
 STORED_WITHIN_S = 600.0  # more than a command waits for a change, and than clocks may differ
 
 
@@ -90,8 +91,8 @@ class ListIssuer:
     def dated(self, draft: SignedReplicaList, now_s: float) -> SignedReplicaList:
         """A draft that revokes keys, for a cluster that is to store it now. They then sign no later round."""
         listed = verify_list(draft, public_key(self._keys.signing))
-        revocation = listed.number, now_s + STORED_WITHIN_S
-        return sign_list(replace(listed, revocation=revocation), self._keys.signing)
+        revocations = *listed.revocations, (listed.number, now_s + STORED_WITHIN_S)
+        return sign_list(replace(listed, revocations=revocations[-MOST_REVOCATIONS:]), self._keys.signing)
 
     def skip(self, last_round: int, timetable: Timetable, now_s: float) -> SignedReplicaList:
         """The next list: the same, with a timetable by which `last_round` is over."""

@@ -2,7 +2,8 @@
 
 A quorum puts one old disk right, but not a lone replica's, nor every replica's at once. So each replica
 compares the store with its copy, and restores what the store has lost. A change may be only in the copy of
-the replica that confirmed it, so each also waits for the others that are still comparing.
+the replica that confirmed it, so each also waits for the others that are still comparing. So does the API of
+a replica with no copy, since a change to the old store would make the loss permanent.
 """
 
 import asyncio
@@ -53,11 +54,12 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
 
 
 async def until_all_have_compared(member: MemberConfig) -> None:
-    """Returns once this replica, and every other that answers, has compared the store with its copy."""
+    """Returns once there is a quorum, and every replica that answers has compared the store with any copy."""
     async with SupervisorClient.of(member, member.deadline_s) as link:
         while True:
             found = await link.survey(current_peers(member), member.cluster_id)
-            if member.name in found and not any(each.copy_doubt for each in found.values()):
+            has_store = member.name in found and _voter(found, member.name)
+            if has_store and not any(each.copy_doubt for each in found.values()):
                 return
             await asyncio.sleep(LOOK_S)
 

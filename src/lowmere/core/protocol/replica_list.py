@@ -62,9 +62,9 @@ class ReplicaList(Struct, frozen=True, array_like=True):
     epochs: tuple[tuple[Number, float], ...] = ()
     # A hash of the login that last confirmed a theft, as it was then. Older backups bring back no other.
     confirmed_by: str = ""
-    # The last list that the cluster stored to revoke keys, and a time by which it had. No round that started
+    # Each list that the cluster stored to revoke keys, and a time by which it had. No round that started
     # later ran under an earlier list.
-    revocation: tuple[Number, float] = (0, 0.0)
+    revocations: tuple[tuple[Number, float], ...] = ()
 
     def timetable(self, given: Timetable, round: float = math.inf) -> Timetable:
         """The timetable that is in force, or that this round ran by. `given` is any that there has been."""
@@ -108,8 +108,7 @@ class ReplicaList(Struct, frozen=True, array_like=True):
 
     def had_replaced(self, earlier: "ReplicaList", start_s: float) -> bool:
         """Whether a revocation had ended the earlier list before a round that started then."""
-        number, by_s = self.revocation
-        return earlier.number < number and start_s > by_s
+        return any(earlier.number < number and start_s > by_s for number, by_s in self.revocations)
 
     def may_revoke(self, earlier: "ReplicaList") -> bool:
         """Whether a key has gone since the earlier list, or may have come and gone in between."""

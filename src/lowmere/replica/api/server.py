@@ -5,7 +5,6 @@ import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
-from typing import NoReturn
 
 import msgspec
 from aiohttp import hdrs, web
@@ -102,7 +101,7 @@ class Api:
         self._logins = Logins(self._client, self._monitor, Path(config.member.data_dir) / "operators")
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
         self._copy = OutsideCopy(config, self._client, clock) if config.outside_copy else None
-        self._is_gate_open = not self._copy
+        self._gate_open = asyncio.Event()
 
     async def run(self, *chores: Chore) -> None:
         """Serve until cancelled, and do the chores meanwhile."""
@@ -130,9 +129,8 @@ class Api:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._connections.serve(api.listen_host, api.port))
-                if not self._is_gate_open:
-                    await until_all_have_compared(self._config.member)
-                    self._is_gate_open = True
+                await until_all_have_compared(self._config.member)
+                self._gate_open.set()
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
@@ -164,18 +162,21 @@ class Api:
         if not settings:
             raise StoreUnavailable("the cluster is still being founded")
 
-    async def _refuse_at_the_gate(self) -> NoReturn:
+    async def _wait_at_the_gate(self) -> None:
         """The store may be an old one, so not even a login is checked against it."""
         await self._monitor.voter()  # An outage is told as one.
-        raise StoreUnavailable(
-            "the store has yet to be compared with the outside copy; see `lowmere status replica.toml`"
-        )
+        try:
+            await asyncio.wait_for(self._gate_open.wait(), STORE_DEADLINE_S)
+        except TimeoutError:
+            raise StoreUnavailable(
+                "the store has yet to be compared with an outside copy; see `lowmere status replica.toml`"
+            ) from None
 
     async def _answer(self, route: Route, request: web.Request, caller: Caller) -> object:
         """The handler's result. The login is checked again after whatever may have taken long."""
         is_join = route.handler in (enrolment.join, meters.join_meter)
-        if not self._is_gate_open and (route.role or is_join):
-            await self._refuse_at_the_gate()
+        if not self._gate_open.is_set() and (route.role or is_join):
+            await self._wait_at_the_gate()
         if route.role == "meter" or is_join:
             await self._check_store_is_filled()
         who = await self._who(route, request)
