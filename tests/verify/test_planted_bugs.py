@@ -315,7 +315,13 @@ SLOW_NEWS = Bug(
 )
 
 
-NO_LIVE_SUM = Bug("", "farm/round_client.py", "return replace(hello, live_sum", "return hello", set())
+NO_LIVE_SUM = Bug(
+    "",
+    "farm/round_client.py",
+    "return replace(hello, live_sum",
+    "self.machine.live.ready = lambda: None",
+    set(),
+)
 
 
 def flat_fleet(meter: bool = False, large_kw: float = 100.0) -> Fleet:
