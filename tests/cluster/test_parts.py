@@ -93,7 +93,7 @@ async def test_a_reset_leaves_no_exception_for_asyncio_to_log():
 async def test_a_paused_worker_is_asked_nothing_more_but_its_clock_runs_on(tmp_path):
     server, told = ControlServer(SimpleNamespace(hosts=()), 0.0, tmp_path, None), []
     channel = SimpleNamespace(send=told.append)
-    paused, standby = WorkerProcess(0, channel, 0.0, owes_answer=True), WorkerProcess(1, channel, 0.0)
+    paused, standby = WorkerProcess(0, channel, owes_answer=True), WorkerProcess(1, channel)
     server.workers |= {paused, standby}
     for worker in paused, standby:
         server.tell_worker(worker, Exchange(5.0, {}, 0.0))
