@@ -6,6 +6,6 @@
 
 **Fix.** The parser's errors and an unanswered question are too.
 
-**Test.** The last two of `tests/deployment/test_commands_files.py`.
+**Test.** The two on JSON in `tests/deployment/test_commands_files.py`.
 
 **Cost.** None.

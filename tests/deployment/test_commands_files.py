@@ -10,7 +10,8 @@ import pytest
 
 from lowmere.cli.backup import backup
 from lowmere.cli.farms import invite
-from lowmere.cli.remote import ApiClient
+from lowmere.cli.remote import ApiClient, _first_answer
+from lowmere.core.protocol.codec import NewerFormat
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.store import layout
@@ -71,3 +72,8 @@ async def test_a_restore_that_is_not_agreed_to_prints_json_if_asked(scene, tmp_p
     command = LOWMERE, "restore", tmp_path / "file", "--json"
     done = await asyncio.to_thread(subprocess.run, command, input=b"", capture_output=True)
     assert done.returncode == 1 and "nothing was changed" in json.loads(done.stdout)["error"]
+
+
+def test_a_command_passes_over_a_replica_that_is_too_old_for_a_record():
+    answers = {"old": (400, json.dumps({"error": str(NewerFormat(4, 3))}).encode()), "new": (200, b"status")}
+    assert _first_answer(list(answers), answers.__getitem__, 0) == b"status"

@@ -218,8 +218,8 @@ def restores_skip_numbers(record: Record, values: Values) -> Cases:
         for opened in _first(record["open"], "round").values():
             if opened.t < restore.start:
                 yield opened.round < first, (restore, opened)
-            elif not (restore.answer.get("whole") or restore.answer.get("skips_rounds", True)):
-                if opened.t > restore.t:  # Nothing was lost, so the open round goes on, and no earlier one.
+            elif restore in record.confirmed("restore") and not restore.answer.get("skips_rounds", True):
+                if opened.t > restore.t:  # No disk was lost, so the open round goes on.
                     yield opened.round >= last, (restore, opened)
             elif record.start_of(opened.round) > restore.t:
                 yield opened.round >= first, (restore, opened)

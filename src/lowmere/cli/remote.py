@@ -28,6 +28,7 @@ ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_oka
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 UNCHANGED = ", and nothing was changed"
 IN_DOUBT = "the change may or may not have been made; see `lowmere changes`"
+LATER_FORMAT = "written in format "  # how a replica tells of a record that it is too old to read
 CONNECT_S = 3.0
 PATIENCE_S = 15.0  # for a store that stalls, as on a slow disk or in an election
 AGAIN_S = 0.25
@@ -157,7 +158,8 @@ def _first_answer(
                 continue
             if status == HTTPStatus.OK:
                 return answer
-            if status < 500 and status not in NOT_FINAL:
+            is_outdated = _failure(answer).error.startswith(LATER_FORMAT)  # An upgraded one can answer.
+            if status < 500 and status not in NOT_FINAL and not is_outdated:
                 raise (Denied if status in (401, 403) else UserError)(_failure(answer).error)
             failures.append(f"{url}: {_failure(answer).error}")
             outage = outage or _failure(answer).outage
