@@ -8,4 +8,4 @@
 
 Reserving all granted charging, all the time, was not built. It would throw away sun while the feeder imports, and a sum of draws doesn't show the charging. So charging that ends at a farm's own wish, or because that farm alone lost the signal, is still a step in load, which the loop makes up for within the quarter-hour.
 
-**Test.** The last two in `tests/live_loop/test_export.py`.
+**Test.** `test_an_order_that_ends_charging_cuts_the_export_that_counted_on_it_at_once` and the next, in `tests/live_loop/test_export.py`.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Branch
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.live.export import ExportController
+from lowmere.core.live.export import ExportController, Lease
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked, SentToShares
@@ -83,3 +83,10 @@ def test_a_cut_in_a_branchs_charging_cuts_export_in_the_same_signal():
     cap = TemporaryCap(now := int(owner.now_s // 900), now + 4, 1500.0, now, branch_id="b")
     owner.loop.follow(CapsInForce(feeder, outlook_at(now, feeder.cap_kw, (), [cap])))
     assert owner.run(1, np.repeat([120.0, -150.0], 20)).export_cut > 0
+
+
+@pytest.mark.parametrize("reserve", ["meter_excess_kw", "beyond_listings_kw"])
+def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_shows_export(reserve):
+    (export := ExportController()).follow(ONE_LARGE, CheckState())
+    lease = export.sparing(Lease(1.0, 0.0, False), np.ones(40, bool), -3100.0, {reserve: 9000.0}, 4000.0)
+    assert lease.export_cut > 0 == lease.export_increment

@@ -57,8 +57,7 @@ class ExportController:
         self._farms, shares = farms, unleased_shares(feeder, state)
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
-        self._stated = ["absent_kw", "beyond_listings_kw", "meter_excess_kw"]
-        self._stated += ["uninstalled_kw"] * (feeder.uninstalled_peak_kw is not None)
+        self._stated = ["absent_kw"] + ["uninstalled_kw"] * (feeder.uninstalled_peak_kw is not None)
         if not np.array_equal(steered_kw := farms.export_kw * curtails, self._steered_kw):
             self._steered_kw, self._ledger, self._granted_kw = steered_kw, None, farms.battery_kw.copy()
 
@@ -132,8 +131,8 @@ class ExportController:
     ) -> Lease:
         """The lease for the `farms` under an import cap, with no more curtailment than it has room for.
 
-        Load that was measured or stated counts in full. Other reserves take at most half the cap, so they
-        give extra leave only while that much is imported.
+        Absent farms, and load that the operator has stated, count in full. Other reserves may be one faulty
+        meter's or farm's word. They take at most half the cap, so give leave only while that is imported.
         """
         stated_kw = sum(reserves_kw.get(name, 0.0) for name in self._stated)
         other_kw = min(sum(reserves_kw.values()) - stated_kw + SPARED * cap_kw, cap_kw / 2)
