@@ -4,16 +4,16 @@
 
 **Cause.** A farm whose meter seemed dead added its week's highest demand to its report.
 
-**Fix.** Such a farm reports nothing, so it is absent and is reserved for. One study each, on seed 7:
+**Fix.** Such a farm reports what its meter reads, and says that it doubts it. Its usual load is then reserved for. Two other designs were tried. One study each, on seed 7:
 
 | it reports | saving, 30 homes | saving, `quarter` |
 |---|---|---|
 | the guess | 928 | 18,415 |
 | what its meter reads | 930 | 18,453 |
-| **nothing** | 913 | 17,843 |
+| nothing | 913 | 17,843 |
 
-Believing the meter is free, but two meters that really die would hide their whole load under a `no`.
+Believing the meter is free, but two meters that really die would hide their whole load under a `no`. Reporting nothing was built first. A second check found that one idle site then left a branch of eight with no sum, at 115% of its cap.
 
-**Test.** `test_a_farm_whose_meter_seems_dead_idles_and_is_absent_from_the_sum_rather_than_guess` in `tests/sim/test_one_controller.py`.
+**Test.** `test_a_farm_whose_meter_seems_dead_idles_and_reports_no_guess` in `tests/sim/test_one_controller.py`.
 
-**Cost.** 2 to 3% of the saving on fleets with idle sites. They no longer count towards the eight farms that a sum needs.
+**Cost.** That reserve, and replicas learn the bit.

@@ -11,7 +11,7 @@
 | as it was | 928 | 18,415 | It misses overloads. |
 | no floors | 848 | 13,152 | The guard took 95% of one spiky feeder's cap. The sum showed 69% of a large farm's day-to-day variance, and a privacy test failed. |
 | floors, and believe the sum | 929 | not run | It pages someone and empties batteries for a lift. On that spiky feeder the lift alone put 0.6% of quarter-hours over the cap. |
-| **floors, dropped while the sum is over the cap** | see below | | Each change of ranges shows as a step. |
+| **floors, dropped while the sum is over the cap** | not run alone | | Each change of ranges shows as a step. |
 
 The last is built. After two sums in a row over a cap, the owner deals whole ranges. Discharge waits up to 30 s for them, and then goes by whatever sum there is. Floors return after an hour in which they could not have put the sum over the cap. The guard and the bounds follow from each reading's own ranges.
 
@@ -20,3 +20,5 @@ My wrong guess was that floors were only an economy. I had deleted them before t
 **Test.** `test_beside_one_large_connection_only_a_real_overload_gets_discharge_and_an_alarm` in `tests/live_loop/test_what_is_said.py`.
 
 **Cost.** A larger guard for an hour or more after the sum has been over the cap. Replicas then see what a feeder's meters would show, and two steps, each the large farms' summed lift at one moment.
+
+**The step stays open.** A second check read a lone large farm's draw from it, to within 4 kW. Any design that has both a sum with floors and a true one shows their difference, and the two designs that have only one are in the table. The same step shows whenever that farm is absent for three minutes, or its listing changes.

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from lowmere.core.protocol.codec import encode
+from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, JumpDetector
 from lowmere.replica.coordinator.clock_leads import HEARTBEATS, ClockLeads
 from lowmere.replica.coordinator.heartbeat import Heartbeat, HeartbeatSender
 from lowmere.replica.coordinator.placement import WorkerId
@@ -52,3 +53,11 @@ def test_an_owner_whose_clock_may_be_out_keeps_a_cap_for_longer_and_proves_less(
     for start in 800, 900, 1000:
         assert sum(feeder.draws_kw[start : start + 900]) / 900 < 600
     assert feeder.live.intervals[FIRST + 1].verdict == "may_be_over" and feeder.draws_kw[-1] > 850
+
+
+@pytest.mark.parametrize(("farms_behind", "error_s"), [(4, 0), (5, 100)])
+def test_most_farms_clocks_put_a_lone_replicas_in_doubt(farms_behind, error_s):
+    guard = ClockGuard(JumpDetector(now := ClockReading(5000.0, 5000.0, 7.0)))
+    for number in range(9):
+        guard.heard(f"farm-{number}", now.wall_s - 100 * (number < farms_behind), now.monotonic_s)
+    assert guard.error_s(now) == error_s

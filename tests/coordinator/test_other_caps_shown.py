@@ -18,8 +18,17 @@ BRANCHED = replace(ROSTER, cap_kw=5000.0, sites=SITES, branches=(Branch("hill", 
 EXPORTING = replace(ROSTER, metered=True, export_cap_kw=0.25 * ROSTER.cap_kw)
 
 
-@pytest.mark.parametrize(("roster", "name"), [(BRANCHED, "branch hill"), (EXPORTING, "export")])
-async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(station, roster, name):
+@pytest.mark.parametrize(
+    ("roster", "name", "farm_kw", "verdict"),
+    [
+        (BRANCHED, "branch hill", 50.0, "possibly"),  # One false report could explain it.
+        (BRANCHED, "branch hill", 70.0, "yes"),
+        (EXPORTING, "export", 0.0, "yes"),
+    ],
+)
+async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(
+    station, roster, name, farm_kw, verdict
+):
     clock = station.scene.clock
     for is_first in True, False:
         live = station.scene.owner.feedback
@@ -33,7 +42,7 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(statio
             for meter_id in "one", "other":
                 live.read(now_s, meter_id, now_s, -0.3 * roster.cap_kw + 0.01 * tick)
             if not roster.metered:
-                live.read_sum(now_s, live_sum.tick(tick, now_s, 70.0 * everyone))
+                live.read_sum(now_s, live_sum.tick(tick, now_s, farm_kw * everyone))
             live.decisions(now_s, everyone)
             await station.record()
             clock._now_s += 10
@@ -41,5 +50,5 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(statio
             await station.change_owner()
     assert len(await station.problems(f"{name}, the cap of")) == 1
     verdicts = {row["constraint"]: row["over_cap"] for row in await rows(station.scene.store)}
-    assert verdicts == {"import": "no", name: "yes"}
+    assert verdicts == {"import": "no", name: verdict}
     assert (await station.gauges())["measured_breaches"] == (name != "export"), "the alert rule goes by this"

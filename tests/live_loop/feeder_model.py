@@ -70,6 +70,7 @@ class FeederModel:
         self.added_kw = np.zeros(farms)  # to what it reports
         self.meters, self.enrolled = dict.fromkeys(meters, sound), meters if enrolled is None else enrolled
         self.noise, self.meter_late_s, self.late_reports = noise, 0, 0.0
+        self.sum_noise = 0.005  # of the cap
         self.meter_period_s, self.meter_gain = 5, 1.0
         self.usual_rise = 1.0  # a farm's declared peak, over the load that it had at first
         self.has_owner, self.response_s, self.losses = True, response_s, 0.0
@@ -171,7 +172,7 @@ class FeederModel:
     def _poll(self, tick):
         ranges = self.live.ranges
         if not self._sum or not self._sum.ranges.equals(ranges):
-            self._sum = PlainSum(ranges, 0.005 * CAP_KW, self.rng)
+            self._sum = PlainSum(ranges, self.sum_noise * CAP_KW, self.rng)
         kw = np.where(self.hides, -1e6, self._sampled[:, ranges.quantity] + self.added_kw)
         kw[self.is_cut_off | self.is_off | self.is_mute | (self.rng.random(len(kw)) < self.late_reports)] = (
             np.nan

@@ -36,7 +36,7 @@ def restrictions(feeder):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("fault", FAULTS)
 def test_no_change_of_owner_loosens_what_was_found_against_the_meters(fault, seed):
-    feeder = FeederModel(seed=seed, farms=100 if fault == "a seventh low" else 20)
+    feeder = FeederModel(seed=seed, farms=100 if fault == "a seventh low" else 20)  # so no farm can fake it
     feeder.run(300)
     FAULTS[fault](feeder)
     for turn in range(10):

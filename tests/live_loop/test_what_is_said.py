@@ -5,14 +5,16 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.site import Battery, Branch, Feeder, Site
+from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.constraint import overload_alarm
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.protocol.meter_messages import Compare, answer_to
+from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
 from tests.live_loop.test_random_faults import SOURCES, STATES, play, uneven_feeder
-from tests.meter.test_never_both import outlook_at
+from tests.open_bugs import still_open
 
 SEEDS = range(8)
 ALL_FAULTS = [*STATES, "want", "want", "outcome", "owner", "cap", "surge"]
@@ -49,7 +51,7 @@ def test_through_faults_the_truth_is_within_the_bounds_of_every_reading_and_quar
         feeder.meters["main"] = lambda kw: gain * kw
     else:
         feeder.added_kw[feeder.import_kw.argmax()] = [0.0, -1e6, 20.0, -20.0][seed % 4]
-    seen = watched(feeder)
+    feeder.sum_noise, seen = 0.015 if seed >= 4 else 0.005, watched(feeder)
     play(feeder, ALL_FAULTS)
     readings = [(status, true_kw) for status, true_kw in seen if status.kw is not None]
     assert len(readings) > len(seen) / 4
@@ -62,13 +64,17 @@ def test_through_faults_the_truth_is_within_the_bounds_of_every_reading_and_quar
 
 
 @SOURCES
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(2))
 def test_a_day_of_charging_up_to_the_cap_with_no_fault_has_no_alarm_and_is_proved_to_be_under_it(
     meters, seed
 ):
     feeder, verdicts, kinds = uneven_feeder(seed, meters, 1), [], set()
-    seen = watched(feeder)
+    if seed:  # as on a small feeder, with cheap meters
+        feeder.sum_noise, feeder.noise = 0.015, 0.01
+    seen, usual_kw = watched(feeder), feeder.load_kw.copy()
     for hour in range(24):
+        feeder.load_kw[:] = usual_kw
         play(feeder, ["want", "outcome", "surge"])
         now = FIRST + 4 * hour + 3
         verdicts += [feeder.live.intervals[each].verdict for each in range(max(now - 4, FIRST), now)]
@@ -232,3 +238,64 @@ def test_floors_hide_a_large_farm_again_once_the_load_has_long_been_far_from_the
         feeder.run(seconds)
         floors_kw.append(feeder.live.ranges.low_kw[0])
     assert floors_kw[0] == floors_kw[3] > 200 and floors_kw[1] == floors_kw[2] == 0
+
+
+@still_open("dropping the floors in an apparent overload shows a large farm's draw as a step")
+def test_no_step_in_the_sum_shows_a_large_farms_draw():
+    steps_kw = []
+    for large_farms_kw in 40.0, 150.0:
+        feeder = FeederModel(500.0, 0.0, 0.0, meters=())
+        feeder.import_kw[0], feeder.load_kw[0], feeder.is_stalled[:] = 400.0, large_farms_kw, True
+        feeder.change_owner().run(61)
+        before_kw = feeder.status.draw_kw
+        feeder.set_cap(300.0)
+        feeder.run(60)
+        steps_kw.append(feeder.status.draw_kw - before_kw)
+    assert steps_kw[0] == pytest.approx(steps_kw[1], abs=50)
+
+
+def test_farms_whose_meters_seem_dead_are_reserved_for_and_add_nothing_to_the_draw():
+    case, is_dead = Overload("import"), np.arange(12) < 2
+    case.loop.read_sum(case.now_s, case.sum.tick(0, case.now_s, 80.0 * ~is_dead, is_doubted=is_dead))
+    (status,) = case.loop.status(case.now_s).constraints
+    assert status.kw == pytest.approx(800, abs=15) and status.most_kw > 800 + 300 + 2 * 150 - 15
+
+
+def test_the_last_report_of_a_farm_that_lost_its_supply_raises_no_alarm():
+    case = Overload("import")
+    ticks = [np.r_[150.0, np.full(11, 60.0)]] + [
+        np.r_[np.nan, np.full(11, kw)] for kw in [60.0] * 3 + [84.0] * 12
+    ]
+    assert not any(overload_alarm(case.tick(farms_kw)) for farms_kw in ticks)
+
+
+@pytest.mark.parametrize(("over_ticks", "alarms"), [(72, 1), (6, 0)])
+def test_a_quarter_hour_in_which_checking_meters_were_long_over_the_cap_is_an_alarm(over_ticks, alarms):
+    case = Overload("branch", BOTH, uninstalled_kw=600.0)
+    for tick in range(92):
+        case.tick(np.full(12, 50.0), [1190 if tick < over_ticks else 620] * 2)
+    assert case.quarter_hour("branch mill") == ("may_be_over", alarms)
+
+
+def test_an_answer_about_a_lower_cap_says_nothing_of_the_one_in_force():
+    case = Overload("branch", BOTH)
+    for meter_id in BOTH:
+        case.loop.read_excess(case.now_s, Answer(0.0, None, 1, 500.0), meter_id)
+    assert case.tick(np.full(12, 50.0)).verdict == "under"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_noise_of_a_small_feeders_sum_clears_no_quarter_hour_beside_a_farm_that_hides_all_it_can(seed):
+    feeder = FeederModel(500.0, 100.0, meters=(), seed=seed)
+    feeder.sum_noise, feeder.hides[0], feeder.load_kw[0] = 0.015, True, feeder.import_kw[0]
+    feeder.run(2 * 3600 - 880)
+    for interval, true_kw in true_means_kw(feeder).items():
+        assert true_kw <= feeder.live.intervals[interval].bounds.most <= CAP_KW
+
+
+def test_a_checking_meter_that_long_reads_more_than_the_sum_and_its_reserves_is_named():
+    case = Overload("branch", BOTH)
+    for _ in range(9):
+        case.tick(np.full(12, 30.0), [360, 720])
+    (alarm,) = case.loop.status(case.now_s).alarms
+    assert alarm.kind == AlarmKind.METERS_DIFFER and "meter second" in alarm.text

@@ -327,12 +327,20 @@ def test_a_farm_that_leaves_the_roster_is_in_no_later_sum():
     assert {(len(each.age), round(each.total_kw)) for each in feeder.run(3)} == {(11, 110)}
 
 
+def test_a_farm_whose_meter_seems_dead_says_so_and_still_counts_towards_a_sum_of_eight():
+    feeder = Feeder(8)
+    feeder.farms[3].machine.is_doubted = lambda: True
+    reading = feeder.run(2)[-1]
+    assert np.flatnonzero(reading.is_doubted).tolist() == [3] and not reading.absent.any()
+
+
 def test_load_beyond_a_connection_is_told_as_one_bit():
     feeder = Feeder()
+    feeder.log = []
     feeder.next_kw = lambda: np.array([100, 101, 112, 113, 150, 151, 200, 5000, 0, 0, 0, 0], float)
     reading = feeder.run(2)[-1]
     assert reading.is_beyond.tolist() == [False] + [True] * 7 + [False] * 4
-    assert len(set(feeder.owner.epochs[0]._beyond.tolist())) == 2
+    assert len({each.beyond for _, each in feeder.log if hasattr(each, "beyond")}) == 2
     assert reading.total_kw == pytest.approx(8 * HIGH_KW)
 
 

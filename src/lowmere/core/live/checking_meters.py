@@ -9,13 +9,14 @@ objects, no farm is hiding load, and most of the guard is freed. journal/branch-
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
-from lowmere.core.live.meters import METERS_NEEDED
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
@@ -40,6 +41,7 @@ class Answer(NamedTuple):
     over_sum_kw: float  # by how much it reads more than the sum, if that is beyond the reserves; or 0
     vouches: bool | None = None  # None if that was not asked
     over_cap: int = 0  # 1 if it reads over the import cap, and -1 if over the export cap
+    cap_kw: float = 0.0  # that cap, when it was asked
 
 
 class CheckingMeters:
@@ -47,6 +49,7 @@ class CheckingMeters:
 
     def __init__(self) -> None:
         self._answers: dict[str, tuple[float, Answer]] = {}  # with its time
+        self._excess_since_s: dict[str, float] = {}  # by meter, without a break
         self.objected_s: float | None = None
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
@@ -56,26 +59,39 @@ class CheckingMeters:
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
         self._answers[meter_id] = now_s, answer
+        if answer.over_sum_kw:
+            self._excess_since_s.setdefault(meter_id, now_s)
+        else:
+            self._excess_since_s.pop(meter_id, None)
         if answer.vouches is False:
             self.objected_s = now_s
 
-    def answered_s(self, meter_id: str) -> float:
-        """When a meter last answered."""
-        return self._answers[meter_id][0] if meter_id in self._answers else -math.inf
+    def alarms(self, meter_ids: Collection[str], due_s: float) -> Iterator[Alarm]:
+        """For each meter that has not answered since `due_s`, or that has long told of an excess."""
+        for meter_id in sorted(meter_ids):
+            answered_s = self._answers[meter_id][0] if meter_id in self._answers else -math.inf
+            if answered_s <= due_s > -math.inf:
+                yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
+            elif answered_s - self._excess_since_s.get(meter_id, math.inf) >= ALARM_AFTER_S:
+                text = f"meter {meter_id} reads more than the farms' sum and its reserves"
+                yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some load is not listed")
 
-    def over_cap(self, now_s: float, side: int) -> int:
-        """How many meters read over the cap: on import if `side` is 1, and on export if it is -1."""
-        return sum(each.over_cap == side for each in self._fresh(now_s)) if self._answers else 0
+    def over_cap(self, now_s: float, cap_kw: float, side: int) -> list[str]:
+        """The meters that read over this cap: on import if `side` is 1, and on export if it is -1."""
+        return [
+            meter_id
+            for meter_id, (at_s, each) in self._answers.items()
+            if each.over_cap == side and each.cap_kw >= cap_kw and abs(now_s - at_s) <= ANSWER_LIFE_S
+        ]
 
     def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
         """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
-        if not (meters := self.over_cap(now_s, side)):
+        if not (meters := self.over_cap(now_s, cap_kw, side)):
             return summed
         over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
-        bounds = Bounded(
-            max(least_kw, over_kw) if meters >= METERS_NEEDED else least_kw, max(most_kw, over_kw)
-        )
-        return Flow(max(summed.kw, over_kw), bounds, "only one meter shows it")
+        kw, most_kw = max(summed.kw, over_kw), max(most_kw, over_kw)
+        bounds = Bounded(max(least_kw, over_kw) if len(meters) >= METERS_NEEDED else least_kw, most_kw)
+        return Flow(kw, bounds, f"only the meter {meters[0]} shows it", untold_kw=most_kw - kw)
 
     def over_sum_kw(self, now_s: float) -> float:
         """The most by which a meter reads more than the sum, if that is beyond the reserves; or 0."""

@@ -36,7 +36,8 @@ class ConstraintLog:
         if self.clock_error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
-        self._over_since_s = now_s - self.over_cap_s(now_s) if flow.kw > cap_kw else math.inf
+        is_over = flow.kw - (0.0 if self.is_over else flow.carried_kw) > cap_kw
+        self._over_since_s = now_s - self.over_cap_s(now_s) if is_over else math.inf
         self._read_s = now_s
 
     def inherit(self, now_s: float, last: Handover) -> None:
@@ -56,6 +57,11 @@ class ConstraintLog:
         """For how long its readings have been over the cap. A short silence neither ends nor adds to that."""
         until_s = min(now_s, self._read_s + SILENT_S)
         return max(until_s - self._over_since_s, 0.0) if now_s - self._read_s < RELEARN_S else 0.0
+
+    def notices(self) -> tuple[Alarm, ...]:
+        """One if the owner's clock is in doubt."""
+        text = "its owner's clock is not within seconds of the others', so it keeps lower caps for longer"
+        return (Alarm(AlarmKind.CLOCKS_DIFFER, text),) if self.clock_error_s else ()
 
     def status(
         self, now_s: float, flow: Flow | None, cap_kw: float, source: Source, steering: tuple[bool, float]
@@ -111,6 +117,7 @@ def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_su
     """The alarm for an interval whose measured mean was over a constraint's cap."""
     text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
     text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
+    text += " or more, by meters that tell only when they are over the cap" * (mean_kw <= cap_kw)
     return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
 
 

@@ -189,8 +189,6 @@ class FeederController:
         if freed_kw := self._checking.freed_kw(now_s, *figures_kw, response_s):
             reserves_kw["guard_kw"] -= freed_kw
             seen = seen._replace(reserve_kw=seen.reserve_kw - freed_kw)
-        if self.log.over_cap_s(now_s) < NEW_RANGES_S:
-            seen = seen._replace(unsure_kw=seen.unsure_kw + sums.lifted_kw(summed))
         return seen, reserves_kw, freed_kw
 
     # What it decides.
@@ -265,6 +263,8 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
+            if self.log.over_cap_s(now_s) < NEW_RANGES_S:
+                seen = seen._replace(unsure_kw=seen.unsure_kw + self._sums.lifted_kw(summed))
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
@@ -368,7 +368,7 @@ class FeederController:
         reserved_kw = sum(sent.reserves_kw.values()) if sent else 0.0
         is_full = bool(draw and draw.kw + reserved_kw > (1 - BINDS_UNDER) * cap_kw)
         steering = bool(sent and (sent.decision.cut or is_full)), reserved_kw
-        own = self.log.status(now_s, draw, cap_kw, self._source(now_s, 1), steering)
+        own = self.log.status(now_s, draw, cap_kw, self._source(now_s, cap_kw, 1), steering)
         return LiveStatus(
             draw_kw=own.kw,
             measured_s=fresh[0] if fresh else None,
@@ -380,7 +380,7 @@ class FeederController:
             is_doubted=self._meters.gain_check.gain < 1,
             over_cap_s=own.over_cap_s,
             response_s=self.responses.allowed_s,
-            notices=self.responses.notices() + self._notices(now_s),
+            notices=self.responses.notices() + self._notices(now_s) + self.log.notices(),
             source="meters" if self.is_metered else "farms",
             cut=sent.decision.cut if sent else None,
             increment_kw=sent.decision.increment * sent.seen.battery_kw if sent else 0.0,
@@ -402,8 +402,8 @@ class FeederController:
             return summed.taken_s, *self._summed_flows
         return None
 
-    def _source(self, now_s: float, side: int) -> Source:
-        return "meters" if self.is_metered or self._checking.over_cap(now_s, side) else "farms"
+    def _source(self, now_s: float, cap_kw: float, side: int) -> Source:
+        return "meters" if self.is_metered or self._checking.over_cap(now_s, cap_kw, side) else "farms"
 
     def question(self, now_s: float) -> Question | None:
         """What to ask the meters that check its sum; None if there are none, or no signal was just sent."""
@@ -434,12 +434,8 @@ class FeederController:
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
-        found += [
-            Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
-            for meter_id in sorted(self._meters.enrolled)
-            if summed_s - max(self._checking.answered_s(meter_id), self._began_s) >= NO_SUM_AFTER_S
-        ]
-        return *found, *beyond
+        due_s = summed_s - NO_SUM_AFTER_S if summed_s - self._began_s >= NO_SUM_AFTER_S else -math.inf
+        return *found, *self._checking.alarms(self._meters.enrolled, due_s), *beyond
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
         summed_s = self._sum.taken_s if self._sum else self._began_s

@@ -79,7 +79,7 @@ class ExportController:
         """The export by a sum of draws. An absent farm's last report may have been an import."""
         ledger, absent = self._ledger_at(now_s), reading.absent
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
-        unseen_kw, present_kw, leased_kw, _, _ = ledger.account(reading, counted_s, self._above_share_kw)
+        unseen_kw, present_kw, leased_kw, _ = ledger.account(reading, counted_s, self._above_share_kw)
         is_carried = absent & (reading.age != NOT_COUNTED)
         reserve_kw = self._hidden_kw + leased_kw
         reserve_kw += float(self._absent_kw @ absent + self._carried_kw @ is_carried)

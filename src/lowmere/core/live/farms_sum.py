@@ -22,6 +22,7 @@ _DOUBTS = {  # by reserve
     "guard_kw": "one farm's figure may be wrong",
     "uninstalled_kw": "sites with no controller are not in the sum",
     "beyond_listings_kw": "a farm draws more than its listed connection",
+    "doubted_kw": "some farms' meters seem dead",
     "meter_excess_kw": "a meter reads more than the farms' sum",
 }
 
@@ -38,6 +39,7 @@ class FarmsSum:
         self._uninstalled_export_kw = sum(
             site.connection_kw[1] for site in feeder.sites if not site.installed
         )
+        self._carried_kw = np.minimum(bounds.peak_kw + bounds.battery_kw, bounds.import_kw)
         self._beyond_kw = most_beyond_kw(bounds, feeder.overruled)
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
@@ -65,6 +67,7 @@ class FarmsSum:
             Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw)),
             doubt,
             seen.noise_kw,
+            seen.unsure_kw,
         )
         return draw, draw.as_export(-reading.total_kw)
 
@@ -78,9 +81,7 @@ class FarmsSum:
         absent, with_losses = reading.absent, 1 + self._bounds.losses
         if not self._reserved or self._reserved[0] != (slot, absent.tobytes()):
             self._reserved = (slot, absent.tobytes()), reserve(self._bounds, absent, slot)._asdict()
-        unseen_kw, present_kw, granted_kw, least_kw, carried_kw = ledger.account(
-            reading, response_s, self._room_kw[slot]
-        )
+        unseen_kw, present_kw, granted_kw, least_kw = ledger.account(reading, response_s, self._room_kw[slot])
         draw_kw = reading.total_kw + self._bounds.losses * abs(reading.total_kw)
         reserves_kw = dict(self._reserved[1])
         if self._covers_lies:
@@ -89,10 +90,16 @@ class FarmsSum:
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = float(self._beyond_kw @ reading.is_beyond)
+        doubted = reading.is_doubted
+        reserves_kw["doubted_kw"] = (
+            0.0 if doubted is None else float(self._bounds.usual_kw[doubted, slot].sum())
+        )
         reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)
         reserve_kw += reserves_kw["meter_excess_kw"]
+        # An absent farm may have lost its supply, so the report that is carried for it is only a guess.
+        carried_kw = with_losses * float(self._carried_kw @ (absent & (reading.age != NOT_COUNTED)))
         seen = draw_kw, carried_kw, reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw

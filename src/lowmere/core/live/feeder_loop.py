@@ -201,7 +201,7 @@ class FeederLoop(FeederController):
             export = self._checking.checked(now_s, fresh[2], cap_kw, -1) if fresh else None
             steering = (False, 0.0) if status.cut is None else self._export_steering
             constraints.append(
-                self._export_log.status(now_s, export, cap_kw, self._source(now_s, -1), steering)
+                self._export_log.status(now_s, export, cap_kw, self._source(now_s, cap_kw, -1), steering)
             )
         return replace(status, constraints=tuple(constraints), notices=tuple(notices), alarms=tuple(alarms))
 

@@ -42,11 +42,11 @@ class Ledger:
 
     def account(
         self, reading: SumReading, response_s: float, room_kw: Floats
-    ) -> tuple[float, float, float, float, float]:
+    ) -> tuple[float, float, float, float]:
         """What a sum of draws leaves to allow for. `room_kw` is from each farm's bound to its connection.
 
         In kW: the increments that it can't show; the batteries of the farms that are present; what absent
-        farms' grants may add to their bounds; the least that those add to the total; their carried batteries.
+        farms' grants may add to their bounds; and the least that those add to the total.
         """
         arrays = reading.age, reading.least_kw, self._battery_kw, room_kw, self._signalled_s, self._increments
         return _account(reading.taken_s - response_s, *arrays)  # type: ignore[no-any-return]
@@ -66,7 +66,7 @@ def _account(shown_s, age, least_kw, battery_kw, room_kw, signalled_s, increment
     unseen = np.empty(LATE_TICKS + 1)
     for ticks in range(len(unseen)):
         unseen[ticks] = _issued_after(increments, shown_s - SAMPLE_AGE_S - ticks * TICK_S)
-    unseen_kw = present_kw = granted_kw = carried_least_kw = carried_kw = 0.0
+    unseen_kw = present_kw = granted_kw = carried_least_kw = 0.0
     for farm in range(len(age)):
         if age[farm] <= LATE_TICKS:
             unseen_kw += unseen[age[farm]] * battery_kw[farm]
@@ -76,8 +76,7 @@ def _account(shown_s, age, least_kw, battery_kw, room_kw, signalled_s, increment
             granted_kw += min(battery_kw[farm], max(room_kw[farm], 0.0))
         if age[farm] != NOT_COUNTED:
             carried_least_kw += least_kw[farm]
-            carried_kw += battery_kw[farm]
-    return unseen_kw, present_kw, granted_kw, carried_least_kw, carried_kw
+    return unseen_kw, present_kw, granted_kw, carried_least_kw
 
 
 def warm_up_ledger() -> None:

@@ -7,6 +7,7 @@ from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH, MOST_DRAW
+from lowmere.core.secagg.live.values import TICK_S
 
 COVERED = 0.8  # of an interval: the mean of fewer readings is not shown as the interval's
 LONGEST_STEP_S = 15.0  # between two readings. The time between any that are further apart is not measured.
@@ -21,6 +22,8 @@ class Flow(NamedTuple):
     bounds: Bounded  # of the truth, but for noise
     doubt: str = ""  # the chief reason why those are apart
     noise_kw: float = 0.0  # its standard deviation
+    carried_kw: float = 0.0  # the most of `kw` that may be absent farms' last reports
+    untold_kw: float = 0.0  # the most that a meter read beyond `kw`, if it told only that it was over the cap
 
     @property
     def bounds_alone(self) -> Bounded:
@@ -43,6 +46,7 @@ class MeasuredInterval(NamedTuple):
     # What the flow can be at all, and so in the time with no reading.
     lowest_kw: float
     highest_kw: float
+    untold_kw: float = 0.0
 
     @classmethod
     def of_earlier_release(
@@ -77,7 +81,7 @@ class MeasuredInterval(NamedTuple):
     @property
     def is_breach(self) -> bool:
         """Whether its mean was over the cap: surely, or as measured. A doubt alone is no breach."""
-        return self.mean_kw > self.cap_kw and (self.is_covered or self.verdict == "over")
+        return self.mean_kw + self.untold_kw > self.cap_kw and (self.is_covered or self.verdict == "over")
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """These readings and more of the same interval, together."""
@@ -92,10 +96,7 @@ Intervals = dict[int, MeasuredInterval]
 
 
 class IntervalMeans:
-    """Integrates a flow. Between two readings it may have been anywhere within the bounds of either.
-
-    Taking the worse of each two also widens a mean by five times what is left of the noise in it.
-    """
+    """Integrates a flow and its bounds over each interval."""
 
     def __init__(self) -> None:
         self.intervals: Intervals = {}
@@ -105,10 +106,12 @@ class IntervalMeans:
         """Take a reading. `possible` is what the flow can be at all."""
         from_s, last = self._last_s, self._last
         if 0 < now_s - from_s <= LONGEST_STEP_S:
-            between = min(last.bounds.least, flow.bounds.least), max(last.bounds.most, flow.bounds.most)
+            between = _between(last, flow)
             interval = int(from_s // INTERVAL_S)
             turn_s = min((interval + 1) * INTERVAL_S, now_s)
-            first = MeasuredInterval(turn_s - from_s, last.kw, self._last_cap_kw, *between, *possible)
+            first = MeasuredInterval(
+                turn_s - from_s, last.kw, self._last_cap_kw, *between, *possible, last.untold_kw
+            )
             self.add(interval, first)
             if turn_s < now_s:
                 self.add(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw))
@@ -130,6 +133,26 @@ class IntervalMeans:
             self.intervals[interval] = each._replace(
                 least_kw=min(each.least_kw, true_kw), most_kw=max(each.most_kw, true_kw)
             )
+
+
+def _between(last: Flow, flow: Flow) -> Bounded:
+    """The bounds by which the time between two readings counts in a mean.
+
+    A step may have come at any moment, so it counts at the worse end. Smaller changes even out.
+    """
+    leasts_kw, mosts_kw = zip(last.bounds, flow.bounds, strict=True)
+    noise_kw = max(last.noise_kw, flow.noise_kw)
+    is_step = abs(flow.kw - last.kw) >= NOISE_SIGMAS * math.sqrt(2) * noise_kw
+    bounds = (
+        Bounded(min(leasts_kw), max(mosts_kw)) if is_step else Bounded(sum(leasts_kw) / 2, sum(mosts_kw) / 2)
+    )
+    left_kw = mean_noise_kw(noise_kw)
+    return bounds.widened(left_kw, left_kw)
+
+
+def mean_noise_kw(noise_kw: float) -> float:
+    """The most that readings with this noise move the mean of an interval."""
+    return NOISE_SIGMAS * noise_kw / math.sqrt(INTERVAL_S / TICK_S)
 
 
 def last_hour(intervals: Intervals, now: int) -> Intervals:

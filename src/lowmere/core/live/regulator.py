@@ -17,7 +17,7 @@ import math
 from typing import NamedTuple
 
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.means import Intervals
+from lowmere.core.live.means import Intervals, mean_noise_kw
 
 PERIOD_S = 10.0  # between signals
 MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the very end of an interval
@@ -42,7 +42,7 @@ class Measurement(NamedTuple):
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
     """The mean draw that the loop steers for."""
-    return cap_kw * (1 - MARGIN - MARGIN_PER_S * response_s) - 4 * noise_kw / math.sqrt(INTERVAL_S / PERIOD_S)
+    return cap_kw * (1 - MARGIN - MARGIN_PER_S * response_s) - mean_noise_kw(noise_kw)
 
 
 class _Escalation:

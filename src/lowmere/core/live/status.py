@@ -17,6 +17,7 @@ EXPORT: Final = "export"
 LIVE_RESERVE_WORDS = {
     "live_grants_kw": "Absent farms' grants, until they lapse",
     "beyond_listings_kw": "Load reported beyond listed connections",
+    "doubted_kw": "Usual load of farms whose meters seem dead",
     "meter_excess_kw": "What a meter reads above all that",
 }
 

@@ -79,7 +79,8 @@ class Compare(Message, frozen=True):
     def meaning_of(self, excess: Excess, sum_kw: float) -> Answer:
         """What a meter's answer says, given the sum that this question followed."""
         over_sum_kw = self.allowed_kw + excess.steps * EXCESS_STEP * self.cap_kw - sum_kw
-        return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap)
+        cap_kw = self.caps_kw[excess.over_cap < 0] if self.caps_kw else None
+        return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap, cap_kw or 0.0)
 
 
 class MeterReceipt(Message, frozen=True):

@@ -47,12 +47,12 @@ from lowmere.lab.plant.feeder_meter import extra_delay_s
     _COMMANDS,
 ) = range(14)
 # Then whether its history thinks that the meter may be hiding load, and the parts of the plan.
-_HIDDEN = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
+DOUBTED = _COMMANDS + int(MAX_RESPONSE_S) // STEP_S
 _RATINGS, _TARGETS, _BOUNDS, _BATTERY, _SIGNAL = (
     len(kind._fields) for kind in (SiteRatings, Targets, Bounds, BatteryParams, HeardSignal)
 )
 _RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, ROW_LENGTH = np.cumsum(
-    [_HIDDEN + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
+    [DOUBTED + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
 ).tolist()
 # A real meter's last digit moves. Without that, a trace's steady load would be tested as a stuck meter.
 FLICKER_KW = 1e-9
@@ -79,7 +79,7 @@ class SimulatedSite:
         self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._hour: list[Dispatch] = []
-        self.row = np.zeros(_HIDDEN)  # of the interval in progress
+        self.row = np.zeros(DOUBTED)  # of the interval in progress
 
     def resume(self, interval: int, stored_kwh: float) -> None:
         """Move to the start of `interval`, with this charge."""
@@ -141,7 +141,7 @@ class SimulatedSite:
     def begin(self, reading: SiteReading, *plan: float) -> None:
         """Make the row of an interval with this reading."""
         hardware = self.row[POWER], self.battery.kwh, self.battery.efficiency
-        commands = self._lag, *self.row[_COMMANDS:_HIDDEN].tolist()
+        commands = self._lag, *self.row[_COMMANDS:DOUBTED].tolist()
         self.row = np.array([*reading[:3], *hardware, 0, 0, 0, 0, 0, math.inf, *commands, *plan], float)
         if self._solar_limit_kw < reading.solar_kw:
             self.row[CURTAILED] = reading.solar_kw - self._solar_limit_kw
@@ -181,7 +181,7 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         _curtail(row, state.solar_limit_kw)
         total_kw += row[POWER] + row[CURTAILED]
-        if is_linked[site] and verdict <= HUGE_IMPORT and (verdict or not row[_HIDDEN]):
+        if is_linked[site] and verdict <= HUGE_IMPORT:
             reports_kw[site] = figures[0] if is_draw else state.shown_kw
     return total_kw, reports_kw
 

@@ -30,7 +30,7 @@ from lowmere.lab.plant.feeder_load import STEP_S, STEPS, FeederLoad
 from lowmere.lab.plant.feeder_meter import SimulatedMeters, meter_names
 from lowmere.lab.plant.live_noise import live_sum_rng
 from lowmere.lab.plant.signal_log import SignalRow, signal_row
-from lowmere.lab.plant.site import CURTAILED, DEMAND, POWER, SOLAR, battery_lag_s, step_sites
+from lowmere.lab.plant.site import CURTAILED, DEMAND, DOUBTED, POWER, SOLAR, battery_lag_s, step_sites
 
 _ROUND_STEPS = INTERVALS_PER_HOUR * STEPS
 
@@ -93,7 +93,10 @@ class LiveFeeder:
         controller, is_linked = self.controller, self._is_linked[step]
         is_draw = controller.quantity == Quantity.DRAW
         battery_kw, reports_kw = step_sites(self.states, rows, self._heard, now_s, is_linked, is_draw)
-        summed, readings = self._take_sum(now_s, reports_kw), self._meters.read(now_s, battery_kw)
+        summed, readings = (
+            self._take_sum(now_s, reports_kw, rows[:, DOUBTED] > 0),
+            self._meters.read(now_s, battery_kw),
+        )
         for meter_id, measured_s, kw in readings:
             controller.read(now_s, meter_id, measured_s, kw)
         is_due = self.is_steered and (is_draw or controller.is_due(now_s))
@@ -120,7 +123,7 @@ class LiveFeeder:
                 answer = compare.meaning_of(answer_to(compare, kw), total_kw)
                 self.controller.read_excess(now_s, answer, meter_id)
 
-    def _take_sum(self, now_s: float, reports_kw: Floats) -> SumReading | None:
+    def _take_sum(self, now_s: float, reports_kw: Floats, is_doubted: Bools) -> SumReading | None:
         ranges = self.controller.ranges
         assert ranges
         self._sum = self._sum or PlainSum(ranges, self._noise_kw, self._rng)
@@ -128,7 +131,7 @@ class LiveFeeder:
         for row, spoiler in self._spoilers:
             reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
         if reading := self._sum.tick(
-            int(now_s) // STEP_S, now_s, reports_kw, battery_kw=self.states["shown_kw"]
+            int(now_s) // STEP_S, now_s, reports_kw, battery_kw=self.states["shown_kw"], is_doubted=is_doubted
         ):
             step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)

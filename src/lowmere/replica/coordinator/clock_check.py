@@ -41,6 +41,10 @@ class ClockCheck:
         if self.guard and wall_s is not None:
             self.guard.heard(site_id, wall_s, self.read().monotonic_s)
 
+    def error_s(self) -> float:
+        """By how much the farms' clocks say that ours is out, within what rounds allow."""
+        return self.guard.error_s(self.read()) if self.guard else 0.0
+
     def holds_rounds(self, machine: RoundMachine, now: ClockReading) -> bool:
         """Whether no round may be opened now. `doubt` then says why."""
         doubt = self._doubt(machine, now)

@@ -5,12 +5,14 @@ stops rounds until its time has come. Replicas often share a time server, so the
 """
 
 import math
+import statistics
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.replica.coordinator.clock_leads import CLOSE_S
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import first_unused_round
 
@@ -79,13 +81,14 @@ class ClockGuard:
         self.jumps = jumps
         self._farm_offsets_s: dict[str, float] = {}  # each one's wall clock less our monotonic one
         self._newest_farm_s = -math.inf
+        self._median_offset_s: float | None = None  # of those, until one changes
 
     def heard(self, site_id: str, wall_s: float, monotonic_s: float) -> None:
         """Note the time by a farm's clock. A farm has one vote, and NaN is none."""
         if math.isfinite(wall_s):
             if site_id not in self._farm_offsets_s:
                 self._newest_farm_s = monotonic_s
-            self._farm_offsets_s[site_id] = wall_s - monotonic_s
+            self._farm_offsets_s[site_id], self._median_offset_s = wall_s - monotonic_s, None
 
     def doubt(self, now: ClockReading, settings: Settings, last_round: int, roster: Collection[str]) -> str:
         """Why no round may be opened now, for the operator to read. It is empty if one may."""
@@ -111,6 +114,15 @@ class ClockGuard:
             what = f"is {distance} {'before' if is_ahead else 'past'} the start of round {last_round}"
         votes = f"of {len(roster)} farms, {agreeing} agree with it and {len(gaps_s) - agreeing} don't"
         return f"the owner's clock {what}; {votes}"
+
+    def error_s(self, now: ClockReading) -> float:
+        """How far our clock is from the middle farm's, if that is too little to hold rounds; 0 if close."""
+        if len(self._farm_offsets_s) < MIN_SUM:
+            return 0.0
+        if self._median_offset_s is None:
+            self._median_offset_s = statistics.median(self._farm_offsets_s.values())
+        gap_s = abs(self._median_offset_s - now.offset_s)
+        return gap_s if CLOSE_S <= gap_s < MAX_SKEW_S else 0.0
 
     def has_heard_too_few(self, roster: Collection[str]) -> bool:
         """Whether too few farms have told their time for any round to publish."""

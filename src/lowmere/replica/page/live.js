@@ -34,6 +34,7 @@ const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", va
 
 function breachInWords({ start_s, mean_kw, cap_kw, disputed_kw, verdict }) {
   const words = `the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}`;
+  if (mean_kw <= cap_kw) return h("p.bad", `Possible breach: from ${clock(start_s)}, meters were long over the cap of ${kw(cap_kw)}.`);
   if (verdict === "over") return h("p.bad", `Breach: ${words}.`);
   return h("p.bad", `Possible breach: ${words}. It may have been as low as ${kw(mean_kw - disputed_kw)}.`);
 }

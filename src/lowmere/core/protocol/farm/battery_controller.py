@@ -71,6 +71,7 @@ class BatteryController:
         self._interval = 0  # of the last plan or turn
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
+        self.is_meter_doubted = False  # That draw may be a dead meter's, or only an idle site's.
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
         self._curtailed_in = -1  # the last interval in which its solar was at its limit
@@ -213,8 +214,8 @@ class BatteryController:
         state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
         # A verdict of 0 is SOUND.
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
-        # Load beyond a listing must be told. A farm whose meter may hide load is absent, and so reserved for.
-        if is_sound or verdict == HUGE_IMPORT or not (verdict or self.history.may_hide_load(interval)):
+        self.is_meter_doubted = not (is_sound or verdict) and self.history.may_hide_load(interval)
+        if verdict <= HUGE_IMPORT:  # Load beyond a listing must be told.
             self._believed = moment.uptime_s, sample.grid_kw, float(state["shown_kw"])
         if is_sound:
             granted = HeardSignal(float(state["signal_s"]))  # The receiver may have been replaced since.

@@ -56,6 +56,7 @@ class FarmMachine:
         self.live = FarmLiveSum(
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )
+        self.live.is_doubted = lambda: self.battery.is_meter_doubted
         self._note_if_outgrown()
 
     @property

@@ -75,7 +75,7 @@ class _Asked(NamedTuple):
     entry: Entry
     taken_s: float
     ages: NDArray[np.uint8]
-    beyond: NDArray[np.bool_]
+    flags: NDArray[np.bool_]
     relays: set[str]  # whose partial sums it needs
     answers: dict[str, tuple[int, ...]]  # by keeper
     partial_sums: dict[str, Sequence[int]]  # by relay
@@ -111,7 +111,8 @@ class Epoch:
         self._overdue: list[Batch] = []
         # Each farm's last report.
         self._reported = np.full(len(plan.site_ids), -1, np.int64)
-        self._numbers, self._ciphers, self._beyond = np.zeros((3, len(plan.site_ids)), np.int64)
+        self._numbers, self._ciphers = np.zeros((2, len(plan.site_ids)), np.int64)
+        self._flags = np.zeros((2, len(plan.site_ids)), bool)
         self._asked: _Asked | None = None
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
 
@@ -239,7 +240,8 @@ class Epoch:
                 place = self._places[site_id]
                 if report.tick > self._reported[place]:
                     self._reported[place], self._numbers[place] = report.tick, number
-                    self._ciphers[place], self._beyond[place] = cipher, report.beyond
+                    self._ciphers[place] = cipher
+                    self._flags[0, place], self._flags[1, place] = report.beyond > 0, report.is_doubted
 
     def ages(self, tick: int) -> NDArray[np.uint8]:
         """The age of each farm's last report."""
@@ -262,7 +264,7 @@ class Epoch:
             return False
         entry = Entry.of(tick, self._numbers, ages, self._ciphers)
         needed = self._numbers_at.keys() - self._silent_relays
-        self._asked = _Asked(entry, taken_s, ages, self._beyond > 0, needed, {}, {})
+        self._asked = _Asked(entry, taken_s, ages, self._flags.copy(), needed, {}, {})
         self._send(list(self.seats), TickEntry(self.terms.epoch, entry))
         for relay in self._numbers_at:
             self._relays.send(relay, AddTick(self.terms.epoch, entry))
@@ -294,7 +296,7 @@ class Epoch:
         most = np.bincount(ranges.sections, spans) if len(ranges.sections) else spans.sum(keepdims=True)
         if (abs(units - most / 2) > most / 2 + TOP_LEVEL * (MOST_NOISE * noise_kw + 1)).any():
             return None
-        return reading_of(ranges, noise_kw, asked.entry.tick, asked.taken_s, units, asked.ages, asked.beyond)
+        return reading_of(ranges, noise_kw, asked.entry.tick, asked.taken_s, units, asked.ages, asked.flags)
 
     def end_tick(self, next_tick: int) -> None:
         """Stop waiting for the keepers, and note which of them let the tick down."""

@@ -67,6 +67,7 @@ class FarmLiveSum:
     ) -> None:
         """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
         self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
+        self.is_doubted: Callable[[], bool] = bool  # whether its meter may be hiding load
         self.entropy: Entropy = os.urandom
         # Only a simulation sets these, so that its seed decides the sum's rounding and noise.
         self.seeded_dither: Dither | None = None
@@ -148,7 +149,7 @@ class FarmLiveSum:
                 level = pads.level(tick, kw)
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
                 beyond = BEYOND * bool(quantity == Quantity.DRAW and is_load_beyond(kw, sample[1], import_kw))
-        return Report(tick, ciphers, beyond, repeats)
+        return Report(tick, ciphers, beyond, repeats, self.is_doubted())
 
     def _sketch(self, query: StockQuery) -> StockSketch:
         """A query that is repeated after a reconnection gets the same answer."""
@@ -185,7 +186,7 @@ def warm_up_live_sum() -> None:
     level_of(0.0, 0, 1, 0.0), is_summable(0, 0)
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
     ages = summable_ages(ages_at(0, nothing), nothing)
-    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, nothing > 0)
+    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, np.zeros((2, 0), bool))
 
 
 def _put(held: dict[int, T], key: int, value: T, most: int) -> None:

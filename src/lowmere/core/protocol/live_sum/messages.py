@@ -81,13 +81,14 @@ class Poll(Message, frozen=True, tag="P"):
     epochs: Annotated[tuple[Tick, ...], Meta(max_length=MAX_EPOCHS)]
 
 
-class Report(Message, frozen=True, tag="R"):
+class Report(Message, frozen=True, tag="R", omit_defaults=True):
     """A farm's value for one tick. With no sound reading it has no cipher."""
 
     tick: Tick
     ciphers: Annotated[dict[StockName, Cipher], Meta(max_length=MAX_EPOCHS)]
     beyond: Annotated[int, Meta(ge=0, le=BEYOND)]  # above 0 if its load is beyond its connection
     repeats: bool = False  # It will send the next tick's report unasked.
+    is_doubted: bool = False  # Its meter seems dead, so its usual load is reserved for.
 
 
 class TickEntry(Message, frozen=True, tag="E"):

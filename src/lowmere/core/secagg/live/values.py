@@ -79,6 +79,7 @@ class SumReading(NamedTuple):
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
     is_beyond: Bools  # Its load is beyond its connection, by an amount that is not in the total.
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
+    is_doubted: Bools | None = None  # Its meter may be hiding load. None if no farm's is.
 
     @property
     def absent(self) -> NDArray[np.bool_]:
@@ -89,7 +90,10 @@ class SumReading(NamedTuple):
         """The reading of one section, whose farms have these places."""
         total_kw, noise_kw = self.sections_kw[section]
         by_farm = self.age[farms], self.least_kw[farms], self.is_beyond[farms]
-        return SumReading(self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm)
+        is_doubted = None if self.is_doubted is None else self.is_doubted[farms]
+        return SumReading(
+            self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm, (), is_doubted
+        )
 
 
 @numba.njit(cache=True)
@@ -156,13 +160,15 @@ def reading_of(
     taken_s: float,
     units: int | Sequence[int],
     ages: NDArray[np.uint8],
-    is_beyond: Bools,
+    flags: Bools,
 ) -> SumReading:
     """A tick's reading, given `units`, the noisy sum of span * level.
 
+    The two rows of `flags` are the farms whose load is beyond their connections, and the doubted.
     With sections there is a sum for each, which is 0 if none of its farms is counted.
     """
     low_kw, rounding, least_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages)
+    is_beyond, is_doubted = flags & (ages != NOT_COUNTED) & (ranges.quantity == Quantity.DRAW)
     each = units if isinstance(units, Sequence) else (units,)
     variance, sections_kw = noise_kw**2 + rounding, []
     if len(sections := ranges.sections):
@@ -183,8 +189,9 @@ def reading_of(
         *figures_kw,
         ages,
         least_kw,
-        is_beyond & (ages != NOT_COUNTED) & (ranges.quantity == Quantity.DRAW),
+        is_beyond,
         tuple(sections_kw),
+        is_doubted if is_doubted.any() else None,
     )
 
 
@@ -195,7 +202,7 @@ class PlainSum:
         self.ranges, self.noise_kw, self._rng = ranges, noise_kw, rng
         self._reported = np.full(len(ranges.low_kw), -1, np.int64)
         self._kw, self._dither = np.zeros((2, len(ranges.low_kw)))
-        self._is_beyond = np.zeros(len(ranges.low_kw), bool)
+        self._flags = np.zeros((2, len(ranges.low_kw)), bool)
 
     def tick(
         self,
@@ -204,6 +211,7 @@ class PlainSum:
         kw: Floats,
         dither: Floats | None = None,
         battery_kw: Floats | float = 0.0,
+        is_doubted: Bools | bool = False,
     ) -> SumReading | None:
         """The sum of the farms' `kw`, which is NaN where no report came; None if too few came.
 
@@ -213,11 +221,13 @@ class PlainSum:
         dither = self._rng.random(len(kw)) if dither is None else dither
         fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
-        np.copyto(self._is_beyond, is_load_beyond(kw, battery_kw, ranges.high_kw), where=~np.isnan(kw))
+        has_reported = ~np.isnan(kw)
+        np.copyto(self._flags[0], is_load_beyond(kw, battery_kw, ranges.high_kw), where=has_reported)
+        np.copyto(self._flags[1], is_doubted, where=has_reported)
         is_open, units, ages = _plain_tick(tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw)
         if not is_open:
             return None
-        return reading_of(ranges, self.noise_kw, tick, taken_s, units.tolist(), ages, self._is_beyond)
+        return reading_of(ranges, self.noise_kw, tick, taken_s, units.tolist(), ages, self._flags)
 
 
 @numba.njit(cache=True)
