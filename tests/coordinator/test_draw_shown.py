@@ -125,3 +125,9 @@ def test_status_says_what_the_reserves_take_and_when_meters_would_pay(import_kw,
     assert "at most" not in line and "more while any farm is absent" in line
     assert unseen_room(replace(roster, metered=True)) is None
     assert unseen_room(replace(roster, metered=True, meters=1)) == room
+
+
+def test_status_shows_the_draw_from_a_replica_that_gives_no_verdicts():
+    live = feeder().live
+    line = next(_draw_lines(replace(live, now=replace(live.now, caps=())), False))
+    assert line.startswith("draw: 1234 of 1500 kW, may be over the cap")

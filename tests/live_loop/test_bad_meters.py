@@ -9,6 +9,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
+from tests.seeding import drawn
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
 MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
@@ -330,7 +331,10 @@ def test_two_gateways_that_hide_their_delay_cause_no_breach():
 def test_a_hidden_delay_is_told_and_costs_no_room_and_is_forgotten_once_mended():
     feeder, draws = behind_late_gateways(BOTH)
     # A reading is up to 5 s old besides, and delays are found in whole ticks.
-    assert re.search("are [67]0 s older than they say", feeder.alarm_text) and draws.mean() > 0.97
+    assert (
+        re.search(f"are {'[67]' if drawn(0) else 6}0 s older than they say", feeder.alarm_text)
+        and draws.mean() > 0.97
+    )
     feeder.meters = dict.fromkeys(BOTH, sound)
     feeder.run(2 * 3600)
     assert not feeder.alarm_text

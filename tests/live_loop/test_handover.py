@@ -34,9 +34,9 @@ def restrictions(feeder):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("fault", FAULTS)
-def test_no_change_of_owner_loosens_what_was_found_against_the_meters(fault, seed):
-    feeder = FeederModel(seed=seed, farms=100 if fault == "a seventh low" else 20)  # so no farm can fake it
+@pytest.mark.parametrize(("fault", "farms"), [*((each, 20) for each in FAULTS), ("a seventh low", 100)])
+def test_no_change_of_owner_loosens_what_was_found_against_the_meters(fault, farms, seed):
+    feeder = FeederModel(seed=seed, farms=farms)
     feeder.run(300)
     FAULTS[fault](feeder)
     for turn in range(10):

@@ -189,13 +189,20 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
 
 
 def _draw_in_words(now: "DrawNow") -> str:
+    from lowmere.core.live.status import ConstraintStatus
+
     is_summed = now.source == "farms"
     if now.age_s is None:
         cause = "the farms have given no fresh sum" if is_summed else "no meter has a fresh reading"
         return f"NOT KNOWN, since {cause}; the cap is {now.cap_kw:.0f} kW"
     if now.draw_kw is None:
         return f"measured, but viewers see only whole quarter-hours' means; the cap is {now.cap_kw:.0f} kW"
-    own = now.caps[0]
+    # During an upgrade, a replica of the last release gives no verdict.
+    own = (
+        now.caps[0]
+        if now.caps
+        else ConstraintStatus("import", "", now.cap_kw, now.draw_kw, verdict="may_be_over", source=now.source)
+    )
     room = (
         _verdict_in_words(own, now) or f"{max(now.cap_kw - now.draw_kw - own.reserved_kw, 0):.0f} kW unused"
     )
