@@ -308,3 +308,19 @@ async def test_a_dongle_that_drops_the_first_request_of_each_connection_is_read(
         table = table_for(acme, tmp_path) | {"port": dongle.sockets[0].getsockname()[1]}
         async with opened(table, folder=tmp_path) as driver:
             assert (await driver.read()).grid_kw == 41
+
+
+@pytest.mark.parametrize("shown_w", [100, 30_000])
+async def test_a_device_that_is_stopped_by_its_mode_and_never_shows_a_zero_runs_again(
+    acme, tmp_path, shown_w
+):
+    class Sticky(dict):
+        def __setitem__(self, key, held):
+            super().__setitem__(key, words(shown_w, "UINT32", "little") if key[2] == 202 else held)
+
+    acme.values = Sticky(acme.values)
+    async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
+        await driver.command(30, 15)
+        await driver.stop_battery()
+        await driver.command(-5, 15)
+        assert acme.values[1, HOLDING, 206] == [2]

@@ -320,3 +320,13 @@ async def test_readings_from_a_broker_whose_receipts_are_late_count_only_once_on
         with contextlib.suppress(OSError):  # A new connection will do as well.
             await driver.command(0, 15)
         await read_until(driver, all_heard)
+
+
+async def test_readings_count_again_after_a_late_receipt_though_no_command_follows(broker, farm):
+    async with opened(farm.driver_table) as driver:
+        await read_until(driver, all_heard)
+        broker.pause()
+        with pytest.raises(OSError, match="did not take the setpoint"):
+            await driver.command(50, 15)
+        broker.resume()
+        await read_until(driver, all_heard)

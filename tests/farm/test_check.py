@@ -233,19 +233,32 @@ async def test_a_solar_unit_that_is_too_small_does_not_pass_after_dark():
         assert not await checked(WattsForKw(), display_percent=50)
 
 
+async def test_a_battery_that_is_nearly_all_backup_can_pass():
+    await checked(Installation(stored_kwh=194), replace(SITE, backup_kwh=190.0))
+
+
+async def test_with_no_battery_a_grid_that_may_be_reversed_in_the_sun_needs_its_display():
+    with pytest.raises(Undecided, match="--grid-kw"):
+        await checked(Installation(grid=-1, solar_kw=50), replace(SITE, battery=Battery(0, 0, 1, 0)))
+
+
 async def test_it_gives_back_what_it_has_charged():
     await checked(installation := Installation())
     assert sum(installation.true_kw(ago_s + 0.5) for ago_s in range(int(installation.time_s))) <= 0
 
 
+@pytest.mark.parametrize("echo_s", [0, 4])
 @pytest.mark.parametrize("holds", [True, False])
-async def test_a_reserve_that_the_inverter_confirms_must_hold_under_remote_control(holds):
+async def test_a_reserve_that_the_inverter_confirms_must_hold_under_remote_control(holds, echo_s):
     class Reserving(Installation):
-        reserve_kwh = 0.0
+        reserve_kwh = shown_kwh = SITE.backup_kwh
+        shown_from_s = 0.0
 
         async def set_reserve(self, backup_kwh):
-            self.reserve_kwh = backup_kwh
-            return backup_kwh
+            if backup_kwh != self.reserve_kwh:
+                self.reserve_kwh, self.shown_from_s = backup_kwh, self.time_s + echo_s
+            self.shown_kwh = backup_kwh if self.time_s >= self.shown_from_s else self.shown_kwh
+            return self.shown_kwh
 
         async def command(self, battery_kw, hold_s):
             is_held = holds and self.stored_kwh <= self.reserve_kwh
@@ -258,7 +271,7 @@ async def test_a_reserve_that_the_inverter_confirms_must_hold_under_remote_contr
 
 def test_the_driver_is_checked_with_a_clock_as_fast_as_a_live_farms_may_be(tmp_path, monkeypatch):
     monkeypatch.setattr("lowmere.devices.batteries.open_driver", opening := Mock(side_effect=BadConfig("")))
-    (config := farm_toml(tmp_path)).write_text(config.read_text() + "[driver]")
+    (config := farm_toml(tmp_path)).write_text(config.read_text() + '[driver]\nkind = "mqtt"')
     began_s = time.time()
     CliRunner().invoke(farm, ["check", str(config)])
     assert opening.call_args.args[1].clock.now_s() >= began_s + 120
@@ -290,6 +303,11 @@ def test_only_a_pass_goes_live_and_a_failure_keeps_a_farm_from_running_live(tmp_
     shutil.rmtree(config.parent / "data")
     assert run("check", "--read-only").exit_code == 0 and run("run").exit_code == 0
     config.write_text(live + "unit = 2")
+    refuses("has changed")
+    config.write_text(live)
+    assert not run(
+        "check", "--percent", "50", load_kw=lambda _: config.write_text(live + "unit = 2") and 20
+    ).exit_code
     refuses("has changed")
     config.write_text(live)
     with monkeypatch.context() as full_disk:

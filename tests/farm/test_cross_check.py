@@ -1,5 +1,6 @@
 """Signs, units and figures that go wrong on a live farm, and sound farms that must not be accused."""
 
+import itertools
 import math
 import random
 
@@ -10,6 +11,7 @@ from pytest import approx
 from tests.farm.rig import CHEAP_FIRST, NOW, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
+from tests.open_bugs import still_open
 
 
 def spoilt(rig, **changes):
@@ -104,3 +106,38 @@ async def test_a_late_battery_is_not_accused_of_what_it_was_told_as_its_meter_fe
         await farm.second()
         farm.extra_kw = 50.0
         assert "setpoint" not in farm.program.loop.troubles
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("noise_kw", [1.5, 4])
+@pytest.mark.parametrize("fault", ["reversed meter", "unsigned meter", "frozen battery", "battery at 0"])
+async def test_a_false_figure_is_found_under_a_load_that_wanders(rig, fault, noise_kw, seed, request):
+    if (fault, noise_kw) == ("battery at 0", 4) and seed != 1:
+        request.applymarker(still_open("the battery's steps are no larger than the load's own"))
+    changes = {
+        "reversed meter": {"grid_kw": lambda kw: -kw},
+        "unsigned meter": {"grid_kw": abs},
+        "frozen battery": {"battery_kw": lambda _, kw=rig.battery_kw: kw},
+        "battery at 0": {"battery_kw": lambda _: 0.0},
+    }
+    spoilt(rig, **changes[fault])
+    draws, named = random.Random(seed), set()
+    for _ in range(100):
+        await rig.run(3, load_kw=10 + draws.uniform(-noise_kw, noise_kw))
+        named |= rig.program.loop.troubles.keys()
+    assert 3 * sum(kw < -8 for kw in rig.draws_kw[-100:]) <= 60 and named, np.round(rig.draws_kw[-100:])
+
+
+async def test_a_meter_that_has_been_disproved_is_not_filed(rig):
+    spoilt(rig, grid_kw=lambda kw: -kw)
+    await rig.run(600, load_kw=5)
+    await rig.program.describe()
+    assert rig.logbook.last_entries(NOW, 1)[0].means.covered_s < 150
+
+
+async def test_a_derated_battery_is_not_taken_for_frozen(rig):
+    obey = rig.command
+    rig.command = lambda kw, hold_s: obey(max(kw, -30.0), hold_s)
+    for seconds, load_kw in itertools.product(range(15, 45, 3), (50, 35)):
+        await rig.run(seconds, load_kw)
+        assert not rig.program.loop.troubles

@@ -118,6 +118,7 @@ def check(
     from lowmere.farm.going_live import (
         FastClock,
         Installation,
+        fingerprint,
         least_load_kw,
         leave_shadow_mode,
         record_pass,
@@ -132,7 +133,9 @@ def check(
         raise UserError("--go-live needs the whole check, so leave out --read-only")
     settings, folder, clock = read_config(config, Installation), config.resolve().parent, WallClock()
     with naming(config):
-        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, FastClock()))
+        its_clock = FastClock() if settings.driver.get("kind") == "mqtt" else clock
+        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, its_clock))
+        checked = fingerprint(config)
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):
             raise UserError(
@@ -152,12 +155,14 @@ def check(
         if read_only:
             return
         question = "Did the displays agree: the same percentage, grid and solar, and charging when told to?"
+        if not settings.site.battery.kwh and grid_kw is None and sys.stdin.isatty():
+            must_ask, question = True, "Did the displays show the same grid and solar power?"
         if must_ask and not typer.confirm(question):
             raise Failed("the battery's display disagreed: check signs, the charge's unit, and `kwh`")
     except (Failed, Undecided) as fault:
         typer.echo(f"{'FAILED' if isinstance(fault, Failed) else 'NOT CHECKED'}: {fault}.")
         raise typer.Exit(1) from None
-    record_pass(config)
+    record_pass(config, checked)
     if go_live:
         leave_shadow_mode(config)
     typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")

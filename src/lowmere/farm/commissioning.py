@@ -117,8 +117,9 @@ class _Check:
 
     def _charging_power(self, idle: DeviceSample, asked_kw: float | None) -> float:
         site = self._site
-        if idle.stored_kwh > (1 - ROOM) * site.battery.kwh:
-            raise Undecided(f"the battery is too full to charge: try again below {1 - ROOM:.0%}")
+        room = max(min(ROOM, site.usable_kwh / site.battery.kwh / 4), GAUGE_STEP)
+        if idle.stored_kwh > (1 - room) * site.battery.kwh:
+            raise Undecided(f"the battery is too full to charge: try again below {1 - room:.0%}")
         bound, bound_kw = ("share", site.share_kw) if not asked_kw else ("connection", math.inf)
         room_kw = min(bound_kw, site.import_kw) - idle.grid_kw
         if room_kw < (asked_kw or LEAST_POWER * site.battery.kw):
@@ -135,13 +136,29 @@ class _Check:
             return
         self._power_kw = max(min(self._power_kw, idle.grid_kw), LEAST_POWER * site.battery.kw)
         self._keep_backup(idle)
+
+        async def reported_kwh(wanted_kwh: float) -> float:
+            """Set the reserve, and wait until the inverter reports one on the same side of the charge."""
+            until_s = self._clock.uptime_s() + COMMAND_TIMEOUT_S
+            while True:
+                kwh = float(await set_reserve(wanted_kwh))
+                if (kwh > idle.stored_kwh) == (
+                    wanted_kwh > idle.stored_kwh
+                ) or self._clock.uptime_s() > until_s:
+                    return kwh
+                await self._command(0.0)
+
         try:
             try:
-                kept_kwh = await set_reserve(idle.stored_kwh + 2 * GAUGE_STEP * site.battery.kwh)
+                kept_kwh = await reported_kwh(idle.stored_kwh + 2 * GAUGE_STEP * site.battery.kwh)
                 if kept_kwh > idle.stored_kwh:
                     await self._see_no_discharge(kept_kwh)
+                elif kept_kwh:
+                    self._say(
+                        "reserve    it can't be raised from here, so see that it holds under remote control"
+                    )
             finally:
-                await set_reserve(site.backup_kwh)
+                await reported_kwh(site.backup_kwh)
         except OSError as error:
             raise Undecided(f"the inverter's reserve could not be set, so look at it: {error}") from None
 

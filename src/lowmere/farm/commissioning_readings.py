@@ -62,12 +62,14 @@ def refuse_wrong_readings(sample: DeviceSample, site: Site, shown: Displays) -> 
 
 
 def rule_out_small_units(idle: DeviceSample, site: Site, shown: Displays, has_battery: bool) -> None:
-    """Raise Undecided for a faint power that no step of the battery will test, and no display confirms."""
+    """Raise Undecided for a power that no step of the battery will test, and no display confirms."""
     faint = {}
     if shown.solar_kw is None and 0 < idle.solar_kw < _faint_kw(site):
         faint["solar"] = idle.solar_kw
     if shown.grid_kw is None and not has_battery and abs(idle.grid_kw) < _faint_kw(site):
         faint["grid"] = idle.grid_kw
+    if shown.grid_kw is None and not has_battery and idle.solar_kw > max(idle.grid_kw, 0.0):
+        raise Undecided("in this much sun, the grid's sign could be either way: give --grid-kw")
     for name, kw in faint.items():
         raise Undecided(
             f"{name} reads only {kw:.3g} kW, as it would in a wrong unit: check its unit, or give "

@@ -159,6 +159,9 @@ class ControlLoop:
         return self.battery.site.battery.kwh > 0 and not self._shadow
 
     def _record(self, means: tracking.IntervalMean, sample: DeviceSample) -> None:
+        if "meter" in self._cross_check.troubles(self._clock.uptime_s()):
+            self._recorder = PartRecorder(means)  # The next part starts after this sample.
+            return
         writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
         part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
         writer.note(IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run))

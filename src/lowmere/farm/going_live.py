@@ -31,7 +31,7 @@ class Installation(Struct, frozen=True):
 
 
 class FastClock(WallClock):
-    """The clock of a driver under check: as far ahead as a live farm's may be.
+    """The clock of an MQTT driver under check: as far ahead as a live farm's may be.
 
     A device that ends its commands only by a time of day would then run on, and so fails.
     """
@@ -50,10 +50,10 @@ def least_load_kw(data_dir: Path, now_s: float) -> float:
     return 0.0
 
 
-def record_pass(config: Path) -> None:
-    """Let the farm with this config run live."""
+def record_pass(config: Path, checked: bytes | None = None) -> None:
+    """Let the farm with this config run live. `checked` is its `fingerprint` when the check began."""
     with writing(path := _pass_path(config)):
-        write_atomically(path, _fingerprint(config), 0o644)
+        write_atomically(path, checked or fingerprint(config), 0o644)
 
 
 def withdraw_pass(config: Path) -> None:
@@ -69,7 +69,7 @@ def require_pass(config: Path) -> None:
         return
     found = "the farm has not passed `lowmere farm check`"
     with suppress(OSError):
-        if _pass_path(config).read_bytes() == _fingerprint(config):
+        if _pass_path(config).read_bytes() == fingerprint(config):
             return
         found = "the driver has changed since it passed `lowmere farm check`"
     raise BadConfig(f"`shadow` is false, but {found}; run that check, or set `shadow = true`")
@@ -79,7 +79,7 @@ def _pass_path(config: Path) -> Path:
     return config.resolve().with_suffix(".passed")
 
 
-def _fingerprint(config: Path) -> bytes:
+def fingerprint(config: Path) -> bytes:
     """A digest of what a check tries: the [driver] table, its Modbus profile, and whether it discharges."""
     settings, profile = read_config(config, Installation), {}
     if settings.driver.get("kind") == "modbus":

@@ -48,7 +48,7 @@ class _Step:
     before: _Moment
     kw: float
     seen_s: float  # at the first sample after it
-    is_clean: bool  # The load was steady, and no step the other way may still be showing.
+    is_clean: bool  # It is large beside the load's swing, and no step the other way may still be showing.
     battery_followed: bool = False
     battery_moved_s: float = math.inf
     meter_followed_s: float = math.inf
@@ -104,12 +104,15 @@ class CrossCheck:
         self._is_overdue = False  # to slow down, by its usual response time
         self._eased_kw = math.inf  # the most power, during a step that is made only as a test
         self._eased_s = -math.inf
-        self._least_draw_kw = math.inf  # since a step was last followed
+        self._least_draw_kw = math.inf  # since a clean step was last followed
 
     def troubles(self, now_s: float) -> dict[str, str]:
         """The sentence for the faulty part, if any."""
-        is_shown = now_s < self._paused_until_s + FORGIVEN_S
-        return {self.fault.part: self.fault.sentence} if self.fault and is_shown else {}
+        return {self.fault.part: self.fault.sentence} if self.fault and self._is_recent(now_s) else {}
+
+    def _is_recent(self, now_s: float) -> bool:
+        """Whether there has lately been a fault."""
+        return now_s < self._paused_until_s + FORGIVEN_S
 
     def must_stop(self, now_s: float, setpoint_kw: float) -> bool:
         """Whether the battery must be stopped with no timer renewed, since it may not be taking its zeros."""
@@ -149,6 +152,7 @@ class CrossCheck:
         is_told = now_s <= self._told_until_s  # If not, it may run by its own programme.
         told_kw = self._told_kw if is_told or self.fault else sample.battery_kw
         now = _Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw)
+        self._least_draw_kw = min(self._least_draw_kw, now.draw_kw) if told_kw < 0 else now.draw_kw
         if now_s < self._paused_until_s:
             self._moments.clear()
         if is_told and self._since(now_s - LAG_S):
@@ -156,13 +160,18 @@ class CrossCheck:
             self._is_overdue = bool(self._overrun(now, response_s))
             if fault := self._judge_steps(now, response_s) or self._overrun(now, max(response_s, LATE_S)):
                 self._stop(now_s, fault)
-            elif not self._steps and abs(told_kw) <= self._eased_kw:
+            elif abs(told_kw) <= self._eased_kw and not self._awaits_steps(now_s):
                 self._ease_if_untested(now, response_s)
         else:
             self._steps, self._is_overdue, self._eased_kw = [], False, math.inf
         self._moments.append(now)
         while self._moments[0].time_s < now_s - 2 * MAX_RESPONSE_S:
             self._moments.popleft()
+
+    def _awaits_steps(self, now_s: float) -> bool:
+        """Whether a test must wait. Soon after a fault, a discharge that only grows does not hold it up."""
+        may_relapse = self._is_recent(now_s) and not self.fault
+        return any(step.kw > 0 or not may_relapse for step in self._steps)
 
     def _since(self, start_s: float) -> list[_Moment]:
         return [each for each in self._moments if each.time_s >= start_s]
@@ -177,21 +186,35 @@ class CrossCheck:
             )
         if abs(kw := now.told_kw - before.told_kw) < self._least_step_kw:
             return
-        loads_kw = [each.draw_kw - each.battery_kw for each in self._since(before.time_s - TRAILS_S)]
+        nearer_kw = min(now.told_kw, before.told_kw, key=abs)
+        if (
+            abs(before.battery_kw) > self._least_step_kw
+            and nearer_kw / before.battery_kw > 1 + STILL
+            and now.battery_kw == before.battery_kw
+        ):
+            return  # A derated battery is at its limit both before and after.
         earlier = self._since(before.time_s - response_s - TRAILS_S)
-        is_clean = max(loads_kw) - min(loads_kw) < MATCH * abs(kw) and len(loads_kw) > 1
+        is_test = before.time_s == self._eased_s
+        is_clean = is_test or self._load_swing_kw(before.time_s - TRAILS_S) < MATCH * abs(kw)
         is_clean &= all((each.told_kw - before.told_kw) / kw < MATCH for each in earlier)
-        self._steps.append(_Step(before, kw, now.time_s, is_clean))
+        self._steps.append(
+            _Step(before, kw, now.time_s, is_clean or (is_test and self._is_recent(now.time_s)))
+        )
 
     def _ease_if_untested(self, now: _Moment, response_s: float) -> None:
         """Make a step if none will come: on probation, or when a rise in the draw may really be export."""
-        self._eased_kw, self._least_draw_kw = math.inf, min(self._least_draw_kw, now.draw_kw)
         step_kw, recent = (1 + MATCH) * self._least_step_kw, self._since(now.time_s - 2 * TRAILS_S)
-        has_risen = all(each.draw_kw > self._least_draw_kw + step_kw for each in recent)
-        if self.fault and abs(now.told_kw) >= self._least_step_kw:
-            self._eased_kw = 0.0
-        elif has_risen and now.told_kw < -step_kw and now.time_s > self._eased_s + EASE_EVERY * response_s:
-            self._eased_kw, self._eased_s = -now.told_kw - step_kw, now.time_s
+        has_risen = all(each.draw_kw > self._least_draw_kw + step_kw and each.told_kw < 0 for each in recent)
+        self._eased_kw = 0.0 if self.fault and abs(now.told_kw) >= self._least_step_kw else math.inf
+        every_s = 2 * TRAILS_S if self._is_recent(now.time_s) else EASE_EVERY * response_s
+        if has_risen and now.told_kw < -step_kw and now.time_s > self._eased_s + every_s:
+            step_kw = max(step_kw, self._load_swing_kw(now.time_s - TRAILS_S) / MATCH)
+            self._eased_kw = min(self._eased_kw, max(-now.told_kw - step_kw, 0.0))
+            self._eased_s = now.time_s
+
+    def _load_swing_kw(self, start_s: float) -> float:
+        loads_kw = [each.draw_kw - each.battery_kw for each in self._since(start_s)]
+        return max(loads_kw) - min(loads_kw) if len(loads_kw) > 1 else math.inf
 
     def _judge_steps(self, now: _Moment, response_s: float) -> Fault | None:
         for step in self._steps[:]:
@@ -202,8 +225,11 @@ class CrossCheck:
                 self._strikes = 0
             if step.is_followed:
                 self._steps.remove(step)
-                self.fault, self._strikes, self._mirrored, self._least_draw_kw = None, 0, 0, now.draw_kw
-            elif step.is_mirrored(now, is_suspected=self._mirrored > 0):
+                self.fault, self._strikes, self._mirrored = None, 0, 0
+                self._least_draw_kw = now.draw_kw if step.is_clean else self._least_draw_kw
+            elif step.is_mirrored(
+                now, is_suspected=self._mirrored > 0 or (step.is_clean and self._is_recent(now.time_s))
+            ):
                 self._mirrored += 1
                 if self._mirrored < (2 if abs(step.kw) > LARGE * self._least_step_kw else STRIKES):
                     self._steps.clear()  # A load may have switched. A stop is safe, and is the next test.
@@ -260,7 +286,7 @@ class CrossCheck:
         )
 
     def _stop(self, now_s: float, fault: Fault) -> None:
-        is_repeated = now_s < self._paused_until_s + FORGIVEN_S
+        is_repeated = self._is_recent(now_s)
         self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S) if is_repeated else PAUSE_S
         self.fault, self._strikes, self._paused_until_s = fault, 0, now_s + self._pause_s
 

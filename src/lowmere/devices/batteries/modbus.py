@@ -175,6 +175,9 @@ class ModbusDriver:
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded, self.reads_solar = False, bool(config.solar or self._profile.solar)
         self._told_kw = 0.0, 0.0  # the last two setpoints
+        self._stopping_modes = [
+            step for step in self._profile.command if step.stops and step.value not in _POWERS
+        ]
         self._modbus_lock = asyncio.Lock()
 
     async def read(self) -> DeviceSample:
@@ -219,9 +222,9 @@ class ModbusDriver:
         self._commanded = True
         async with self._modbus_lock:
             await self._confirm_last_change()
+            self._told_kw = self._told_kw[1], battery_kw
             for step in self._profile.command:
                 await self._write(step, step.number(battery_kw, math.ceil(hold_s)), step.is_setting)
-            self._told_kw = self._told_kw[1], battery_kw
 
     async def stop_battery(self) -> None:
         """Write a command of 0 kW, without its timeout. Each zero is tried, even if one before it fails."""
@@ -297,7 +300,8 @@ class ModbusDriver:
     async def _confirm_last_change(self) -> None:
         """Raise OSError if the device acknowledged a lower power, and a turn later still shows the old."""
         was_kw, now_kw = self._told_kw
-        for step in self._profile.command if was_kw * (was_kw - now_kw) > 0 else ():
+        is_lowered = was_kw * (was_kw - now_kw) > 0 and (was_kw * now_kw > 0 or not self._stopping_modes)
+        for step in self._profile.command if is_lowered else ():
             was, now = step.number(was_kw, 0), step.number(now_kw, 0)
             is_plain = step.value in _POWERS and was and abs((was - now) * (step.scale or 0)) > _ROUNDING_KW
             if is_plain and (held := await self._shown(step)) and abs(held - was) < min(abs(held - now), 1):
@@ -305,8 +309,15 @@ class ModbusDriver:
 
     async def _confirm_zeros(self) -> None:
         """Raise OSError if the device shows a power that it has just been told to clear."""
+        for step in self._stopping_modes:
+            if await self._shown(step) == step.number(0, 0):
+                return
         for step in self._profile.command:
-            if step.value in _POWERS and (held := await self._shown(step)):
+            if not (step.value in _POWERS and (held := await self._shown(step))):
+                continue
+            # Some registers never show a 0. So only a power that we may have written counts.
+            slack = _ROUNDING_KW / abs(step.scale or 1)
+            if any(abs(held - step.number(kw, 0)) <= slack < abs(held) for kw in self._told_kw):
                 raise self._explained(step, OSError(f"keeps {held:g} at address {step.address}, and not 0"))
 
     def _unit(self, register: Register) -> int:

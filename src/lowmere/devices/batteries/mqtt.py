@@ -121,13 +121,18 @@ class MqttDriver:
         self._tried = asyncio.Event()
         self._client: Client | None = None  # while connected
         self._last_error = ""
+        self._reserve_sent: str | None = None  # last, which the inverter may have yet to report
         self._is_backed_up = False  # whether the last setpoint's receipt was late, as readings then are too
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
-        await self._connected()
+        client = await self._connected()
         if self._is_backed_up:
-            raise OSError(f"{self._config.name} answers late, so its readings may be of any age")
+            try:  # This changes nothing, and its answer comes behind any readings that are on their way.
+                await client.unsubscribe(self._config.setpoint.topic, timeout=_ECHO_S)
+            except MqttError:
+                raise OSError(f"{self._config.name} answers late, so its readings may be old") from None
+            self._is_backed_up = False
         return self._sample()
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
@@ -160,7 +165,9 @@ class MqttDriver:
         def reported_kwh() -> float:
             return self._figures["reserve"].value(self._farm.clock.uptime_s(), meaning)[0]
 
-        if reserve.set_topic and reported_kwh() != replace(reserve, path="").kwh(text.encode(), battery_kwh):
+        is_reported = reported_kwh() == replace(reserve, path="").kwh(text.encode(), battery_kwh)
+        if reserve.set_topic and not (is_reported and self._reserve_sent in (None, text)):
+            self._reserve_sent = text
             try:
                 await client.publish(reserve.set_topic, text, qos=1)
             except MqttError as error:

@@ -1,0 +1,12 @@
+# A derated battery was stopped as frozen
+
+**How it showed.** It gave a steady 60 of its 100 kW while the load switched, and was stopped for up to 26% of the time. Found by an independent check
+of the fixes at the farm, before any release.
+
+**Cause.** The cross-check judged steps between two setpoints that were both beyond what it could give.
+
+**Fix.** Such steps are not watched.
+
+**Test.** `tests/farm/test_cross_check.py`.
+
+**Cost.** None known.
