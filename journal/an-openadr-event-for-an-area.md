@@ -7,3 +7,5 @@
 **Fix.** Another type counts as one only if it names a feeder.
 
 **Test.** `test_a_target_is_a_resource_by_its_type_or_by_naming_a_feeder` in `tests/openadr/test_version_3.py`.
+
+**What an independent check of the fix found.** Another client's event capped every feeder, and a misspelt place beside a known one went unnamed. Both raise the alarm again.

@@ -9,3 +9,5 @@
 **Test.** `test_events_are_found_on_a_server_that_lists_them_only_by_their_targets` in `tests/openadr/test_version_3.py`.
 
 **Cost.** Two requests for each poll, in place of one.
+
+**What an independent check of the fix found.** A refusal of the second request passed for an empty list, and cancelled live caps. A 403 failed the whole poll. Such a list now cancels nothing and raises an alarm, unless the server has been seen to list targeted events unasked.

@@ -161,3 +161,24 @@ def test_demand_is_a_gap_where_it_needs_a_solar_figure_that_is_missing_by_day(re
 def test_a_running_total_of_a_few_rows_is_not_taken_for_readings(read):
     with contextlib.suppress(UserError):
         assert max(hourly(read(table(["Usage (kWh)"], [500 + 10 * n for n in range(96)])[:7]))[0]) < 500
+
+
+def test_an_array_that_is_built_later_leaves_the_first_ones_sun(read):
+    found = read(table(["demand_kw", "PV 1 (kW)", "PV 2 (kW)"], USE, SUN, [""] * 48 + SUN[48:]))
+    assert hourly(found)[1] == approx(SUN[:48] + [2 * kw for kw in SUN[48:]])
+
+
+@pytest.mark.parametrize("names", [["demand_kw", "solar_kw"], ["import_kw", "export_kw"]])
+def test_days_with_no_figure_for_solar_or_export_are_gaps(read, names):
+    assert len(hourly(read(table(names, USE, SUN[:24] + [""] * 48 + SUN[72:])))[0]) == 48
+
+
+def test_rates_of_import_that_meet_in_a_row_add_up_beside_export_and_solar(read):
+    day, night = (
+        [10 if (t.hour > 7) == by_day or t.hour == 7 else "N/A" for t in TIMES] for by_day in (1, 0)
+    )
+    names = "Import day (kW)", "Import night (kW)", "Export (kW)", "Solar (kW)", "Report ID"
+    found = read(
+        table(names, day, night, [0] * 96, SUN, ["r17"] * 96), demand_columns=names[:2], solar_column=names[3]
+    )
+    assert hourly(found)[0] == approx([10 + 10 * (n % 24 == 7) + SUN[n] for n in range(96)])

@@ -249,3 +249,32 @@ def test_a_day_of_five_minute_steps_that_repeats_is_stored_as_far_ahead_as_fits(
 def test_a_value_that_cannot_be_read_leaves_the_events_other_caps():
     caps, problem = read(event([750], [999_999], units=None))
     assert caps == [(0, 4, 750)] and "999999" in problem
+
+
+@pytest.mark.parametrize(
+    ("kind", "names", "expected"), [("VEN_NAME", ["west"], []), ("GROUP", ["12", "west"], [(0, 4, 300)])]
+)
+def test_another_clients_event_and_an_unknown_place_beside_a_known_one_are_named(kind, names, expected):
+    caps, problem = read(event([300], targets=[{"type": kind, "values": names}]))
+    assert caps == expected and "found west" in problem
+
+
+@pytest.mark.parametrize("refusal", [web.HTTPBadRequest, web.HTTPForbidden])
+async def test_a_refused_request_for_targeted_events_cancels_no_cap_and_is_named(refusal):
+    client, clock = Store(), SimulatedClock(START.timestamp())
+    turn = await client.txn((), [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))])
+    answers = [[event([300])]]
+
+    async def page(request):
+        if "targets" in request.query and not answers:
+            raise refusal
+        return web.json_response(answers.pop() if "targets" in request.query else [])
+
+    (app := web.Application()).add_routes([web.get("/events", page)])
+    async with Server(app) as server:
+        ven = Ven3(replace(CONFIG, url=str(server.make_url("/")), program_id="7"))
+        follower = SimpleNamespace(_client=client, _clock=clock, _openadr=CONFIG, _config=None, _ven=ven)
+        for count in 0, 1:
+            assert len(await _Follower._apply(follower, await ven.events([]), TWO, turn.revision)) == count
+            assert caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
+        await ven.close()

@@ -7,7 +7,9 @@ refused, and the message names the option that settles it.
 import contextlib
 import math
 import re
-from collections.abc import Iterator, Sequence
+from array import array
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, timedelta, tzinfo
 from itertools import islice, pairwise
 
@@ -37,6 +39,7 @@ from lowmere.runtime.tables.times import TimeReader, zone_named
 
 _CLOCK = re.compile("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?( ?[AaPp][Mm])?")
 _MIDNIGHT = re.compile("[ T]0?0:00(:00)?$")
+OFTEN = 0.25  # of the rows in which a column has a figure
 SAMPLE_ROWS = 2000  # that are searched for signs of a misread
 
 
@@ -86,36 +89,31 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         text = " ".join([cells[column] for column in columns])
         return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
-    # An empty cell is 0 only where columns take turns, as day and night rates do. Otherwise it is a gap.
-    take_turns = {
-        quantity: len(columns) == 1
-        or not any(len(columns_with_figures([cells], columns)) > 1 for _, cells in body())
-        for quantity, columns in found.items()
-    }
+    needs_every_part = len(main) > 1 and not _take_turns((cells for _, cells in body()), main)
+    # A meter that never writes an export of 0 leaves those cells empty.
+    exports = [n for n in found.get("export", ()) if any(re.fullmatch("[0.,]+", row[n]) for _, row in body())]
+    rows.by_day = {column: array("d") for column in found.get("solar", []) + exports}
 
-    def total(quantity: str, cells: list[str]) -> float:
-        parts = [reading(table, cells[column], units[column]) for column in found[quantity]]
-        if take_turns[quantity]:
-            parts = [
-                each for each, column in zip(parts, found[quantity], strict=True) if cells[column].strip("-")
-            ]
-        return sum(parts) if parts else 0.0 if quantity == "export" else math.nan
+    def total(quantity: str, number: int, cells: list[str]) -> float:
+        parts = {column: reading(table, cells[column], units[column]) for column in found[quantity]}
+        for column in parts.keys() & rows.by_day:
+            rows.by_day[column].extend((number, parts[column]))
+        is_needed = needs_every_part and found[quantity] is main
+        return sum([each for each in parts.values() if each == each or is_needed] or [math.nan])
 
     time_of = TimeReader(lambda: (stamp(cells) for _, cells in body()), options.time_format)
     for number, cells in body():
         try:
-            time, sun = time_of(stamp(cells)), total("solar", cells) if "solar" in found else None
+            time, sun = time_of(stamp(cells)), total("solar", number, cells) if "solar" in found else None
             if ends:
                 with contextlib.suppress(ValueError):  # An end that can't be read contradicts nothing.
                     end = time_of(stamp(cells, ends))
                     rows.state_length(number, time, end + timedelta(days=end < time - timedelta(hours=12)))
             if "import" in found:
-                exported = total("export", cells) if "export" in found else 0.0
-                if sun != sun:
-                    rows.lacking_solar.append(number)
-                rows.add(number, time, *net_of_grid(total("import", cells), exported, sun))
+                exported = total("export", number, cells) if "export" in found else 0.0
+                rows.add(number, time, *net_of_grid(total("import", number, cells), exported, sun))
             else:
-                rows.add(number, time, total("demand", cells), sun or 0.0)
+                rows.add(number, time, total("demand", number, cells), sun or 0.0)
         except ValueError as error:
             if is_total(cells, stamp(cells)):
                 continue
@@ -126,8 +124,21 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
     return rows
 
 
+def _take_turns(rows: Iterable[list[str]], columns: list[int]) -> bool:
+    """Whether each column is often the only one with a figure, as day and night rates are."""
+    used, alone = Counter[int](), Counter[int]()
+    for cells in rows:
+        used.update(found := columns_with_figures([cells], columns))
+        alone.update(found if len(found) == 1 else ())
+    return all(alone[column] >= OFTEN * used[column] for column in columns)
+
+
 def _refuse_wild_guess(header: list[str], found: dict[str, list[int]], options: ImportOptions) -> None:
-    given = {"demand": options.demand_columns, "solar": options.solar_column}
+    given = {
+        "demand": options.demand_columns,
+        "import": options.demand_columns,
+        "solar": options.solar_column,
+    }
     for quantity, (column, *_) in found.items():
         if not (given.get(quantity) or is_plain(header[column], quantity)):
             raise BadMeterFile(
@@ -215,6 +226,8 @@ def _quantity_columns(header: list[str], times: list[int], options: ImportOption
 
     given = options.demand_columns or (["demand_kw"] if "demand_kw" in keys else [])
     chosen = [_column_named(header, name) for name in given]
+    is_demand = all(names_demand(header[column]) for column in chosen)
+    is_import = all(words_of(header[column]) & QUANTITY_WORDS["import"] for column in chosen)
 
     def find(quantity: str) -> dict[str, list[int]]:
         found = [
@@ -240,11 +253,11 @@ def _quantity_columns(header: list[str], times: list[int], options: ImportOption
     if solar_column := options.solar_column or ("solar_kw" if "solar_kw" in keys else None):
         solar = {"solar": [_column_named(header, solar_column)]}
     elif given:  # A column whose name does not say that it is demand may be net of the sun.
-        solar = find_plain("solar") if all(names_demand(header[column]) for column in chosen) else {}
+        solar = find_plain("solar") if is_demand else {}
     else:
         solar = find("solar")
     if given:
-        exports = {} if solar else find_plain("export")
+        exports = {} if solar and not is_import else find_plain("export")
         return {"import" if exports else "demand": chosen} | solar | exports
     demand, imports, exports = find("demand"), find("import"), find("export")
     if demand and (solar or not exports) and demand["demand"] != solar.get("solar"):

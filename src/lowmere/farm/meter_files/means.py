@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Bools, Floats
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
@@ -70,7 +70,8 @@ def read_meter_file(
         _refuse_other_lengths(series.numbers, lengths_s, rows)
         for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
-        _widen_solar_gaps(series, np.isin(series.numbers, rows.lacking_solar))
+        for column in rows.by_day.values():
+            _mark_gaps_by_day(series, *np.frombuffer(column).reshape(-1, 2).T)
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
         readings = _means(series.times_s - lengths_s * rows.stamped_at_end, lengths_s, kw)
         _refuse_unlikely(readings, peak_kw)
@@ -145,14 +146,14 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
         )
 
 
-def _widen_solar_gaps(series: _Series, is_lacking: Bools) -> None:
-    """Makes demand a gap where it needs a missing solar figure, but for nights and before any sun."""
-    demand, solar = series.values
-    highest = np.fmax.reduce(solar, initial=0.0)
-    for first, end in np.flatnonzero(np.diff(is_lacking, prepend=False, append=False)).reshape(-1, 2):
+def _mark_gaps_by_day(series: _Series, numbers: Floats, figures: Floats) -> None:
+    """Makes a gap of each row that lacks this solar or export, but for nights and before its first."""
+    values = figures[np.searchsorted(numbers, series.numbers)]
+    highest = np.fmax.reduce(values, initial=0.0)
+    for first, end in np.flatnonzero(np.diff(np.isnan(values), prepend=False, append=False)).reshape(-1, 2):
         is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S
-        if first and (is_long or np.fmax.reduce(solar[first - 1 : end + 1]) > TWILIGHT * highest):
-            demand[first:end] = np.nan
+        if first and (is_long or np.fmax.reduce(values[first - 1 : end + 1]) > TWILIGHT * highest):
+            series.values[0, first:end] = np.nan
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:

@@ -68,7 +68,7 @@ class MeterRows:
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
-        self.lacking_solar = array("d")  # the numbers of the rows whose demand is right only with no sun
+        self.by_day: dict[int, array[float]] = {}  # by column of solar or export: rows' numbers and figures
         self.stated_s = array("d")  # for each row that has a start and an end: its number and its length
 
     def add(self, number: int, time: datetime, demand: float, solar: float = 0.0) -> None:
@@ -121,8 +121,7 @@ def net_of_grid(imported: float, exported: float, solar: float | None) -> tuple[
     """Demand and solar from the grid's two directions. With no solar figure, export stands in for it."""
     if exported < 0:
         raise ValueError("export is below zero; it must count what left the farm as positive")
-    if math.isnan(exported):
-        return math.nan, math.nan
+    exported = 0.0 if math.isnan(exported) else exported
     if solar is None or math.isnan(solar):
         return imported, exported
     return imported + max(solar - exported, 0.0), max(solar, exported)

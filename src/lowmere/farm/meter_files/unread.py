@@ -25,16 +25,18 @@ def missed_flow(name: str, read: Collection[str]) -> str:
         return ""
     if "import" in read and words & _BATTERY_WORDS:
         return f"`{name}` shows that its import and export include the battery's flows, and demand must not"
-    if "solar" not in read and _resembles(words, "solar"):
+    if "solar" not in read and _resembles(name, "solar"):
         return f"`{name}` may be the farm's solar, and would be left out; to read it, give --solar-column"
-    if not {"solar", "export"} & set(read) and _resembles(words, "export"):
+    if not {"solar", "export"} & set(read) and _resembles(name, "export"):
         return f"`{name}` may be the farm's export, and would be left out; to read it, name it `Export`"
     return ""
 
 
-def _resembles(words: set[str], quantity: str) -> bool:
+def _resembles(name: str, quantity: str) -> bool:
+    """Whether a name has a word for the quantity; or, with a unit of power or energy, a misspelt one."""
+    words, likeness = words_of(name), 0.8 if named_unit(name) else 1.0
     return any(
-        get_close_matches(word.rstrip("0123456789"), QUANTITY_WORDS[quantity], 1, 0.8) for word in words
+        get_close_matches(word.rstrip("0123456789"), QUANTITY_WORDS[quantity], 1, likeness) for word in words
     )
 
 

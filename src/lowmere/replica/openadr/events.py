@@ -39,7 +39,8 @@ class Request(NamedTuple):
     resources_field: str = ""  # as its version calls them, for messages
     value_field: str = ""
     unread: str = ""  # a sentence about any part of it that states no cap in a known way
-    other_targets: Sequence[str] = ()  # such as areas; each counts as a resource only if it names a feeder
+    # Such as areas, by type. Those of a type count as resources if one of them names a feeder.
+    other_targets: Sequence[Sequence[str]] = ()
 
 
 class Unusable(Exception):
@@ -64,6 +65,7 @@ class EventList(NamedTuple):
 
     request_id: str
     events: list[Event]
+    doubt: str = ""  # why it may lack some. It then cancels none.
 
 
 class EventCaps(NamedTuple):
@@ -131,7 +133,10 @@ def _targeted(
 ) -> tuple[list[str], str]:
     """The feeders that a limit is for, and a sentence about any resource that is not one."""
     field = request.resources_field
-    named = [each for each in request.other_targets if config.resources.get(each, each) in known]
+    places = (
+        kind for kind in request.other_targets if any(config.resources.get(e, e) in known for e in kind)
+    )
+    named = [each for kind in places for each in kind]
     if not (resources := limit.resources or [*request.resources, *named]):
         if len(known) > 1 and limit.kind == "power":
             raise Unusable(f"`{field}` is missing, so its power may be for any of {len(known)} feeders")

@@ -1,6 +1,7 @@
 """Reading an OpenADR 3.0 or 3.1 event."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -55,14 +56,17 @@ def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     at_once = dict.fromkeys([body.created_date_time, body.modification_date_time or body.created_date_time])
     readings = [_limits_from(body, each, now_s) for each in at_once]
     limits = list(dict.fromkeys(limit for found, _ in readings for limit in found))
-    resources, others = list[str](), list[str]()
+    resources, others = list[str](), defaultdict[str, list[str]](list)
     for target in body.targets or ():
         if isinstance(target, str):
-            (others if target == ven_name else resources).append(target)
+            (others[""] if target == ven_name else resources).append(target)
         elif target.type not in NOT_PLACES:
-            names = [str(name) for name in target.values if (target.type, name) != ("VEN_NAME", ven_name)]
-            (resources if target.type == RESOURCE else others).extend(names)
-    return Request(resources, limits, "targets", "values", max(unread for _, unread in readings), others)
+            (resources if target.type == RESOURCE else others[target.type]).extend(map(str, target.values))
+    if ven_name not in (clients := others.pop("VEN_NAME", [])):
+        resources += clients
+    return Request(
+        resources, limits, "targets", "values", max(unread for _, unread in readings), list(others.values())
+    )
 
 
 def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[Limit], str]:

@@ -176,11 +176,13 @@ class _Follower:
             for feeder_id, caps in each.caps.items():
                 wanted[feeder_id] += caps
         (items,) = await self._client.read(under(layout.CAPS))
+        if listed.doubt:
+            unread |= {cap.event_id for item in items for cap in caps_in([item], 0)} - read.keys()
         call = Transaction(WHO, self._client, self._config, self._clock)
         for feeder_id in sorted({*wanted, *(layout.feeder_of(item.key) for item in items)}):
             await store_event_caps(call, feeder_id, wanted[feeder_id], unread, fence)
         await self._ven.answer(listed, {event_id: not each.problem for event_id, each in read.items()})
-        return tuple(
+        return (listed.doubt,) * bool(listed.doubt) + tuple(
             f"{'Keeping only part of' if each.is_read or each.caps else 'Not keeping'} OpenADR event "
             f"{event_id[:64]}: {each.problem[:300]}"
             for event_id, each in read.items()

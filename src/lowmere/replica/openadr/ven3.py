@@ -1,6 +1,5 @@
 """The OpenADR 3 client (the VEN): it logs in by OAuth 2, and lists one programme's events."""
 
-import contextlib
 from collections.abc import Mapping
 from functools import partial
 from http import HTTPStatus
@@ -15,6 +14,9 @@ from lowmere.replica.openadr.events3 import read_event
 
 PAGE = 50  # the most events that the standard lets one request ask for
 MOST_EVENTS = 5000
+
+ACTIVE = "active", "true"
+REFUSALS = HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.UNPROCESSABLE_ENTITY
 
 Query = list[tuple[str, str]]
 
@@ -32,6 +34,8 @@ class Ven3:
         self._config, self._url, self._token = config, config.url.rstrip("/"), ""
         connector, timeout = aiohttp.TCPConnector(ssl=config.tls()), aiohttp.ClientTimeout(DEADLINE_S)
         self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
+        self._takes_3_1 = False  # whether it has answered a request with that version's parameters
+        self._lists_targeted_events = False  # even when the request names no target
 
     async def close(self) -> None:
         """Close the connection."""
@@ -49,22 +53,30 @@ class Ven3:
         config = self._config
         targets = sorted({config.ven_name, *config.resources, *feeder_ids})
         try:
-            found = await self._current([])
-            with contextlib.suppress(_Refused):
-                found += await self._current([("targets", each) for each in targets])
+            found, doubt = await self._listed(targets)
         except (aiohttp.ClientError, OSError) as error:
             raise ServerFailure(str(error) or "it did not answer in time") from None
         by_id = {str(each["id"]): partial(read_event, each, config.ven_name) for each in found}
-        return EventList("", [Event(*each) for each in by_id.items()])
+        return EventList("", [Event(*each) for each in by_id.items()], doubt)
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
         """OpenADR 3 has no answer to an event."""
 
-    async def _current(self, query: Query) -> list[Any]:
+    async def _listed(self, targets: list[str]) -> tuple[list[Any], str]:
+        """The events, and a sentence if those that have targets may be missing."""
         try:
-            return await self._whole_list([*query, ("active", "true")])
+            found = await self._whole_list([ACTIVE])
         except _Refused:
-            return await self._whole_list(query)
+            if self._takes_3_1:
+                raise
+            return await self._whole_list([]), ""  # Version 3.0 hides none.
+        self._takes_3_1 = True
+        self._lists_targeted_events |= any(each.get("targets") for each in found)
+        try:
+            return found + await self._whole_list([ACTIVE, *(("targets", each) for each in targets)]), ""
+        except _Refused as refusal:
+            doubt = f"OpenADR events may be missed, and none is cancelled: asked by their targets, {refusal}"
+            return found, "" if self._lists_targeted_events else doubt
 
     async def _whole_list(self, query: Query) -> list[Any]:
         found = await self._all_pages(query)
@@ -112,7 +124,7 @@ class Ven3:
 
 async def _json(response: aiohttp.ClientResponse, what: str) -> Any:
     if response.status != HTTPStatus.OK:
-        is_refused = response.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNPROCESSABLE_ENTITY)
+        is_refused = response.status in REFUSALS
         raise (_Refused if is_refused else ServerFailure)(
             f"it answered {what} with {response.status} {response.reason}"
         )
