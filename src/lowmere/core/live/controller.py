@@ -369,6 +369,7 @@ class FeederController:
         is_full = bool(draw and draw.kw + reserved_kw > (1 - BINDS_UNDER) * cap_kw)
         steering = bool(sent and (sent.decision.cut or is_full)), reserved_kw
         own = self.log.status(now_s, draw, cap_kw, self._source(now_s, cap_kw, 1), steering)
+        beyond = self._beyond.alarms(self._feeder.overruled) if self._feeder and not self.is_metered else ()
         return LiveStatus(
             draw_kw=own.kw,
             measured_s=fresh[0] if fresh else None,
@@ -376,7 +377,7 @@ class FeederController:
             cap_kw=cap_kw,
             why_no_signal="" if sent else why,
             meters=self._meters.faults(now_s) if self.is_metered else {},
-            alarms=self._alarms(now_s),
+            alarms=self._alarms(now_s) + beyond,
             is_doubted=self._meters.gain_check.gain < 1,
             over_cap_s=own.over_cap_s,
             response_s=self.responses.allowed_s,
@@ -426,16 +427,13 @@ class FeederController:
     def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
         if self.is_metered:
             return self._meters.alarms(now_s, self._began_s)
-        if not self._feeder:
+        if not (self._feeder and self._is_checked and now_s - self._began_s >= ALARM_AFTER_S):
             return ()
-        beyond = self._beyond.alarms(self._feeder.overruled)
-        if not (self._is_checked and now_s - self._began_s >= ALARM_AFTER_S):
-            return beyond
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
         due_s = summed_s - NO_SUM_AFTER_S if summed_s - self._began_s >= NO_SUM_AFTER_S else -math.inf
-        return *found, *self._checking.alarms(self._meters.enrolled, due_s), *beyond
+        return *found, *self._checking.alarms(self._meters.enrolled, due_s)
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
         summed_s = self._sum.taken_s if self._sum else self._began_s
