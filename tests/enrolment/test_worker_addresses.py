@@ -43,7 +43,7 @@ def test_a_replacement_has_as_many_workers_as_the_replica_had(tmp_path, monkeypa
     peers: tuple[Peer, ...] = read_replica_config(path).member.peers
     monkeypatch.setattr(replicas, "_catch_up", lambda *_, shun: {})
     monkeypatch.setattr(replicas, "_peers", lambda _: {peer.name: peer for peer in peers})
-    monkeypatch.setattr(replicas, "_post", lambda coop, *rest: coop.adopt(rest[-1]) or "Replaced.")
+    monkeypatch.setattr(replicas, "_post", lambda coop, *rest: coop.adopt(rest[-1]) or ("Replaced.", 0))
     environment = {"LOWMERE_OPERATOR": str(tmp_path / "coop/operator.toml")}
     done = CliRunner().invoke(app, ["replicas", "replace", "b", *options], env=environment)
     assert done.exit_code == 0 and any((tmp_path / "coop/retired").iterdir()), done.output
