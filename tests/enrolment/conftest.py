@@ -17,7 +17,7 @@ from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.replica.coordinator.config import read_replica_config
 from lowmere.runtime.clock import WallClock
 from tests.deployment.coop import CommandLine, until
-from tests.deployment.farms import connected
+from tests.deployment.farms import connected, with_flat_history
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
 
@@ -81,7 +81,7 @@ class InitialisedCoop(CommandLine):
     @staticmethod
     @contextlib.asynccontextmanager
     async def running(farm: FarmConfig):
-        async with connected(controller := RoundClient(farm, WallClock())):
+        async with connected(controller := with_flat_history(RoundClient(farm, WallClock()))):
             await until(lambda: not controller.machine.trust.rebooted)
             yield controller
 

@@ -34,6 +34,7 @@ from lowmere.store import layout
 from lowmere.store.client import under
 from lowmere.store.credentials import read_register
 from tests.deployment.coop import eventually, in_background, store_of, until
+from tests.deployment.farms import with_flat_history
 from tests.enrolment.conftest import coop_of_pairs
 
 pytestmark = pytest.mark.cluster
@@ -48,7 +49,7 @@ def copy_of(coop, site_id):
 
 def parts(farm):
     tls = farm.tls.client()
-    controller = RoundClient(farm, WallClock(), dialler(tls))
+    controller = with_flat_history(RoundClient(farm, WallClock(), dialler(tls)))
     return controller, KeyRotator(farm, controller, tls)
 
 

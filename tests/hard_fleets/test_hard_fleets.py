@@ -1,8 +1,11 @@
 """Small hostile fleets through the real farm and round machines, judged by the feeder's true draw."""
 
+import dataclasses
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.folder import with_connections
@@ -65,6 +68,8 @@ def test_no_breach_where_only_meters_leave_room_to_charge_from_the_grid(name, tm
 def test_no_breach_by_farms_that_charge_on_their_fallback_allowance(name, tmp_path):
     """A smaller feeder has no such allowance, and this one has it only in the small hours."""
     case = CUT_OFF[name](ordinary(120).cheap(0, 3, 0.05))
+    stated = tuple(replace(each, firm_cap_kw=each.cap_kw / 2) for each in case.fleet.feeders)
+    case.fleet = dataclasses.replace(case.fleet, feeders=stated)
     (cut,) = case.faults.site_events
     rows = [case.fleet.row(site_id) for site_id in cut.sites]
     assert Result(case, tmp_path).battery_kw[rows, 4 * cut.round :].sum(0).max() > 0.01 * 50 * 120

@@ -132,6 +132,9 @@ class LiveFarm(Farm):
             held = self._machine.battery.signal.held
             self._take(connection, message)
             if self._machine.battery.signal.held != held:
+                self._machine.note_pause()
+                if save := self._machine.trust.unsaved:
+                    self._save(save)
                 self.sample()
 
     def dispatch(self) -> None:

@@ -250,7 +250,7 @@ BUGS = {
         "none",
         "core/protocol/farm/keeper.py",
         "return Reaction(save, Sketch(",
-        "trust.saved, save = save or trust.saved, None",
+        "trust.saved = trust._on_disk = save or trust.saved; save = None",
         {Invariant.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
