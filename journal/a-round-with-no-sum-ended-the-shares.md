@@ -7,7 +7,7 @@
 **Fix.** The check's state keeps each constraint's last summed load, and the cap that it was checked against (`core/limits/discharge.py`). With no sum, discharge follows from that load and the present cap, so it ends when the cap does.
 The limits name the quarter-hours whose cap is lower than the checked one, and farms keep to their shares there.
 
-A sum can also lack the very farms that overfill the cut, as when a whole branch is left out. Their peaks may ask for no discharge, so such a sum does not end the shares either. It never starts them again.
+A sum can also lack the very farms that overfill the cut, as when a whole branch is left out. Their peaks may ask for no discharge, so such a sum does not end the shares either. It never starts them again, but under a temporary cap it keeps the discharge that an earlier sum required. An independent check found that missing.
 A feeder of under eight farms never has a sum, and would have kept its shares for good, so there the declared peaks decide.
 
 **Tests.** `tests/limits/test_no_sum.py`, with a seeded one that no such round loosens anything.

@@ -6,4 +6,4 @@
 
 **Fix.** The reason now says first that a branch does not fit. The refusal has no fix: with no sum, peaks that follow one another look like peaks that coincide, and P3 must refuse those. Give a branch a spare farm.
 
-**Tests.** The last two in `tests/limits/test_missing_readings.py`. The second is expected to fail.
+**Tests.** The two on a branch in `tests/limits/test_missing_readings.py`. The second is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** The spike filter replaced those readings. They were [put back in the single days](a-short-weekly-peak.md), but not in the mean, the bids or the declared peaks, so that a false spike could refuse no round.
 
-**Fix.** Every summed and declared value goes by `possible_demand_kw`. A spike beyond the farm's listing counts too if it comes at the same time on most days, since the listing may be wrong. Plans still go without spikes.
+**Fix.** Every summed and declared value goes by `possible_demand_kw`. A spike beyond the farm's listing counts too if it comes at the same time on two days, since the listing may be wrong. Asking for most days was tried first, and missed a peak on three. Plans still go without spikes.
 
 **Tests.** Those on short peaks in `tests/limits/test_missing_readings.py`.
 

@@ -125,3 +125,28 @@ def test_a_round_that_a_branch_refuses_says_so_first():
 @still_open("one silent farm on a branch of eight can have its feeder's rounds refused")
 def test_one_silent_farm_on_a_branch_of_eight_stops_no_round():
     assert with_a_branch_that_has_no_sum().published
+
+
+def test_load_beyond_a_listing_counts_though_another_time_of_day_has_no_reading():
+    coop = Coop(changed([0], import_kw=2000))
+    coop.demand_kw[0, 8::DAY], coop.demand_kw[0, 50::DAY] = 3000, np.nan
+    assert not coop.run().published
+
+
+def test_short_peaks_beyond_a_listing_count_once_they_have_come_twice():
+    assert not with_short_peaks(900, days=2).run().published
+
+
+def test_rounding_names_no_farm_that_is_under_a_tenth_over_its_listing():
+    coop = Coop(changed([0], import_kw=150))
+    coop.demand_kw[0, 8::DAY] = 159
+    assert not coop.run().result.over_listing and coop.terms.over_listing_kw.min() >= 9
+
+
+def test_time_away_is_covered_where_todays_load_is_above_every_declared_peak():
+    coop = Coop(LARGE)
+    coop.demand_kw[0, WEEK : WEEK + 8] *= 100
+    coop.absences[0] = [(START + 4, START + 5)]
+    terms = coop.run(hours=3).award_terms
+    true_kw = coop.demand_kw[:, DAY + 4 : WEEK + 5 : DAY].sum(0).mean()
+    assert terms.summed_kw[4] + terms.absent_load_kw[4] >= true_kw

@@ -112,3 +112,9 @@ def test_no_round_without_a_sum_loosens_a_restriction(seed):
         if not has_sum:
             assert (unpack(after.required_discharge) >= unpack(before.required_discharge)).all()
             assert (unchecked_cuts(after, coop.outlook) >= unchecked_cuts(before, coop.outlook)).all()
+
+
+def test_discharge_under_a_cut_goes_on_when_a_sum_lacks_the_farms_that_overfill_it():
+    coop = cut(Coop().run(), 1000.0).run()
+    required = unpack(coop.limit.required_discharge)
+    assert unpack(coop.run(hours=2, away=SILENT).limit.required_discharge) == pytest.approx(required)

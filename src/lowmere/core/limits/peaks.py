@@ -9,16 +9,17 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack
-from lowmere.core.grid.history import WEEK_DAYS, MeterHistory, Week
+from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.scales import DAY_PARTS
 
 # Each figure is rounded up to a power of its grain, in kW. The more it says of one reading, the coarser.
 USUAL_GRAIN, HIGHEST_GRAIN, BEYOND_GRAIN = 1.1, 1.25, 2.0
+CONNECTION_SLACK = 1.1  # Load up to this many times the connection counts, but may be the meter's error.
 
 
 class Declaration(NamedTuple):
-    """What a farm declares. A farm with less than a day of readings declares nothing."""
+    """A farm's peaks. One with under a day of readings declares nothing, unless they pass its listing."""
 
     peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
@@ -28,18 +29,23 @@ class Declaration(NamedTuple):
 def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
     """The farm's declaration in interval `now`. `shadow_kw` is the power of a battery that runs by itself."""
     latest, week = history.week_before(now), history.week_before(now - now % DAY)
-    if latest.known < DAY:
+    import_kw, _ = site.connection_kw
+    load_kw = max(
+        (each.is_sound.any(0) * (possible_demand_kw(site, each) - each.solar_kw)).max()
+        for each in (week, latest)
+    )
+    if latest.known < DAY and load_kw <= import_kw:
         return Declaration()
     usual_kw = possible_demand_kw(site, week).mean(0)
     if week.known < DAY:
         week, usual_kw = latest, np.roll(possible_demand_kw(site, latest).mean(0), now % DAY)
-    import_kw, _ = site.connection_kw
     highest_kw = rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
         max=import_kw
     )
-    load_kw = max((possible_demand_kw(site, each) - each.solar_kw).max() for each in (week, latest))
     if load_kw > import_kw:
         highest_kw = import_kw + rounded_up(load_kw - import_kw, BEYOND_GRAIN)
+        if load_kw <= CONNECTION_SLACK * import_kw:  # Rounding must not get it named.
+            highest_kw = highest_kw.clip(max=CONNECTION_SLACK * import_kw)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
     return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun)
@@ -48,11 +54,11 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
 def possible_demand_kw(site: Site, week: Week) -> Floats:
     """The week's demand, with each spike that the farm's connection, battery and sun could have supplied.
 
-    One that comes at the same time on most days counts whatever its size, since the listing may be too low.
+    One that comes at the same time on two days counts whatever its size, since the listing may be too low.
     """
     read_kw = week.demand_kw + week.spikes_kw
     most_kw = site.connection_kw[0] + site.battery.kw + week.solar_kw
-    is_routine = (week.spikes_kw > 0).sum(0) > WEEK_DAYS / 2
+    is_routine = (week.spikes_kw > 0).sum(0) > 1
     return np.where((read_kw <= most_kw) | is_routine, read_kw, week.demand_kw)
 
 

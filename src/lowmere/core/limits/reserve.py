@@ -18,6 +18,7 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.site import DAY, Branch, Feeder
+from lowmere.core.limits.peaks import CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
@@ -25,7 +26,6 @@ from lowmere.core.secagg.ranges import GridConnection
 # In kW of room, for each kW that a floor cuts off a farm's range. A sum less all that is cut off must pass
 # the cap before it asks for discharge or shows a breach. So only a few farms' ranges are cut.
 FLOOR_COST = 0.1
-CONNECTION_SLACK = 1.1  # Load up to this many times the connection counts, but may be the meter's error.
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
 
@@ -53,7 +53,7 @@ class FarmBounds(NamedTuple):
     @property
     def is_over_listing(self) -> Bools:
         """The farms that are named for declaring clearly more than their connections."""
-        return self.import_kw + self.beyond_kw > CONNECTION_SLACK * self.import_kw
+        return self.beyond_kw > CONNECTION_SLACK * self.import_kw - self.import_kw
 
     def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
         """By slot, the most that these farms charge under an allowance."""

@@ -14,7 +14,7 @@ from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
-from lowmere.core.limits.peaks import possible_demand_kw
+from lowmere.core.limits.peaks import HIGHEST_GRAIN, possible_demand_kw, rounded_up
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
@@ -75,7 +75,9 @@ def farms_values(
     load_kw = is_metered * (demand_kw - week.solar_kw)
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
-    mean_kw = ((1 - _withheld(week, now, absences)) * load_kw).mean(0)
+    withheld = _withheld(week, now, absences)
+    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, now)
+    mean_kw = ((1 - withheld) * load_kw + withheld * undeclared_kw).mean(0)
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
@@ -98,6 +100,13 @@ def withheld_part(week: Week, now: int, absences: Iterable[tuple[float, float]])
 def unpack_withheld(data: bytes) -> Floats:
     """A `withheld_part`, from 0 to 1."""
     return np.frombuffer(data.ljust(DAY, b"\0"), np.uint8, DAY) / 255
+
+
+def _undeclared_kw(demand_kw: Floats, now: int) -> Floats:
+    """Day x interval: since midnight, by how much the week's rounded peak has outgrown the declared one."""
+    is_today = np.arange(WEEK).reshape(WEEK_DAYS, DAY) >= WEEK - now % DAY
+    peak_kw, declared_kw = (rounded_up(kw.max(), HIGHEST_GRAIN) for kw in (demand_kw, demand_kw[~is_today]))
+    return np.where(is_today, peak_kw - declared_kw, 0.0)
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:

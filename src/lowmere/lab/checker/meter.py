@@ -65,7 +65,11 @@ class SiteTraces:
         away = sum(
             (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
         )
-        added_kw: Floats = -(away * self.loads_kw(now)).mean(0)
+        week, is_today = self._week_before(now), intervals >= now - now % DAY
+        demand_kw = (week.is_sound.any(0) * self._with_spikes_kw(week)).clip(1)
+        rounded_kw = 1.25 ** np.ceil(np.log(demand_kw) / np.log(1.25))
+        grown_kw = is_today * week.is_sound.any(0) * (rounded_kw.max() - rounded_kw[~is_today].max())
+        added_kw: Floats = (away * (grown_kw - self.loads_kw(now))).mean(0)
         return added_kw
 
     def demands_kw(self, now: int) -> Floats:
@@ -85,7 +89,7 @@ class SiteTraces:
     def _with_spikes_kw(self, week: Week) -> Floats:
         read_kw = week.demand_kw + week.spikes_kw
         is_possible = read_kw <= self._site.connection_kw[0] + self._site.battery.kw + week.solar_kw
-        return np.where(is_possible | (np.count_nonzero(week.spikes_kw, 0) >= 4), read_kw, week.demand_kw)
+        return np.where(is_possible | (np.count_nonzero(week.spikes_kw, 0) >= 2), read_kw, week.demand_kw)
 
     def _week_before(self, now: int) -> Week:
         self._read_until(now)
