@@ -9,6 +9,7 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY, Battery, Branch
 from lowmere.core.limits.inequality import Terms
+from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import Update
 from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed, steady_kw
 from tests.open_bugs import still_open
@@ -103,10 +104,18 @@ def test_a_site_that_is_idle_on_most_days_asks_for_no_discharge():
     assert not unpack(coop.run().limit.required_discharge).any()
 
 
+def run_with_clipped_values(coop):
+    """As in a real sum, farm 00 adds no more than its connection."""
+    farm = coop.farms[0]
+    return coop.run(
+        spoil=lambda kw: kw - (check_vector(farm, coop.now, coop.bids[0]) - farm.site.import_kw).clip(0)
+    )
+
+
 def test_load_just_over_a_listing_counts():
     coop = Coop(changed([0], import_kw=2700))
     coop.demand_kw[0, 8::DAY] = 2900
-    assert not coop.run().published and not coop.result.over_listing
+    assert not run_with_clipped_values(coop).published and not coop.result.over_listing
 
 
 def with_a_branch_that_has_no_sum():
@@ -130,7 +139,7 @@ def test_one_silent_farm_on_a_branch_of_eight_stops_no_round():
 def test_load_beyond_a_listing_counts_though_another_time_of_day_has_no_reading():
     coop = Coop(changed([0], import_kw=2000))
     coop.demand_kw[0, 8::DAY], coop.demand_kw[0, 50::DAY] = 3000, np.nan
-    assert not coop.run().published
+    assert not run_with_clipped_values(coop).published
 
 
 def test_short_peaks_beyond_a_listing_count_once_they_have_come_twice():
