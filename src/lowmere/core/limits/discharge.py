@@ -36,9 +36,10 @@ def standing_sum(
         if farms >= MIN_SUM:
             return last
         load_kw = np.zeros(DAY)  # It can never have a sum, so peaks are all the evidence that there is.
-    # Under a cut, load that needed discharge is not gone just because some of its farms are absent.
+    # Under a checked cut, load that needed discharge is not gone just because some of its farms are absent.
     was_kw = unpack(last.load_kw)
     is_held = (cap_kw < outlook.nominal_cap_kw * (1 - ROUNDING)) & (was_kw > cap_kw)
+    is_held &= unpack(last.checked_cap_kw) * (1 - ROUNDING) <= cap_kw
     load_kw = np.where(is_held, was_kw.clip(load_kw, load_kw + absent_kw), load_kw)
     left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + absent_kw
     unchecked_kw = np.maximum(unpack(last.checked_cap_kw), cap_kw)

@@ -243,7 +243,7 @@ def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
     if not active.fallback:
         return math.inf
     scale = unpack(active.restrictions.share_scale) if active.restrictions else np.ones(DAY)
-    return site.share_kw * float(scale[interval % DAY])
+    return site.share_kw * round(float(scale[interval % DAY]), 7)  # It has been through 32 bits.
 
 
 def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
