@@ -7,6 +7,7 @@ from lowmere.core.live.checking_meters import Answer
 from tests.live_loop.feeder_model import BOTH, FeederModel, sound
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 
 def delayed(readings):
@@ -73,3 +74,14 @@ def test_a_new_owner_frees_no_guard_soon_after_a_meter_refused_to_vouch():
     case.loop.read_excess(case.now_s, Answer(0.0, vouches=False), "main")
     case.change_owner()
     assert {case.tick(np.full(12, 50.0), [600, 600]).reserved_kw for _ in range(9)} == {300}
+
+
+@still_open("a surge while the feeder has no owner is not made up for afterwards")
+def test_a_surge_that_no_owner_saw_causes_no_breach():
+    feeder = FeederModel(600.0, 0.0)
+    feeder.run(300)
+    feeder.has_owner, feeder.other_kw = False, 950.0
+    feeder.run(100)
+    feeder.has_owner, feeder.other_kw = True, 0.0
+    feeder.change_owner().run(500)
+    assert feeder.worst_mean < 1

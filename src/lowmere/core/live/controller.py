@@ -432,7 +432,7 @@ class FeederController:
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
-        due_s = summed_s - NO_SUM_AFTER_S if summed_s - self._began_s >= NO_SUM_AFTER_S else -math.inf
+        due_s = summed_s - ALARM_AFTER_S if summed_s - self._began_s >= NO_SUM_AFTER_S else -math.inf
         return *found, *self._checking.alarms(self._meters.enrolled, due_s)
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
