@@ -19,6 +19,7 @@ from lowmere.lab.fleet.tariffs import Tariff
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.runs import simulate
+from tests.verify.other_fleet import broken_on
 
 MORNING = 'timezone = "Europe/Paris"\nimport_price = 0.4\nexport_price = 0.0\n'
 MORNING += 'rates = [{start = "03:00", end = "06:00", import_price = 0.05}]\n'
@@ -65,7 +66,7 @@ def test_a_real_cluster_sends_each_farm_its_own_and_verify_would_see_another(fol
     report = verify_run(tmp_path / "run", processes=1)
     assert report.examples == {} and report.checked[Invariant.OWN_TARIFF] >= 3 * 12
     (folder / "sites.csv").write_text((folder / "sites.csv").read_text().replace(",flat", ",main", 1))
-    assert Invariant.OWN_TARIFF in verify_run(tmp_path / "run", read_fleet(folder), processes=1).broken
+    assert Invariant.OWN_TARIFF in broken_on(tmp_path / "run", read_fleet(folder))
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,6 @@ from lowmere.core.protocol.live_sum.messages import Report
 from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
 from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError
-from lowmere.lab.checker.farm_history import FarmHistory
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import Broadcasts
@@ -40,6 +39,7 @@ from lowmere.lab.run.history import (
     read_events,
 )
 from tests.cluster.runs import congested, simulate
+from tests.verify.other_fleet import broken_on
 from tests.verify.test_planted_bugs import flat_fleet
 
 pytestmark = pytest.mark.cluster
@@ -211,26 +211,23 @@ def test_only_a_missing_report_of_the_last_tick_is_excused_and_it_is_a_gap(
     assert (Invariant.FRESH_FARMS in report.broken) == (verdict == "BROKEN")
 
 
-def test_a_farm_whose_meter_seems_dead_may_report_more_than_it_reads(tmp_path):
+def test_a_farm_whose_meter_seems_dead_reports_only_what_it_reads(tmp_path):
     fleet = flat_fleet()
     demand_kw = fleet.demand_kw.copy()
     demand_kw[0, HISTORY - 8 :] = 0.0
     fleet = dataclasses.replace(fleet, demand_kw=demand_kw)
     run = simulate(fleet, tmp_path, {}, rounds=1, replicas=1, farms_per_process=14).path
-    assert verify_run(run, fleet, processes=1).examples == {}
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(FarmHistory, "_seems_dead", lambda _: False)
-        assert Invariant.REPORT in verify_run(run, fleet, processes=1).broken
+    report = verify_run(run, fleet, processes=1)
+    assert report.examples == {} and report.checked[Invariant.REPORT]
 
 
-def test_a_battery_that_spends_its_backup_is_caught(original):
+def test_a_battery_that_spends_its_backup_is_caught(original, tmp_path):
     fleet = read_fleet(original.parent / "fleet")
     (feeder,) = fleet.feeders
     sites = tuple(replace(site, backup_kwh=site.battery.kwh / 2) for site in feeder.sites)
     stricter = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
 
-    assert Invariant.BACKUP in verify_run(original, stricter, processes=1).broken
+    assert Invariant.BACKUP in broken_on(copy_of(original, tmp_path), stricter)
     assert verify_run(original, processes=1).verdict("P8") == "kept"
 
 

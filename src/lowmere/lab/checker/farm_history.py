@@ -182,12 +182,7 @@ class FarmHistory:
                     1 if is_draw else -1
                 )  # Curtailed sun adds to a draw, and stored sun is left out of charging.
                 holds = any(-step_kw <= sign * (kw - each) <= step_kw + sun_kw for each in true_kw)
-                if not holds and is_draw and self._seems_dead():  # It then reports more, and never less.
-                    holds = kw + step_kw >= min(min(loads_kw) + min(self._recent_kw), high_kw)
                 self._expect(Invariant.REPORT, holds, self._round, "tick {} has {:.1f} kW", report.tick, kw)
-
-    def _seems_dead(self) -> bool:
-        return any(np.isnan(self._meter.net_kw(each)) for each in (self._interval - 1, self._interval))
 
     def _is_honest(self) -> bool:
         """Whether it spoils nothing. A message may leave in the round after that in which it was made."""
