@@ -37,8 +37,11 @@ def test_a_farmer_logs_in_reads_the_page_keeps_the_battery_full_and_saves_a_stat
         page.get_by_label("Until").fill("2024-10-05T08:30")
         page.get_by_role("button", name="Keep full").click()
         expect(page.get_by_text("On until Sat 05 Oct, 08:30")).to_be_visible()
-        expect(page.get_by_text("Charging because keep full is on")).to_be_visible()
+        expect(page.get_by_text("Starting to fill")).to_be_visible()
         assert farm.do(farm.program.describe()).keep_full_until_s == farm.time_s - 6 + 31.5 * 3600
+        farm.do(farm.run(3))
+        page.reload()
+        expect(page.get_by_text("Charging because keep full is on")).to_be_visible()
         page.get_by_role("button", name="Go back to saving").click()
         expect(page.get_by_label("Until")).to_be_visible()
 

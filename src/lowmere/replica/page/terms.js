@@ -36,9 +36,9 @@ export function showTerms({ why }, at) {
         term.part === part &&
         row(kind, sign + term.label, term.meaning, kwOf((column) => column.terms[index].kw)),
     );
-  // With no sum the total rests on guesses, so being over the cap is no alarm.
-  const spare = ({ spare_kw }) =>
-    h(spare_kw[slot] < 0 && why.summed_kw.length ? "td.bad" : "td", places(spare_kw[slot], 1));
+  // With no sum the total rests on guesses, so being over the cap is no alarm. Nor is it on the worst day.
+  const spare = ({ title, spare_kw }) =>
+    h(spare_kw[slot] < 0 && why.summed_kw.length && title !== "worst day" ? "td.bad" : "td", places(spare_kw[slot], 1));
   const nothing = (title) => (title === "awards" ? "none" : "closed");
   const allowance = ({ title, allowance, price }) =>
     h("td", price[slot] !== null ? "by bids" : allowance[slot] === null ? nothing(title) : places(allowance[slot], 4));
