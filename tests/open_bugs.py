@@ -1,7 +1,7 @@
-"""The mark for a test that shows one of the open bugs in docs/known-issues.md."""
+"""The mark for a test that shows one of the known issues in README.md."""
 
 import pytest
 
 
 def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"docs/known-issues.md: {reason}")
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"a known issue: {reason}")
