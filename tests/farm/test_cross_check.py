@@ -135,9 +135,10 @@ async def test_a_meter_that_has_been_disproved_is_not_filed(rig):
     assert rig.logbook.last_entries(NOW, 1)[0].means.covered_s < 150
 
 
-async def test_a_derated_battery_is_not_taken_for_frozen(rig):
+@pytest.mark.parametrize("low_kw", [35, 32, 30, 28, 25])
+async def test_a_derated_battery_is_not_taken_for_frozen(rig, low_kw):
     obey = rig.command
     rig.command = lambda kw, hold_s: obey(max(kw, -30.0), hold_s)
-    for seconds, load_kw in itertools.product(range(15, 45, 3), (50, 35)):
+    for seconds, load_kw in itertools.product(range(15, 45, 3), (50, low_kw)):
         await rig.run(seconds, load_kw)
         assert not rig.program.loop.troubles

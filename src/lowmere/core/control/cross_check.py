@@ -85,6 +85,14 @@ class _Step:
         """Whether a running battery's figure is the same to the last digit, though it was told to slow."""
         return now.battery_kw == self.before.battery_kw and -now.battery_kw / self.kw > 1 - MATCH
 
+    def is_beyond_battery(self, least_kw: float) -> bool:
+        """Whether it runs, and both setpoints ask for all of that: a derated battery would not move."""
+        told_kw, battery_kw = self.before.told_kw, self.before.battery_kw
+        return (
+            abs(battery_kw) > least_kw
+            and min(told_kw / battery_kw, (told_kw + self.kw) / battery_kw) > 1 - STILL
+        )
+
     def _moves_kw(self, now: _Moment) -> tuple[float, float]:
         return now.battery_kw - self.before.battery_kw, now.draw_kw - self.before.draw_kw
 
@@ -186,13 +194,6 @@ class CrossCheck:
             )
         if abs(kw := now.told_kw - before.told_kw) < self._least_step_kw:
             return
-        nearer_kw = min(now.told_kw, before.told_kw, key=abs)
-        if (
-            abs(before.battery_kw) > self._least_step_kw
-            and nearer_kw / before.battery_kw > 1 + STILL
-            and now.battery_kw == before.battery_kw
-        ):
-            return  # A derated battery is at its limit both before and after.
         earlier = self._since(before.time_s - response_s - TRAILS_S)
         is_test = before.time_s == self._eased_s
         is_clean = is_test or self._load_swing_kw(before.time_s - TRAILS_S) < MATCH * abs(kw)
@@ -242,6 +243,7 @@ class CrossCheck:
                 )
             elif (
                 step.battery_moved_s == math.inf
+                and not step.is_beyond_battery(self._least_step_kw)
                 and now.time_s - step.meter_followed_s > TRAILS_S
                 and age_s > response_s + RESPONSE_STEP_S
             ):
@@ -261,7 +263,11 @@ class CrossCheck:
                 self._strikes, self._mirrored = self._strikes + 1 if is_blind else 0, 0
                 if self._strikes >= STRIKES:
                     return Fault("meter", f"it did not show the battery, {change}: check the grid's unit")
-            elif step.shows_frozen(now) and step.meter_followed_s < math.inf:
+            elif (
+                step.shows_frozen(now)
+                and step.meter_followed_s < math.inf
+                and not step.is_beyond_battery(self._least_step_kw)
+            ):
                 self._eased_kw = min(self._eased_kw, abs(now.told_kw))  # The load would seem to be back.
         return None
 
