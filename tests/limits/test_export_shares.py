@@ -110,3 +110,13 @@ def test_an_import_cap_that_needs_more_solar_than_the_export_cap_allows_gets_it_
     coop = Coop(replace(FEEDER, export_cap_kw=300.0), demand_kw, solar_kw).run(hours=2)
     assert 20 * 220 - 4000 < 20 * 400 * needed_share_of(coop.limit, "", 48) < 1300
     assert needed_share_of(coop.limit, "", 70) == 0 and AlarmKind.FEEDER_NEEDS_SOLAR in coop.kinds
+
+
+def test_shares_that_cover_a_branchs_need_and_the_feeders_have_nothing_added_to_them():
+    demand_kw, solar_kw = steady_kw(70.0), steady_kw(250.0)
+    demand_kw[:8], solar_kw[:8] = steady_kw(260.0, 8), 0
+    coop = Coop(two_branches(1500.0), demand_kw, solar_kw).run(hours=2)
+    assert not {AlarmKind.FEEDER_NEEDS_SOLAR, AlarmKind.BRANCH_NEEDS_SOLAR} & coop.kinds
+    for site in coop.feeder.sites[8:]:
+        share = share_of(coop.limit, site.site_id, site.branch_id)
+        assert 0 < needed_share_of(coop.limit, site.branch_id, 0, share) <= share

@@ -90,3 +90,10 @@ def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_show
     (export := ExportController()).follow(ONE_LARGE, CheckState())
     lease = export.sparing(Lease(1.0, 0.0, False), np.ones(40, bool), -3100.0, {reserve: 9000.0}, 4000.0)
     assert lease.export_cut > 0 == lease.export_increment
+
+
+def test_absent_farms_lift_no_cut_while_the_import_cap_has_room_for_all_of_them():
+    (export := ExportController()).follow(ONE_LARGE, CheckState())
+    reserves_kw = {"absent_kw": 3800.0, "guard_kw": 1900.0}
+    lease = export.sparing(Lease(1.0, 0.0, False), np.ones(40, bool), -400.0, reserves_kw, 4000.0)
+    assert lease.export_cut > 0 == lease.export_increment

@@ -87,6 +87,14 @@ def test_storing_sun_costs_its_export_price_only_if_it_could_have_been_exported(
     assert not accounts.savings(accounts.limited(0 * accounts.load_kw)).any()
 
 
+def test_storing_sun_that_the_live_sums_reserve_would_have_curtailed_costs_nothing():
+    fleet = sunny()
+    fleet.solar_kw[:, -fleet.rounds * 4 :] *= 2.3  # which exports under the cap, but over it with the reserve
+    accounts = Accounting(fleet, 4)
+    assert (-accounts.idle_kw < EXPORT_KW).all()
+    assert accounts.savings(accounts.limited(2.0 * (accounts.load_kw < 0))) == pytest.approx(0, abs=1e-9)
+
+
 @pytest.mark.parametrize("has_folder", [False, True])
 def test_a_run_is_read_only_with_its_own_fleet(tmp_path, has_folder):
     research.write_fleet(fleet := sunny(), tmp_path / "fleet")

@@ -67,6 +67,8 @@ class SafetyLimits(CapLimits, frozen=True):
     export_cap_kw: float | None = None  # that the shares were dealt from
     # For the feeder, under "", and by branch: the share that its import cap needs of its farms, by slot.
     needed_export_shares: tuple[tuple[str, bytes], ...] = ()
+    # In place of that, where the export shares suffice: the part of each that is needed.
+    needed_parts_of_shares: tuple[tuple[str, bytes], ...] = ()
 
     def closed(self) -> "SafetyLimits":
         """These limits with no charging. Any required discharge still holds."""

@@ -115,6 +115,12 @@ def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -
     for site, section, share in zip(feeder.installed_sites, feeder.sections, shares, strict=True):
         if share < highest[section]:
             lower.setdefault(share, []).append(site.site_id)
+    beyond_shares, within_shares = [], []
+    for name, needed_kw, sunny_kw in _needs(feeder, state):
+        if _falls_short(given_kw := float(shares @ sunny_kw), needed_kw, sunny_kw):
+            beyond_shares.append((name, pack((needed_kw / sunny_kw.sum()).clip(max=1))))
+        elif given_kw and needed_kw.any():
+            within_shares.append((name, pack((needed_kw / given_kw).clip(max=1))))
     return replace(
         limit,
         export_share=float(highest[0]),
@@ -123,11 +129,8 @@ def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -
         ),
         lower_export_shares=tuple((share, site_tags(ids)) for share, ids in lower.items()),
         export_cap_kw=feeder.export_cap_kw,
-        needed_export_shares=tuple(
-            (name, pack((needed_kw / sunny_kw.sum()).clip(max=1)))
-            for name, needed_kw, sunny_kw in _needs(feeder, state)
-            if needed_kw.any() and sunny_kw.any()
-        ),
+        needed_export_shares=tuple(beyond_shares),
+        needed_parts_of_shares=tuple(within_shares),
     )
 
 
@@ -140,10 +143,15 @@ def share_of(limit: SafetyLimits, site_id: str, branch_id: str | None) -> float 
     return min([sections.get(branch_id, min(sections.values())), *lower])
 
 
-def needed_share_of(limit: SafetyLimits, branch_id: str, interval: int) -> float:
-    """The part of its export connection that the import caps above a farm need of it in an interval."""
-    needs = (shares for name, shares in limit.needed_export_shares if name in ("", branch_id))
-    return max((float(unpack(shares)[interval % DAY]) for shares in needs), default=0.0)
+def needed_share_of(limit: SafetyLimits, branch_id: str, interval: int, share: float = 0.0) -> float:
+    """The part of its export connection that import caps need of a farm with this share, in an interval."""
+    needs = (
+        whole * float(unpack(parts)[interval % DAY])
+        for whole, by_name in ((1.0, limit.needed_export_shares), (share, limit.needed_parts_of_shares))
+        for name, parts in by_name
+        if name in ("", branch_id)
+    )
+    return max(needs, default=0.0)
 
 
 def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
@@ -159,7 +167,7 @@ def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
     shares = np.array([state.issued_export_shares[site.site_id] for site in feeder.installed_sites])
     found = [*_not_curtailing(feeder, state)]
     for name, needed_kw, sunny_kw in _needs(feeder, state):
-        if round(given_kw := shares @ sunny_kw) < round(min(needed_kw.max(), sunny_kw.sum())):
+        if _falls_short(given_kw := float(shares @ sunny_kw), needed_kw, sunny_kw):
             text = (
                 f"demand needs up to {needed_kw.max():.0f} kW of solar to stay under the cap, at "
                 f"{slot_in_words(int(needed_kw.argmax()))}, and export shares give only {given_kw:.0f} kW. "
@@ -168,6 +176,10 @@ def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
             alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
             found.append(on_branch(name, alarm) if name else alarm)
     return tuple(found)
+
+
+def _falls_short(given_kw: float, needed_kw: Floats, sunny_kw: Floats) -> bool:
+    return round(given_kw) < round(float(min(needed_kw.max(), sunny_kw.sum())))
 
 
 def _not_curtailing(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:

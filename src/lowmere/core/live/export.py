@@ -132,10 +132,10 @@ class ExportController:
         """The lease for the `farms` under an import cap, with no more curtailment than it has room for.
 
         Absent farms, and load that the operator has stated, count in full. Other reserves may be one faulty
-        meter's or farm's word. They take at most half the cap, so give leave only while that is imported.
+        meter's or farm's word. They count for no more than the measured import, so they cause no export.
         """
         stated_kw = sum(reserves_kw.get(name, 0.0) for name in self._stated)
-        other_kw = min(sum(reserves_kw.values()) - stated_kw + SPARED * cap_kw, cap_kw / 2)
+        other_kw = min(sum(reserves_kw.values()) - stated_kw + SPARED * cap_kw, max(draw_kw, 0.0))
         room_kw, steered_kw = cap_kw - draw_kw - stated_kw - other_kw, float(self._steered_kw @ farms)
         # Farms export no more than their neighbours' demand and the net export.
         exported_kw = min(steered_kw, float(self._carried_kw @ farms) + stated_kw + max(-draw_kw, 0.0))

@@ -92,7 +92,7 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     for share, _ in limit.lower_export_shares:
         _require_between("limit.lower_export_shares", share, 0, 1)
     _require_between("limit.export_cap_kw", limit.export_cap_kw or 0.0, 0, MAX_FLOAT32)
-    for _, shares in limit.needed_export_shares:
+    for _, shares in limit.needed_export_shares + limit.needed_parts_of_shares:
         _require_row("limit.needed_export_shares", shares, 0, 1)
     if limit.export_room:
         _require_row("limit.export_room", limit.export_room, 0, AMPLE)

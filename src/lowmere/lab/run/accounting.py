@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.limits.export import export_share, hidden_export_kw
+from lowmere.core.limits.reserve import farm_bounds
+from lowmere.core.limits.state import CheckState
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.run.operated_caps import layouts_of, with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of, temporary_caps
@@ -153,13 +156,26 @@ class Accounting:
         """
         curtailed_kw = powers.curtailed_kw.copy()
         for number, rows in enumerate(self.rows):
-            over_kw = -self.idle_kw[number] - self._export_cap_kw(number)
+            exported_kw = -self.idle_kw[number] - powers.added_kw[rows].sum(0)
+            over_kw = -self.idle_kw[number] - np.maximum(self._exportable_kw(number), exported_kw)
             more_kw = np.minimum(over_kw, powers.battery_kw[rows].sum(0))
             for most_kw in powers.battery_kw[rows], np.inf:
                 export_kw = -(self.load_kw[rows] + curtailed_kw[rows]) * self._curtails[rows, None]
                 curtailed_kw[rows] += (lost_kw := _spread(more_kw, np.minimum(export_kw, most_kw).clip(0)))
                 more_kw -= lost_kw.sum(0)
         return curtailed_kw
+
+    def _exportable_kw(self, number: int) -> Floats:
+        """The export that idle batteries would be allowed. A live sum's reserve may leave only the shares."""
+        feeder, cap_kw = self.fleet.feeders[number], self._export_cap_kw(number)
+        if feeder.has_two_meters or (share := export_share(feeder)) is None:
+            return cap_kw
+        rows, export_kw = self.rows[number], np.array([site.connection_kw[1] for site in feeder.sites])
+        shares_kw = np.where(self._curtails[rows], share * export_kw, np.inf)
+        by_shares_kw = np.minimum(-self.load_kw[rows], shares_kw[:, None]).sum(0)
+        by_leases_kw = cap_kw - hidden_export_kw(feeder, farm_bounds(feeder, CheckState()))
+        exportable_kw: Floats = np.clip(by_shares_kw, by_leases_kw, cap_kw)
+        return exportable_kw
 
     def _other_caps(self, number: int, added_kw: Floats) -> Iterator[Held]:
         feeder_id, layouts = self.fleet.feeders[number].feeder_id, self._layouts[number].values()

@@ -40,12 +40,13 @@ def export_share(
         may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
         return ExportShare() if may_be_capped else None
     limit, export_kw = outcome.limit, site.connection_kw[1]
-    needed_kw = needed_share_of(limit, site.branch_id, interval) * export_kw
+    branch_id = site.branch_id if trust.limit else None  # It may have been moved since.
+    share = share_of(limit, site.site_id, branch_id) or 0.0
+    needed_kw = needed_share_of(limit, site.branch_id, interval, share) * export_kw
     is_unchecked = heard_kw < (math.inf if limit.export_cap_kw is None else limit.export_cap_kw)
     if is_unchecked or trust.rebooted or trust.saved.check_answer[0] > outcome.round + 1:
         return ExportShare(0.0, needed_kw)
-    branch_id = site.branch_id if trust.limit else None  # It may have been moved since.
-    return ExportShare((share_of(limit, site.site_id, branch_id) or 0.0) * export_kw, needed_kw)
+    return ExportShare(share * export_kw, needed_kw)
 
 
 def limit_without_battery_kw(state: Any, moment: Clocks, sample: DeviceSample, share_kw: float) -> float:
