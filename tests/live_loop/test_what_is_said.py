@@ -261,10 +261,11 @@ def test_farms_whose_meters_seem_dead_are_reserved_for_and_add_nothing_to_the_dr
     assert status.kw == pytest.approx(800, abs=15) and status.most_kw > 800 + 300 + 2 * 150 - 15
 
 
-def test_the_last_report_of_a_farm_that_lost_its_supply_raises_no_alarm():
+@pytest.mark.parametrize("calm_ticks", [0, 3])
+def test_the_last_report_of_a_farm_that_lost_its_supply_raises_no_alarm(calm_ticks):
     case = Overload("import")
     ticks = [np.r_[150.0, np.full(11, 60.0)]] + [
-        np.r_[np.nan, np.full(11, kw)] for kw in [60.0] * 3 + [84.0] * 12
+        np.r_[np.nan, np.full(11, kw)] for kw in [60.0] * calm_ticks + [84.0] * 12
     ]
     assert not any(overload_alarm(case.tick(farms_kw)) for farms_kw in ticks)
 

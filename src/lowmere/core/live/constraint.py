@@ -36,7 +36,8 @@ class ConstraintLog:
         if self.clock_error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
-        is_over = flow.kw - (0.0 if self.is_over else flow.carried_kw) > cap_kw
+        is_alarm = self.over_cap_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
+        is_over = flow.kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw
         self._over_since_s = now_s - self.over_cap_s(now_s) if is_over else math.inf
         self._read_s = now_s
 
