@@ -124,3 +124,12 @@ async def test_solar_still_covers_the_farms_own_load_while_its_battery_is_silent
     await rig.boot()
     await rig.run(9)
     assert rig.program.loop.command.solar_limit_kw == rig.load_kw
+
+
+async def test_a_farm_with_no_export_and_no_solar_limit_is_sent_none_and_reports_no_fault(tmp_path):
+    await (rig := Rig(tmp_path)).boot()
+    rig.export_share, trust = 0.5, rig.program.loop.battery._trust
+    rig.publish(1)
+    trust.site = replace(trust.site, export_kw=0.0)
+    await rig.run(3)
+    assert not rig.program.loop.troubles

@@ -33,7 +33,7 @@ def export_share(
     if it has just booted, since the disk may be old, or has been checked since an outcome that it missed.
     """
     outcome, site = trust.outcome, trust.site
-    if not site.curtails:
+    if not (site.curtails and (can_curtail or site.export_kw)):
         return None
     heard_kw = min((each.export_limit_kw for each in heard), default=math.inf)
     if not outcome or outcome.limit.export_share is None:
