@@ -141,3 +141,16 @@ def test_a_battery_that_covers_the_load_gives_way_to_the_sun_on_a_share_of_nothi
     grid_kw, solar_kw, battery_kw = quarter_hour(80.0, 120.0, 0.0, late_s, battery_kw=100.0, limit_kw=0.0)
     assert battery_kw.min() < -70, "it began by covering the load"
     assert solar_kw[120:].min() > 75 and -grid_kw.mean() < 2
+
+
+def test_a_battery_whose_figure_is_late_stores_the_surplus_without_swinging():
+    farm, shown_kw, exports_kw = SunnyFarm(90.0), [0.0] * 4, []
+    for _ in range(300):
+        signal = HeardSignal(farm.now_s // 10 * 10, increment=1.0, response_s=5.0, export_cut=1.0)
+        figures = -farm.export_kw + 1e-9 * farm.now_s, farm.solar_kw, shown_kw[-4], 100.0
+        turn(farm.state, (farm.now_s,) * 2, figures, SiteRatings(90.0, 50.0, 200.0), farm.inputs, signal)
+        farm.battery_kw, farm.now_s = float(farm.state["setpoint_kw"]), farm.now_s + 2
+        farm.solar_kw = min(SUN_KW, float(farm.state["solar_limit_kw"]))
+        shown_kw.append(farm.battery_kw)
+        exports_kw.append(farm.export_kw)
+    assert -1 < min(exports_kw[100:]) <= max(exports_kw[100:]) < SHARE_KW + 1

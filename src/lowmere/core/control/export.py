@@ -70,14 +70,17 @@ def _held_kw(state, uptime_s, bounds):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True)
-def excess_kw(sample, solar_limit_kw, leave_kw, battery_kw):  # type: ignore[no-untyped-def]
+def excess_kw(state, sample, solar_limit_kw, leave_kw, battery_kw):  # type: ignore[no-untyped-def]
     """The charging that saves solar from curtailment; -inf if none is needed.
 
     Curtailed sun can't be measured. So while solar is at its limit, the battery takes all the surplus, which
     lets the limit rise.
     """
-    surplus_kw = sample.solar_kw - sample.demand_kw
-    if 0 < AT_LIMIT * max(solar_limit_kw, sample.demand_kw + leave_kw) <= sample.solar_kw:
+    # A late figure of the battery's would show each of its steps as a change in the surplus.
+    is_late = state.solar_count > 0 and state.meter_sync_score < 0
+    demand_kw = state.steady_demand_kw if is_late else sample.demand_kw
+    surplus_kw = sample.solar_kw - demand_kw
+    if 0 < AT_LIMIT * max(solar_limit_kw, demand_kw + leave_kw) <= sample.solar_kw:
         return max(surplus_kw, sample.battery_kw + PROBE * battery_kw)
     return surplus_kw - leave_kw if surplus_kw > leave_kw else -math.inf
 
