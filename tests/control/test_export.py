@@ -144,13 +144,19 @@ def test_a_battery_that_covers_the_load_gives_way_to_the_sun_on_a_share_of_nothi
 
 
 def test_a_battery_whose_figure_is_late_stores_the_surplus_without_swinging():
-    farm, shown_kw, exports_kw = SunnyFarm(90.0), [0.0] * 4, []
-    for _ in range(300):
-        signal = HeardSignal(farm.now_s // 10 * 10, increment=1.0, response_s=5.0, export_cut=1.0)
-        figures = -farm.export_kw + 1e-9 * farm.now_s, farm.solar_kw, shown_kw[-4], 100.0
-        turn(farm.state, (farm.now_s,) * 2, figures, SiteRatings(90.0, 50.0, 200.0), farm.inputs, signal)
-        farm.battery_kw, farm.now_s = float(farm.state["setpoint_kw"]), farm.now_s + 2
-        farm.solar_kw = min(SUN_KW, float(farm.state["solar_limit_kw"]))
-        shown_kw.append(farm.battery_kw)
-        exports_kw.append(farm.export_kw)
-    assert -1 < min(exports_kw[100:]) <= max(exports_kw[100:]) < SHARE_KW + 1
+    bounds = Bounds(0.0, 0.0, export_share_kw=29.0, export_kw=120.0)
+    inputs = StepInputs(Targets(), bounds, BatteryParams(400.0, 100.0, 1.0, 0.0))
+    state, rows, noise = new_states(1)[0], [], np.random.default_rng(0)
+    battery_kw = heard_kw = 0.0
+    for second in range(900):
+        battery_kw, heard_kw = battery_kw + np.clip(heard_kw - battery_kw, -50, 50), state["setpoint_kw"]
+        solar_kw = min(120.0, state["solar_limit_kw"])
+        rows.append((DEMAND_KW - solar_kw + battery_kw, solar_kw, battery_kw))
+        if second % 3 == 0:
+            read = np.add([*rows[-1][:2], rows[max(second - 8, 0)][2]], noise.normal(0, 0.2, 3))
+            signal = HeardSignal(900.0 + second // 10 * 10, increment=1.0, response_s=5.0, export_cut=1.0)
+            turn(
+                state, (900.0 + second,) * 2, (*read, 100.0), SiteRatings(100.0, 90.0, 200.0), inputs, signal
+            )
+    export_kw = -np.array(rows)[200:, 0]
+    assert -2 < export_kw.min() <= export_kw.max() < 31
