@@ -7,6 +7,8 @@ import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.farm.state_file import SLOT_BYTES, StateFile, offset_after
@@ -32,7 +34,7 @@ class CrashingDisk(StateFile):
 
     def save(self, saved: Saved) -> None:
         """Save; or, if a crash is due, die in or just after the write, by raising CancelledError."""
-        if not self._due:
+        if not self._due or self._is_only_news(saved):
             return super().save(saved)
         # Half of the crashes tear the write. The others come after it, and before the farm answers.
         end = offset_after(self._newest()) + self._draw.randrange(2 * len(encode(saved)))
@@ -52,6 +54,12 @@ class CrashingDisk(StateFile):
         else:
             self._path.write_bytes(contents)
         self._on_crash(left)
+
+    def _is_only_news(self, saved: Saved) -> bool:
+        """Whether no answer rests on this save. A crash waits for one that the round depends on."""
+        was = self.load()
+        news = "outlook", "revised", "revised_round", "pause_s"
+        return replace(saved, **{name: getattr(was, name) for name in news}) == was
 
     def _contents(self) -> bytes | None:
         return self._path.read_bytes() if self._path.exists() else None
