@@ -8,4 +8,6 @@
 
 **Test.** `test_a_restart_of_the_program_does_not_forget_that_the_clock_is_fast` in `tests/farm/test_after_a_boot.py`.
 
-**Cost.** None. After a reboot of the machine, nothing shows whether its clock has been set since, so the farm trusts it until it connects.
+**Cost.** None.
+
+**Still open.** After a reboot of the machine, nothing shows whether its clock has been set since, so the farm trusts it until it connects. Distrusting it would also stop the discharge to its share. The test of a reboot, in the same file, is expected to fail.

@@ -8,7 +8,7 @@
 The limits name the quarter-hours whose cap is lower than the checked one, and farms keep to their shares there.
 
 A sum can also lack the very farms that overfill the cut, as when a whole branch is left out. Their peaks may ask for no discharge, so such a sum does not end the shares either. It never starts them again, but under a temporary cap it keeps the discharge that an earlier sum required. An independent check found that missing.
-A feeder of under eight farms never has a sum, and would have kept its shares for good, so there the declared peaks decide.
+A feeder of under eight farms never has a sum, and would have kept its shares for good, so there the declared peaks decide under a temporary cap. A lower usual cap ends its shares with the next round, as before.
 
 **Tests.** `tests/limits/test_no_sum.py`, with a seeded one that no such round loosens anything.
 

@@ -14,5 +14,5 @@
 
 A meter that gives W for kW declares load far beyond its connection. Rounds are refused, and nothing charges, until `lowmere farms overrule`. That breaks P7, and has no fix.
 Take that farm, and another that truly draws as much and is listed too low. They send the same bytes. P3 requires a refusal for the second, and P7 forbids one for the first, so any rule breaks one of them.
-P3 is the co-op's own promise, and wins. Two feeder meters could tell the two apart, but a feeder need have none.
+P3 is the co-op's own promise, and wins. Two feeder meters could tell the two apart, but a feeder need have none, and that was not built.
 `test_a_meter_that_gives_watts_for_kilowatts_stops_no_round` is expected to fail.

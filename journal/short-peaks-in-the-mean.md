@@ -8,4 +8,4 @@
 
 **Tests.** Those on short peaks in `tests/limits/test_missing_readings.py`.
 
-**Cost.** One false spike within the connection adds a seventh of itself to its quarter-hour, for a week.
+**Cost.** One false spike within the connection adds a seventh of itself to its quarter-hour, for a week. One large false reading on every meter can so refuse all rounds for a week, and a glitch of any size counts if it comes at the same time twice.

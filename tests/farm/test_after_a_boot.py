@@ -17,6 +17,7 @@ from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from tests.farm.rig import Rig
+from tests.open_bugs import still_open
 
 
 def test_after_a_reboot_the_battery_does_not_charge_and_the_status_names_no_version(tmp_path):
@@ -105,3 +106,14 @@ async def test_learnt_addresses_outlast_the_data_folder(tmp_path, is_from_the_la
     shutil.rmtree(rig.config.data_dir)
     await rig.boot()
     assert "moved:1" in rig.program.round_client.link.addresses.all()
+
+
+@still_open("a reboot of the machine forgets that the clock is fast")
+async def test_nor_does_a_reboot_of_the_machine_forget_that_the_clock_is_fast(tmp_path, monkeypatch):
+    rig = Rig(tmp_path)
+    await rig.boot()
+    rig.open(1, skew_s=3600)
+    (boot_id := tmp_path / "boot_id").write_text("another")
+    monkeypatch.setattr("lowmere.farm.usual_boot.BOOT_ID", boot_id)
+    await rig.boot()
+    assert rig.program.round_client.clock_is_wrong

@@ -263,3 +263,10 @@ async def test_a_restart_does_not_end_the_pause_that_a_full_feeder_set(rig, has_
     award(rig, 2)
     await rig.run(120)
     assert (rig.battery_kw > 0) == has_room_again
+
+
+async def test_saving_a_pause_is_no_proof_of_contact(rig):
+    trust = rig.program.round_client.machine.trust
+    heard_s = trust.heard_uptime_s
+    hear(rig, signed(rig, **FULL))
+    assert trust.saved.pause_s and trust.heard_uptime_s == heard_s

@@ -159,3 +159,11 @@ def test_time_away_is_covered_where_todays_load_is_above_every_declared_peak():
     terms = coop.run(hours=3).award_terms
     true_kw = coop.demand_kw[:, DAY + 4 : WEEK + 5 : DAY].sum(0).mean()
     assert terms.summed_kw[4] + terms.absent_load_kw[4] >= true_kw
+
+
+@still_open("farms with no readings count towards the eight of a sum")
+def test_no_sum_is_opened_that_holds_the_load_of_only_one_farm():
+    world = World()
+    for site_id in list(world.sites)[1:]:
+        world.farms[site_id].battery.history = MeterHistory.of(world.sites[site_id])
+    assert "farm-00" not in world.play(1).checked

@@ -118,3 +118,9 @@ def test_discharge_under_a_cut_goes_on_when_a_sum_lacks_the_farms_that_overfill_
     coop = cut(Coop().run(), 1000.0).run()
     required = unpack(coop.limit.required_discharge)
     assert unpack(coop.run(hours=2, away=SILENT).limit.required_discharge) == pytest.approx(required)
+
+
+def test_a_feeder_that_is_too_small_for_a_sum_does_not_keep_its_shares_for_good_under_a_lower_usual_cap():
+    small = replace(FEEDER, cap_kw=600.0, sites=SITES[:6], metered=True)
+    coop = Coop(small).run(has_sum=False).run(replace(small, cap_kw=185.0), has_sum=False)
+    assert not keeps_its_share(coop, 0)

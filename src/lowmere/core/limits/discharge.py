@@ -36,6 +36,8 @@ def standing_sum(
         if farms >= MIN_SUM:
             return last
         load_kw = np.zeros(DAY)  # It can never have a sum, so peaks are all the evidence that there is.
+        # Nor may a lower usual cap keep its farms to their shares for good.
+        last = LastSum(ALL_ZERO, pack(unpack(last.checked_cap_kw).clip(max=outlook.nominal_cap_kw)))
     # Under a checked cut, load that needed discharge is not gone just because some of its farms are absent.
     was_kw = unpack(last.load_kw)
     is_held = (cap_kw < outlook.nominal_cap_kw * (1 - ROUNDING)) & (was_kw > cap_kw)

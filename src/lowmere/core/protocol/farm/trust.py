@@ -178,6 +178,7 @@ class Trust:
         if self.being_saved:
             self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
             self._share_known_uptime_s = moment.uptime_s  # An owner sends any other share first.
+            self.being_saved = None
 
     def take_listing(self, moment: Clocks, listing: SiteConfig) -> Reaction:
         """Take the site's figures from the roster. They hold at once."""
