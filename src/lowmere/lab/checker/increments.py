@@ -42,7 +42,11 @@ class Increments:
         spans_kw = np.array(
             list({site: kw.span_kw for _, told in draws for site, _, kw in told.claims.values()}.values())
         )
-        self._guard_kw = spans_kw.max(initial=0) if feeder.guard == "connection" else 0.0
+        # Ranges are widened after an apparent overload, which says nothing of the guard before it.
+        narrowest_kw: dict[str, float] = {}
+        for site, _, kw in (claim for _, told in draws for claim in told.claims.values()):
+            narrowest_kw[site] = min(kw.span_kw, narrowest_kw.get(site, math.inf))
+        self._guard_kw = max(narrowest_kw.values(), default=0.0) if feeder.guard == "connection" else 0.0
         noise_kw = max((terms.noise_kw for terms, _ in draws), default=0.0)
         self._noise_kw = math.sqrt(noise_kw**2 + ((spans_kw / TOP_LEVEL) ** 2).sum() / 4)
         self._read_s: defaultdict[str, list[float]] = defaultdict(list)  # by meter
