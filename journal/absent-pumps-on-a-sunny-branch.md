@@ -4,7 +4,7 @@
 
 **Cause.** All reserves together counted for at most half the branch's cap when a cut in export was sized.
 
-**Fix.** Absent farms, and load that the operator has stated, count in full. The branch now stays at 48%. The guard and sites at their connections count for [no more than the measured import](absent-farms-that-lifted-export.md). In a roll-out those pass both caps together, and the export cap would never be held. A checking meter's excess and a farm's load beyond its listing counted in full at first. Random studies then showed one high meter taking export to 327 of 100 kW, so they are limited likewise.
+**Fix.** Absent farms, and load that the operator has stated, count in full. The branch now reaches 88%. The guard and sites at their connections count for [no more than the measured import](absent-farms-that-lifted-export.md). In a roll-out those pass both caps together, and the export cap would never be held. A checking meter's excess and a farm's load beyond its listing counted in full at first. Random studies then showed one high meter taking export to 327 of 100 kW, so they are limited likewise.
 
 **Test.** `test_load_that_lives_on_its_neighbours_sun_keeps_it_whoever_is_cut_off` in `tests/sim/test_constraints.py`.
 
