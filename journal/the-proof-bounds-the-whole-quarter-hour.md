@@ -4,7 +4,7 @@
 
 **Cause.** Its least and most were no bounds. They left out unmeasured seconds, the guard, any meter that was not steered by, a gain that had been found low, and what absent farms may do the other way.
 
-**Fix.** Every reading has a least and a most that hold all of those. A step between two readings counts at its worse end. At first every change did, but a second check found that a small feeder's noise then made full quarter-hours `possibly`: the model's sum had a third of that noise. A gap of over 15 s counts at what the feeder can draw at all: its connections, or twice its cap. The rule of 720 s is gone.
+**Fix.** Every reading has a least and a most that hold all of those. A change between two meters' readings counts at its worse end, and two sums count at their mean, with a margin for noise. At first sums counted at the worse end too, but a second check found that a small feeder's noise then made full quarter-hours `possibly`: the model's sum had a third of that noise. Doing so only for large steps failed too, since the loop's own cuts are such steps. So the timing of a step in a sum, up to 5 s of it, now comes out of that margin. A gap of over 15 s counts at what the feeder can draw at all: its connections, or twice its cap. The rule of 720 s is gone.
 
 Earlier records can't be mended. Those of a sum say `possibly`. Those of meters get the gap and the old tolerance of 4%. One whose sound meter read over twice the cap can't be told from a sound record, so it still says `no`.
 

@@ -300,3 +300,12 @@ def test_a_checking_meter_that_long_reads_more_than_the_sum_and_its_reserves_is_
         case.tick(np.full(12, 30.0), [360, 720])
     (alarm,) = case.loop.status(case.now_s).alarms
     assert alarm.kind == AlarmKind.METERS_DIFFER and "meter second" in alarm.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_loops_own_cuts_on_ten_large_batteries_leave_no_quarter_hour_in_doubt(seed):
+    feeder = FeederModel(280.0, 0.0, 900.0, meters=(), farms=10, seed=seed)
+    feeder.sum_noise = 0.015
+    feeder.decide(sold_kw=100.0)
+    feeder.run(3620)
+    assert {feeder.live.intervals[FIRST + each].verdict for each in range(4)} == {"under"}

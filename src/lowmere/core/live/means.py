@@ -138,14 +138,13 @@ class IntervalMeans:
 def _between(last: Flow, flow: Flow) -> Bounded:
     """The bounds by which the time between two readings counts in a mean.
 
-    A step may have come at any moment, so it counts at the worse end. Smaller changes even out.
+    A change may have come at any moment, so it counts at its worse end. But a noisy sum changes at every
+    reading, and so do the batteries that it steers. Those changes even out, and a margin covers what is left.
     """
     leasts_kw, mosts_kw = zip(last.bounds, flow.bounds, strict=True)
-    noise_kw = max(last.noise_kw, flow.noise_kw)
-    is_step = abs(flow.kw - last.kw) >= NOISE_SIGMAS * math.sqrt(2) * noise_kw
-    bounds = (
-        Bounded(min(leasts_kw), max(mosts_kw)) if is_step else Bounded(sum(leasts_kw) / 2, sum(mosts_kw) / 2)
-    )
+    if not (noise_kw := min(last.noise_kw, flow.noise_kw)):
+        return Bounded(min(leasts_kw), max(mosts_kw))
+    bounds = Bounded(sum(leasts_kw) / 2, sum(mosts_kw) / 2)
     left_kw = mean_noise_kw(noise_kw)
     return bounds.widened(left_kw, left_kw)
 
