@@ -9,3 +9,4 @@
 **Test.** `test_a_gap_in_one_of_the_columns_that_add_up_is_a_gap`, and the two after it, in `tests/farm/test_import_unread.py`.
 
 **What an independent check of the fix found.** Rates that meet in one row were taken for columns with gaps, and an array that was built later emptied the first one's sun. An empty export, and solar beside demand, were still 0. So columns now take turns if each is often alone, and every column of solar or export is judged by itself.
+A second check found that this took `unavailable` for an idle column. Except from solar, it is now always a gap.

@@ -182,3 +182,15 @@ def test_rates_of_import_that_meet_in_a_row_add_up_beside_export_and_solar(read)
         table(names, day, night, [0] * 96, SUN, ["r17"] * 96), demand_columns=names[:2], solar_column=names[3]
     )
     assert hourly(found)[0] == approx([10 + 10 * (n % 24 == 7) + SUN[n] for n in range(96)])
+
+
+def test_a_figure_that_is_unavailable_is_never_taken_for_an_idle_column(read):
+    early, late = ["unavailable"] * 30 + USE[30:], USE[:66] + ["unavailable"] * 30
+    found = read(table(["house_kw", "parlour_kw"], early, late), demand_columns=("house_kw", "parlour_kw"))
+    assert hourly(found)[0] == approx([2 * kw for kw in USE[30:66]])
+    assert hourly(read(table(["import_kw", "export_kw"], USE, early)))[0] == approx(USE[30:])
+
+
+def test_one_zero_among_empty_exports_makes_no_gaps_of_them(read):
+    exports = ["0.00", *(3 if kw > 4 else "" for kw in SUN[1:])]
+    assert hourly(read(table(["import_kw", "export_kw"], USE, exports)))[0] == approx(USE)

@@ -23,6 +23,7 @@ from lowmere.farm.meter_files.names import (
     words_of,
 )
 from lowmere.farm.meter_files.rows import (
+    LOST,
     UNITS,
     BadMeterFile,
     ImportOptions,
@@ -39,7 +40,7 @@ from lowmere.runtime.tables.times import TimeReader, zone_named
 
 _CLOCK = re.compile("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?( ?[AaPp][Mm])?")
 _MIDNIGHT = re.compile("[ T]0?0:00(:00)?$")
-OFTEN = 0.25  # of the rows in which a column has a figure
+OFTEN = 0.25  # as a part of the rows that it is compared with
 SAMPLE_ROWS = 2000  # that are searched for signs of a misread
 
 
@@ -90,15 +91,15 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
     needs_every_part = len(main) > 1 and not _take_turns((cells for _, cells in body()), main)
-    # A meter that never writes an export of 0 leaves those cells empty.
-    exports = [n for n in found.get("export", ()) if any(re.fullmatch("[0.,]+", row[n]) for _, row in body())]
+    exports = [n for n in found.get("export", ()) if _writes_zeros(cells[n] for _, cells in body())]
     rows.by_day = {column: array("d") for column in found.get("solar", []) + exports}
 
     def total(quantity: str, number: int, cells: list[str]) -> float:
         parts = {column: reading(table, cells[column], units[column]) for column in found[quantity]}
         for column in parts.keys() & rows.by_day:
             rows.by_day[column].extend((number, parts[column]))
-        is_needed = needs_every_part and found[quantity] is main
+        is_lost = quantity != "solar" and any(cells[column].lower() in LOST for column in parts)
+        is_needed = is_lost or (needs_every_part and found[quantity] is main)
         return sum([each for each in parts.values() if each == each or is_needed] or [math.nan])
 
     time_of = TimeReader(lambda: (stamp(cells) for _, cells in body()), options.time_format)
@@ -122,6 +123,12 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
             )
             raise unreadable(f"row {number}", error, hint) from None
     return rows
+
+
+def _writes_zeros(cells: Iterable[str]) -> bool:
+    """Whether a column has 0 where nothing flowed. Some meters leave those cells empty."""
+    counts = Counter("0" in cell for cell in cells if not re.search("[1-9]", cell))
+    return counts[True] >= OFTEN * counts[False]
 
 
 def _take_turns(rows: Iterable[list[str]], columns: list[int]) -> bool:

@@ -10,7 +10,8 @@ from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
 UNITS = ("kw", "kwh", "w", "wh")
 HOUR_S = LONGEST_STEP_S = 3600
-_GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "unavailable")
+LOST = ("unknown", "unavailable")  # These never stand for 0, but from a solar inverter that sleeps.
+_GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", *LOST)
 
 
 class BadMeterFile(Exception):
