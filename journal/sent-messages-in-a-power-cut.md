@@ -7,6 +7,8 @@ listed by an independent review.
 
 **Fix, in part.** Greetings and health reports are now written before they leave. Pings, the live sum's tallies and the running quarter-hour still
 wait. To lose none would take a synced write every 3 s, 60 times as many.
+A first version waited for the disk however long it took. An independent check found that a farm with syncs of 4 s then never connected. Now these two
+wait half a second at most, so on a slower disk a power cut can still lose their record.
 
 **Test.** `tests/farm/test_records.py`. The rest is marked as open there.
 

@@ -1,8 +1,10 @@
 """What a real farm records, and what it makes of its records after a restart."""
 
+import asyncio
 import contextlib
 import math
 import sqlite3
+import threading
 
 import numpy as np
 import pytest
@@ -246,3 +248,15 @@ async def test_a_saving_at_a_guessed_price_is_put_right_when_the_true_one_comes(
         await rig.program.describe()
         (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
         assert 1 < account.saving == approx((0.9 - 0.03) * account.discharged_kwh)
+
+
+async def test_a_greeting_does_not_wait_for_a_disk_that_hangs(tmp_path, monkeypatch):
+    rig, is_back = await booted(tmp_path), threading.Event()
+    for name in "write", "set_aside":
+        monkeypatch.setattr(rig.logbook, name, lambda *_: is_back.wait(60))
+    writer = BufferedWriter(rig.logbook, rig)
+    try:
+        assert await asyncio.wait_for(writer.note_sent("host:1", rig.program.round_client.hello()), 20)
+    finally:
+        is_back.set()
+        await writer.write()

@@ -64,7 +64,7 @@ class BufferedWriter:
     async def note_sent(self, address: str, message: FromFarm) -> bool:
         """Record a message, and say whether it may be sent: only once that record is on the disk.
 
-        A greeting or health report leaves even if the disk has failed, to tell of that. A ping's record
+        A greeting or health report waits only briefly, or a bad disk would end the link. A ping's record
         waits for the next write. So do the live sum's messages of every tick, which share one record.
         """
         kind, size_bytes = type(message).__name__, len(encode(message))
@@ -76,12 +76,10 @@ class BufferedWriter:
         if isinstance(message, Ping):
             return True
         await self.write(SEND_WAIT_S)
-        if any(each is sent for each in self._messages):
+        if not isinstance(message, Hello | HealthReport) and any(each is sent for each in self._messages):
             try:
                 await asyncio.to_thread(self._database.set_aside, sent)
             except OSError as error:
-                if isinstance(message, Hello | HealthReport):
-                    return True
                 log.error("not sending a %s, since it can't be recorded: %s", kind, error)
                 return False
         return True
