@@ -5,7 +5,8 @@ of the fixes at the farm, before any release.
 
 **Cause.** The cross-check judged steps between two setpoints that were both beyond what it could give.
 
-**Fix.** Such a step can't show a frozen figure. A first rule wanted both setpoints a tenth beyond the figure, and still stopped one farm of three.
+**Fix.** It takes three such steps in a row, each followed by the meter: ignoring them all hid a figure that had frozen low.
+ A first rule wanted both setpoints a tenth beyond the figure, and still stopped one farm of three.
 
 **Test.** `tests/farm/test_cross_check.py`.
 

@@ -142,3 +142,11 @@ async def test_a_derated_battery_is_not_taken_for_frozen(rig, low_kw):
     for seconds, load_kw in itertools.product(range(15, 45, 3), (50, low_kw)):
         await rig.run(seconds, load_kw)
         assert not rig.program.loop.troubles
+
+
+async def test_a_figure_that_freezes_below_every_setpoint_is_not_taken_for_derating(rig):
+    await rig.run(60, load_kw=10)
+    frozen_kw = rig.battery_kw
+    spoilt(rig, battery_kw=lambda _: frozen_kw)
+    await rig.run(300, load_kw=40)
+    assert "frozen" in rig.program.loop.troubles.get("battery", "")

@@ -243,7 +243,6 @@ class CrossCheck:
                 )
             elif (
                 step.battery_moved_s == math.inf
-                and not step.is_beyond_battery(self._least_step_kw)
                 and now.time_s - step.meter_followed_s > TRAILS_S
                 and age_s > response_s + RESPONSE_STEP_S
             ):
@@ -252,7 +251,8 @@ class CrossCheck:
                 self._strikes = (
                     self._strikes + 1 if step.meter_followed_s < step.seen_s + RESPONSE_STEP_S else 0
                 )
-                if self._strikes >= STRIKES or step.shows_frozen(now):
+                is_plain = step.shows_frozen(now) and not step.is_beyond_battery(self._least_step_kw)
+                if self._strikes >= STRIKES or is_plain:
                     return Fault(
                         "battery", f"its power is frozen: only the meter followed {change}", now.battery_kw
                     )
