@@ -98,9 +98,10 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         parts = {column: reading(table, cells[column], units[column]) for column in found[quantity]}
         for column in parts.keys() & rows.by_day:
             rows.by_day[column].extend((number, parts[column]))
-        is_lost = quantity != "solar" and any(cells[column].lower() in LOST for column in parts)
-        is_needed = is_lost or (needs_every_part and found[quantity] is main)
-        return sum([each for each in parts.values() if each == each or is_needed] or [math.nan])
+        is_lost = any(cells[column].lower() in LOST for column in main + found.get("export", []))
+        is_needed = needs_every_part and found[quantity] is main
+        figures = [each for each in parts.values() if each == each or is_needed]
+        return sum(figures) if figures and not is_lost else math.nan
 
     time_of = TimeReader(lambda: (stamp(cells) for _, cells in body()), options.time_format)
     for number, cells in body():
