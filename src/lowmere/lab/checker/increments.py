@@ -14,7 +14,7 @@ import numpy as np
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.signal_messages import WHOLE, Signal
-from lowmere.core.secagg.live.values import Quantity
+from lowmere.core.secagg.live.values import TICK_S, Quantity
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.live_reports import TOP_LEVEL
 from lowmere.lab.checker.observations import Observations
@@ -24,6 +24,7 @@ from lowmere.lab.plant.feeder_load import STEP_S, FeederLoad
 
 DEVIATIONS = 5.0  # of a reading's noise
 SILENT_S = 30.0  # A meter with no reading for this long does not report.
+TICKS_LEAD_S = 300.0  # Ticks' numbers run ahead of the clock, by less than this.
 
 
 class Increments:
@@ -46,7 +47,12 @@ class Increments:
         narrowest_kw: dict[str, float] = {}
         for site, _, kw in (claim for _, told in draws for claim in told.claims.values()):
             narrowest_kw[site] = min(kw.span_kw, narrowest_kw.get(site, math.inf))
-        self._guard_kw = max(narrowest_kw.values(), default=0.0) if feeder.guard == "connection" else 0.0
+        self._least_guard_kw = max(narrowest_kw.values(), default=0.0)
+        self._epochs = [  # when each was summed, and its widest range
+            (min(ticks) * TICK_S, max(ticks) * TICK_S, max(kw.span_kw for _, _, kw in told.claims.values()))
+            for _, told in draws
+            if told.claims and (ticks := [entry.tick for entry in told.answers])
+        ]
         noise_kw = max((terms.noise_kw for terms, _ in draws), default=0.0)
         self._noise_kw = math.sqrt(noise_kw**2 + ((spans_kw / TOP_LEVEL) ** 2).sum() / 4)
         self._read_s: defaultdict[str, list[float]] = defaultdict(list)  # by meter
@@ -83,7 +89,7 @@ class Increments:
             for step in steps
             for shown in (step - 1, step)
         ]
-        margin_kw = self._margin_kw(round, max(map(abs, draws_kw)))
+        margin_kw = self._margin_kw(round, max(map(abs, draws_kw)), self._guard_kw(signal))
         if margin_kw is None or math.isnan(sum(draws_kw)):
             self._report.notes["increments not judged, for a lost history or two faults at once"] += 1
             return
@@ -99,7 +105,13 @@ class Increments:
         first = min(max(bisect_left(self._times_s, shown_s), bisect_right(self._times_s, due_s)), index)
         return float(self._added_kw[index + 1] - self._added_kw[first])
 
-    def _margin_kw(self, round: int, draw_kw: float) -> float | None:
+    def _guard_kw(self, signal: Signal) -> float:
+        """The least guard of any epoch that the signal's reading may be from."""
+        from_s, until_s = issued_s(signal) - signal.reading_age_s - SILENT_S, issued_s(signal) + TICKS_LEAD_S
+        spans_kw = (kw for first_s, last_s, kw in self._epochs if first_s <= until_s and from_s <= last_s)
+        return max(min(spans_kw, default=0.0), self._least_guard_kw) * (self._feeder.guard == "connection")
+
+    def _margin_kw(self, round: int, draw_kw: float, guard_kw: float) -> float | None:
         """How far under the cap the true draw must stay. None outside the fault model."""
         faults, rounds = self._data.faults, (round - 1, round)
         if self._feeder.has_two_meters:
@@ -109,7 +121,7 @@ class Increments:
         hostile = self._data.hostile_in(self._feeder.feeder_id, round, since=round - 1)
         if len(hostile) > (self._feeder.guard == "connection"):
             return None
-        return (0.0 if hostile else self._guard_kw) - DEVIATIONS * self._noise_kw
+        return (0.0 if hostile else guard_kw) - DEVIATIONS * self._noise_kw
 
     def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
         feeder_id = self._feeder.feeder_id
