@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 from collections.abc import Callable
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -298,9 +299,11 @@ def increments_are_too_large(tick, *arguments):
     return (decision := tick(*arguments)) and decision._replace(increment=min(1.3 * decision.increment, 1.0))
 
 
-@around(farms_sum, "reserve", "INCREMENT:", live=True)
-def nothing_is_reserved_for_what_the_live_sum_lacks(reserve, *arguments):
-    return Reserve()
+@around(farms_sum.FarmsSum, "measure", "INCREMENT:", live=True)
+def nothing_is_reserved_for_what_the_live_sum_lacks(measure, summed, *arguments):
+    summed._covers_lies = False
+    with mock.patch.object(farms_sum, "reserve", lambda *_: Reserve()):
+        return measure(summed, *arguments)
 
 
 @around(Pads, "can_report", "PAD_ONCE:", live=True)
