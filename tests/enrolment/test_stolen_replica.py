@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.client.session import Session
+from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import decode
@@ -40,6 +41,7 @@ from lowmere.devices.batteries import DeviceSample
 from lowmere.farm import app
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.database import FarmDatabase
 from lowmere.meter import joining
 from lowmere.provision.keys import CoopKeys
 from lowmere.runtime.clock import WallClock
@@ -70,7 +72,11 @@ class IdleBattery:
 
 @contextlib.asynccontextmanager
 async def running(coop, *farms):
-    """Whole farm programs. Yields their controllers."""
+    """Whole farm programs, with a week of readings. Yields their controllers."""
+    now = int(time.time() // INTERVAL_S)
+    week = {each: (20 + (-1) ** each / 1000, 0.0) for each in range(now - 8 * DAY, now)}
+    for farm in farms:
+        FarmDatabase(Path(farm.data_dir)).add_history(week, False)
     programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
     async with in_background(*(each.run() for each in programs)) as tasks:
         await until(lambda: not any(each.round_client.machine.trust.rebooted for each in programs))
