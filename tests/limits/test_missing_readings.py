@@ -152,8 +152,10 @@ def test_rounding_names_no_farm_that_is_under_a_tenth_over_its_listing():
     assert not coop.run().result.over_listing and coop.terms.over_listing_kw.min() >= 9
 
 
-def test_time_away_is_covered_where_todays_load_is_above_every_declared_peak():
+@pytest.mark.parametrize("earlier", [1, 100], ids=["a new peak", "as high once before, at another hour"])
+def test_time_away_is_covered_where_todays_load_is_above_a_declared_peak(earlier):
     coop = Coop(LARGE)
+    coop.demand_kw[0, 3 * DAY + 60 : 3 * DAY + 68] *= earlier
     coop.demand_kw[0, WEEK : WEEK + 8] *= 100
     coop.absences[0] = [(START + 4, START + 5)]
     terms = coop.run(hours=3).award_terms

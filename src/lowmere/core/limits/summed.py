@@ -14,8 +14,8 @@ from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
-from lowmere.core.limits.peaks import HIGHEST_GRAIN, possible_demand_kw, rounded_up
-from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.peaks import HIGHEST_GRAIN, USUAL_GRAIN, possible_demand_kw, rounded_up
+from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
 
@@ -76,8 +76,8 @@ def farms_values(
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
     withheld = _withheld(week, now, absences)
-    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, now)
-    mean_kw = ((1 - withheld) * load_kw + withheld * undeclared_kw).mean(0)
+    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, withheld, now)
+    mean_kw = ((1 - withheld) * load_kw).mean(0) + undeclared_kw
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
@@ -102,11 +102,20 @@ def unpack_withheld(data: bytes) -> Floats:
     return np.frombuffer(data.ljust(DAY, b"\0"), np.uint8, DAY) / 255
 
 
-def _undeclared_kw(demand_kw: Floats, now: int) -> Floats:
-    """Day x interval: since midnight, by how much the week's rounded peak has outgrown the declared one."""
+def _undeclared_kw(demand_kw: Floats, withheld: Floats, now: int) -> Floats:
+    """By interval, what the reserve for today's withheld time lacks, as declared peaks end at midnight."""
+    part = withheld.mean(0)
+
+    def reserve_kw(week_kw: Floats) -> Floats:
+        peaks_kw = rounded_up(week_kw.mean(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
+        usual_kw = peaks_kw.repeat(DAY // DAY_PARTS)[slots_from(now)]
+        least_kw: Floats = np.minimum(part * rounded_up(week_kw.max(), HIGHEST_GRAIN), usual_kw)
+        return least_kw
+
     is_today = np.arange(WEEK).reshape(WEEK_DAYS, DAY) >= WEEK - now % DAY
-    peak_kw, declared_kw = (rounded_up(kw.max(), HIGHEST_GRAIN) for kw in (demand_kw, demand_kw[~is_today]))
-    return np.where(is_today, peak_kw - declared_kw, 0.0)
+    most_kw = (is_today * withheld).mean(0) * rounded_up(demand_kw.max(), HIGHEST_GRAIN)
+    lacking_kw: Floats = np.minimum(reserve_kw(demand_kw) - reserve_kw(~is_today * demand_kw), most_kw)
+    return lacking_kw
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:
