@@ -12,7 +12,8 @@ from lowmere.core.limits.check import after_gap
 from lowmere.core.limits.envelope import binding_limits, unchecked_cuts
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.settings import TemporaryCap
-from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop, changed
+from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop, changed, steady_kw
+from tests.open_bugs import still_open
 
 SILENT = range(20)
 
@@ -124,3 +125,10 @@ def test_a_feeder_that_is_too_small_for_a_sum_does_not_keep_its_shares_for_good_
     small = replace(FEEDER, cap_kw=600.0, sites=SITES[:6], metered=True)
     coop = Coop(small).run(has_sum=False).run(replace(small, cap_kw=185.0), has_sum=False)
     assert not keeps_its_share(coop, 0)
+
+
+@still_open("under the usual cap, discharge ends once the farms that overfill it are absent")
+def test_discharge_under_the_usual_cap_goes_on_when_a_sum_lacks_the_farms_that_overfill_it():
+    coop = Coop(demand_kw=steady_kw(120.0)).run()
+    required = unpack(coop.limit.required_discharge)
+    assert unpack(coop.run(hours=2, away=range(12)).limit.required_discharge) == pytest.approx(required)
