@@ -308,7 +308,7 @@ class RoundClient:
             try:
                 self._writer.run(self._disk.save, saved)
             except OSError as error:
-                self.save_trouble, self.machine.trust.being_saved = str(error), None
+                self.save_trouble = str(error)
                 return False
             self.machine.saved(self.moment(), saved)
             self.save_trouble = ""

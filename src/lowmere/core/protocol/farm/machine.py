@@ -86,7 +86,6 @@ class FarmMachine:
 
     def received(self, moment: Clocks, message: Instruction) -> Reaction:
         """What to save and send. Raises Malformed if the message is forged, impossible or too revealing."""
-        self.trust.being_saved = None
         save, reply = self._react(moment, message)
         return Reaction(save or self.trust.unsaved, reply)
 

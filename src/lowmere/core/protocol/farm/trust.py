@@ -66,7 +66,7 @@ class Trust:
         self.replicas = verify_list(self._list, identity.cluster_key)
         self.timetable = self.replicas.timetable(identity.timetable)
         self.outcome: Outcome | None = None
-        self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
+        self._verified: tuple[SignedOutcome, Outcome] | None = None  # adopted once a save holds it
         self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
         self._share_known_uptime_s = -math.inf  # of the last listing or outcome since this boot
         self.imports = b""  # stands for the imported readings in its history; empty until that has been read
@@ -169,16 +169,16 @@ class Trust:
             if held and held.body == signed.body and len(signers(held, self.replicas)) < needed:
                 return Reaction(replace(self.saved, outcome=signed), ack)
             return Reaction(reply=ack)
-        self.being_saved = outcome
+        self._verified = signed, outcome
         return Reaction(replace(self.saved, outcome=signed), ack)
 
     def on_saved(self, moment: Clocks, saved: Saved) -> None:
         """The last reaction's `save` is on disk."""
         self.saved = self._on_disk = saved
-        if self.being_saved:
-            self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
+        if self._verified and self._verified[0] == saved.outcome:
+            self.outcome, self.heard_uptime_s = self._verified[1], moment.uptime_s
             self._share_known_uptime_s = moment.uptime_s  # An owner sends any other share first.
-            self.being_saved = None
+        self._verified = None
 
     def take_listing(self, moment: Clocks, listing: SiteConfig) -> Reaction:
         """Take the site's figures from the roster. They hold at once."""
