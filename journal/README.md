@@ -669,3 +669,4 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
 - [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
+- [An outcome was adopted by a save that did not hold it](an-outcome-adopted-by-another-save.md)
