@@ -8,6 +8,7 @@ import numpy as np
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY
+from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.fleet.folder import Fleet
 
@@ -66,10 +67,15 @@ class SiteTraces:
             (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
         )
         week, is_today = self._week_before(now), intervals >= now - now % DAY
-        demand_kw = (week.is_sound.any(0) * self._with_spikes_kw(week)).clip(1)
-        rounded_kw = 1.25 ** np.ceil(np.log(demand_kw) / np.log(1.25))
-        grown_kw = is_today * week.is_sound.any(0) * (rounded_kw.max() - rounded_kw[~is_today].max())
-        added_kw: Floats = (away * (grown_kw - self.loads_kw(now))).mean(0)
+        demand_kw, away = week.is_sound.any(0) * self._with_spikes_kw(week), away + np.zeros((7, DAY))
+        reserves_kw = []
+        for kw in ~is_today * demand_kw, demand_kw:  # as it was declared, and with today
+            highest_kw = 1.25 ** np.ceil(np.log(max(kw.max(), 1.0)) / np.log(1.25))
+            peaks_kw = np.roll(kw.mean(0), now % DAY).reshape(DAY_PARTS, -1).max(1).clip(1)
+            usual_kw = (1.1 ** np.ceil(np.log(peaks_kw) / np.log(1.1))).repeat(DAY // DAY_PARTS)
+            reserves_kw.append(np.minimum(away.mean(0) * highest_kw, np.roll(usual_kw, -(now % DAY))))
+        grown_kw = np.minimum(reserves_kw[1] - reserves_kw[0], (is_today * away).mean(0) * highest_kw)
+        added_kw: Floats = week.is_sound.any(0) * grown_kw - (away * self.loads_kw(now)).mean(0)
         return added_kw
 
     def demands_kw(self, now: int) -> Floats:
