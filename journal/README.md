@@ -129,6 +129,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Among four replicas, one that dies in its rejoin holds up another's restart](a-dead-rejoin-among-four.md)
 - [`--demand-column`, given for one file, dropped the others' solar](a-demand-column-that-dropped-solar.md)
 - [A derated battery was stopped as frozen](a-derated-battery-taken-for-frozen.md)
+- [A stranger could keep the API busy by asking for its description](a-description-made-for-each-request.md)
 - [A takeover mixed two design events](a-design-event-changed-in-mid-round.md)
 - [A digest that claimed a later format stopped every signer](a-digest-in-a-later-format.md)
 - [A meter that had been disproved was still filed](a-disproved-meter-was-filed.md)
@@ -143,7 +144,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm's start](a-farms-start.md)
 - [An owner's fast clock ended a cap early](a-fast-clock-ended-a-cap-early.md)
 - [A fast clock lengthened every MQTT command](a-fast-clock-lengthened-commands.md)
-- [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
 - [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
@@ -334,6 +334,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm missed its own rule for a stuck meter](a-stuck-meter-and-rounding.md)
 - [A stuck meter in an imported file passed for hourly rows](a-stuck-meter-that-passed-for-hourly-rows.md)
 - [A full disk gave tracebacks, and spoilt a study's folder](a-study-on-a-full-disk.md)
+- [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
 - [Farms with no readings count towards the eight of a sum (open)](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [A surge that no owner saw is not made up for](a-surge-that-no-owner-saw.md)
@@ -405,6 +406,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An order was starved by changes of logins](an-order-starved-by-logins.md)
 - [`to-share` was starved by other orders](an-order-starved-by-other-orders.md)
 - [Strangers were told about the replicas during an outage](an-outage-told-to-strangers.md)
+- [An outcome was adopted by a save that did not hold it](an-outcome-adopted-by-another-save.md)
 - [A farm charged under an outcome that was checked without it](an-outcome-that-did-not-know-the-farm.md)
 - [A change of owner ended the alarm `over_cap` for half a minute](an-overload-and-a-new-owner.md)
 - [An overload that the floors hid](an-overload-hidden-by-floors.md)
@@ -547,7 +549,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Ports in the range for outgoing connections](ports-in-the-outgoing-range.md)
 - [Replacing replicas with fewer workers stranded farms](ports-of-former-workers.md)
 - [A restore deleted prices that the backup never had](prices-that-a-restore-deleted.md)
-- [Tests that can't fail by chance, and a quicker suite](quick-checks.md), with [the tests that changed](replaced-tests-quick-checks.md)
 - [Random nights that breached the cap](random-nights.md)
 - [Readings were confirmed on a feeder that is not metered](readings-on-a-feeder-that-is-not-metered.md)
 - [A replica whose clock was a little fast confirmed readings that were never used](readings-posted-to-a-clock-that-is-a-little-fast.md)
@@ -559,6 +560,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`replicas list --wait` passed before a removal had ended](ready-before-a-removal-ended.md)
 - [Victron's grid registers wrapped](registers-that-wrap.md)
 - [The deployment guide's tests](replaced-tests-deployment-guide.md)
+- [Tests that can't fail by chance, and a quicker suite](quick-checks.md), with [the tests that changed](replaced-tests-quick-checks.md)
 - [Tests that changed with the replicas' work on scale](replaced-tests-scale.md)
 - [Some bad input to `lowmere.research` was no `UserError`](research-arguments.md)
 - [`lowmere.research` left curtailment out](research-left-curtailment-out.md)
@@ -669,4 +671,3 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
 - [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
-- [An outcome was adopted by a save that did not hold it](an-outcome-adopted-by-another-save.md)

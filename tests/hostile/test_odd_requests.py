@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
+from unittest.mock import Mock
 
 import pytest
 import typer
@@ -13,6 +14,7 @@ from lowmere.cli.remote import ApiClient
 from lowmere.cli.rounds import why
 from lowmere.core.protocol.records import Decided
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.replica.api import server
 from lowmere.runtime.clock import WallClock
 from lowmere.store.feeder_log import FeederLog
 from tests.hostile.api import serving
@@ -78,3 +80,11 @@ async def test_why_explains_a_round_from_before_the_checks_terms_were_stored(sce
 async def test_the_description_has_no_pattern_that_only_python_can_read(scene):
     """In JSON Schema, a backslash and Z is a Z. A client that checks names would refuse nearly all."""
     assert "\\Z" not in str(await scene.must("GET openapi.json"))
+
+
+async def test_strangers_cannot_have_the_description_made_again_and_again(scene, monkeypatch):
+    """Making it for each connection of a flood took more than all of the API's time."""
+    monkeypatch.setattr(server, "describe", described := Mock(wraps=server.describe))
+    answers = [await scene.must("GET openapi.json") for _ in range(3)]
+    assert all("/api/v1/join" in each["paths"] for each in answers)
+    assert described.call_count <= 1

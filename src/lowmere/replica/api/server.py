@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
@@ -251,7 +251,13 @@ def _is_our_fault(record: logging.LogRecord) -> bool:
 
 
 async def _description(request: web.Request) -> web.Response:
-    return _json(describe(ROUTES))
+    return _json(_encoded_description())
+
+
+@cache
+def _encoded_description() -> msgspec.Raw:
+    """Anyone may ask for it, and making it takes longer than a flood leaves between two connections."""
+    return msgspec.Raw(msgspec.json.encode(describe(ROUTES)))
 
 
 def _json(answer: object, status: int = 200) -> web.Response:
