@@ -401,6 +401,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An OpenADR 3 event for an area, or for two clients, capped nothing](an-openadr-event-for-an-area.md)
 - [An OpenADR cap went to the wrong feeder](an-openadr-id-read-as-a-number.md)
 - [An OpenADR cap was stored for the wrong hour](an-openadr-interval-with-its-own-start.md)
+- [An OpenADR limit at the usual cap was lost if that cap was raised](an-openadr-limit-over-the-usual-cap.md)
 - [A power lost its unit after a signal that had none](an-openadr-unit-that-was-lost.md)
 - [A run's checks missed an operator's cap on a branch](an-operators-branch-cap-in-a-run.md)
 - [An order was starved by changes of logins](an-order-starved-by-logins.md)

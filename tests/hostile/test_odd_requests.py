@@ -13,10 +13,14 @@ from msgspec.structs import replace
 from lowmere.cli.remote import ApiClient
 from lowmere.cli.rounds import why
 from lowmere.core.protocol.records import Decided
+from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.replica.api import server
-from lowmere.runtime.clock import WallClock
+from lowmere.replica.api.feeders import put_roster
+from lowmere.runtime.clock import INTERVAL_S, WallClock
+from lowmere.store.catalogue import put_caps
 from lowmere.store.feeder_log import FeederLog
+from tests.deployment.coop import FEEDER
 from tests.hostile.api import serving
 from tests.protocol.world import SETTINGS, World
 
@@ -88,3 +92,11 @@ async def test_strangers_cannot_have_the_description_made_again_and_again(scene,
     answers = [await scene.must("GET openapi.json") for _ in range(3)]
     assert all("/api/v1/join" in each["paths"] for each in answers)
     assert described.call_count <= 1
+
+
+async def test_an_events_limit_is_listed_only_once_the_usual_cap_is_over_it(scene):
+    path, now = f"feeders/{FEEDER.feeder_id}", int(time.time() // INTERVAL_S)
+    await put_caps(scene.others, FEEDER.feeder_id, [TemporaryCap(now, now + 9, FEEDER.cap_kw, now - 1, "e")])
+    assert await scene.must(f"GET {path}/caps") == []
+    await scene.others.txn((), [put_roster(replace(FEEDER, cap_kw=2 * FEEDER.cap_kw))])
+    assert [each["cap_kw"] for each in await scene.must(f"GET {path}/caps")] == [FEEDER.cap_kw]

@@ -26,7 +26,6 @@ from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
 from tests.coordinator.test_monitor import Store
-from tests.open_bugs import still_open
 from tests.openadr.vtn import event, running_vtn
 
 START = datetime(2040, 1, 1, tzinfo=UTC)
@@ -52,7 +51,7 @@ def read(values, feeders=ONE, config=CONFIG, start=START, edit=len, **how):
 @pytest.mark.parametrize(
     ("values", "how", "expected"),
     [
-        ([300, 1000, 500], {}, [("north", 0, 4, 300), ("north", 8, 12, 500)]),
+        ([300, 1000, 500], {}, [("north", 0, 4, 300), ("north", 4, 8, 1000), ("north", 8, 12, 500)]),
         ([300_000], {"scale": "none"}, [("north", 0, 4, 300)]),
         ([0.3], {"scale": "M"}, [("north", 0, 4, 300)]),
         ([300], {"scale": None}, [("north", 0, 4, 300)]),
@@ -175,9 +174,9 @@ def test_an_active_period_that_differs_from_the_intervals_is_named():
 
 def test_farms_go_to_their_shares_only_from_when_the_cap_is_really_lower():
     before = [TemporaryCap(0, 20, 300, 0)]
-    assert first_lowered(before, [TemporaryCap(0, 30, 300, 9)], 10) == 20
-    assert first_lowered(before, [TemporaryCap(0, 20, 400, 9)], 10) is None
-    assert first_lowered(before, [TemporaryCap(0, 20, 200, 9)], 10) == 10
+    assert first_lowered(before, [TemporaryCap(0, 30, 300, 9)], 10, 1000) == 20
+    assert first_lowered(before, [TemporaryCap(0, 20, 400, 9)], 10, 1000) is None
+    assert first_lowered(before, [TemporaryCap(0, 20, 200, 9)], 10, 1000) == 10
 
 
 def test_one_replica_that_reaches_the_server_is_enough_and_a_fast_clock_hides_no_outage():
@@ -203,6 +202,10 @@ async def test_caps_are_stored_once_and_an_older_list_is_fenced():
     assert len(await read_changes(client, 9)) == 1
 
 
-@still_open("only caps under the usual one are stored")
 def test_an_event_at_the_usual_cap_is_stored_so_that_it_holds_if_that_rises_while_the_server_is_away():
     assert read([1000]) == ([("north", 0, 4, 1000)], "")
+
+
+@pytest.mark.parametrize(("cap_kw", "first"), [(999, FIRST), (1000, None), (1500, None)])
+def test_only_an_event_under_the_usual_cap_sends_farms_to_their_shares(cap_kw, first):
+    assert first_lowered([], [TemporaryCap(FIRST, FIRST + 4, cap_kw, 0, "e")], FIRST, 1000) == first

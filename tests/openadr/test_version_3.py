@@ -50,7 +50,7 @@ def read(body, days_later=0):
 @pytest.mark.parametrize(
     ("body", "expected"),
     [
-        (event([300], [1000], [500]), [(0, 4, 300), (8, 12, 500)]),
+        (event([300], [1000], [500]), [(0, 4, 300), (4, 8, 1000), (8, 12, 500)]),
         (event([300, 400]), [(0, 2, 300), (2, 4, 400)]),
         (event([300], each="P0Y0M0DT0H30M0S"), [(0, 2, 300)]),
         (event([300], each="P9999Y"), [(0, NO_END - FIRST, 300)]),
@@ -58,7 +58,7 @@ def read(body, days_later=0):
         (event([300], start="0001-01-01T00:00:00"), [(1, 6, 300)]),
         (event([300], start="0001-01-01", each="PT0S"), []),
         (event([300], [400], duration="PT30M"), [(0, 2, 300)]),
-        (event([300], [1000], duration="PT2H30M"), [(0, 4, 300), (8, 10, 300)]),
+        (event([300], [1000], duration="PT2H30M"), [(0, 4, 300), (4, 8, 1000), (8, 10, 300)]),
         (event([300], targets=[{"type": "RESOURCE_NAME", "values": ["north"]}]), [(0, 4, 300)]),
         (event([0], [2], kind="SIMPLE", units=None), [(4, 8, 750)]),
     ],
@@ -69,7 +69,7 @@ def test_an_event_becomes_caps(body, expected):
 
 def test_a_day_that_repeats_for_ever_is_stored_a_week_ahead():
     caps, _ = read(event([300], [1000], each="PT12H", duration="P9999Y"), days_later=400)
-    assert caps == [(96 * day, 96 * day + 48, 300) for day in range(400, 408)]
+    assert caps == [(48 * half, 48 * half + 48, (300, 1000)[half % 2]) for half in range(800, 816)]
 
 
 @pytest.mark.parametrize(
@@ -206,7 +206,7 @@ async def test_a_changed_event_keeps_its_old_cap_only_if_its_new_limit_cannot_be
         (400, "KW", [400], "Keeping only part of"),
         (800, "KW", [800], "Keeping only part of"),
         (500, "AMPS", [800], "Not keeping"),
-        (1200, "KW", [], "Keeping only part of"),
+        (1200, "KW", [1200], "Keeping only part of"),
     ]:
         body = event([kw], units=units)
         body["intervals"][0]["payloads"].append({"type": "EXPORT_CAPACITY_LIMIT", "values": [50]})

@@ -58,9 +58,12 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
     await refuse_if_outvoted(call.client)
     await named_feeders(call.client, feeder_id)
-    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
-    now = int(call.clock.now_s() // INTERVAL_S)
-    return [_shown(cap) for cap in caps_in(stored, now) if cap.announced <= now]
+    keys = layout.FeederKeys(feeder_id)
+    (roster,), stored = await call.read(keys.roster, keys.caps)
+    now, usual_kw = int(call.clock.now_s() // INTERVAL_S), decode(roster.value, Feeder).cap_kw
+    # An event's limit is stored even if it is over the usual cap, in case that is raised.
+    caps = (cap for cap in caps_in(stored, now) if not cap.event_id or cap.cap_kw < usual_kw)
+    return [_shown(cap) for cap in caps if cap.announced <= now]
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")

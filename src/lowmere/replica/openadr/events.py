@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from lowmere.core.grid.plausibility import temporary_cap_doubts
+from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.replica.api.caps import NO_END
 from lowmere.replica.coordinator.config import OpenAdrConfig
@@ -90,7 +91,7 @@ def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, 
                 except Unusable as error:
                     bad_value = bad_value or str(error)
                     continue
-                if cap_kw < usual_kw[name]:
+                if limit.kind == "power" or cap_kw < usual_kw[name]:  # The usual cap may rise past a power.
                     caps.setdefault(name, []).append(
                         TemporaryCap(*_intervals(limit), cap_kw, 0, event.event_id)
                     )
@@ -162,4 +163,4 @@ def _cap_kw(limit: Limit, field: str, usual_kw: float, config: OpenAdrConfig) ->
         cap_kw = (1.0, *(config.simple_levels or ()))[int(value)] * usual_kw
     else:
         raise Unusable(f"`{field}`: found {value:g}; expected a level of 0, 1, 2 or 3")
-    return max(cap_kw, LEAST_CAP_KW)
+    return min(max(cap_kw, LEAST_CAP_KW), MAX_AMOUNT)

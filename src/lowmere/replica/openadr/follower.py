@@ -8,6 +8,7 @@ once however often it is sent. An event is answered only after a majority has st
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Collection, Sequence
@@ -219,7 +220,9 @@ async def store_event_caps(
     if not (ended := [cap for cap in before if cap not in kept]) and not added:
         return
     writes = [Put(key, encode([*kept, *added]))]
-    if (first := first_lowered(before, added, now)) is not None:
+    (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
+    usual_kw = min((decode(each.value, Feeder).cap_kw for each in rosters), default=math.inf)
+    if (first := first_lowered(before, added, now, usual_kw)) is not None:
         writes += (await fall_back_until_checked(call, feeder_id, first * INTERVAL_S))[0]
     words = [f"capped {feeder_id} at {caps_in_words(added)}"] if added else []
     words += [f"cancelled the cap on {feeder_id} of {caps_in_words(ended)}"] if ended else []
@@ -229,14 +232,14 @@ async def store_event_caps(
     log.info("OpenADR: %s", what.what, extra={"feeder": feeder_id})
 
 
-def first_lowered(before: Sequence[TemporaryCap], added: Sequence[TemporaryCap], now: int) -> int | None:
-    """The first interval from `now` in which an added cap is under all those from before, if there is one."""
+def first_lowered(
+    before: Sequence[TemporaryCap], added: Sequence[TemporaryCap], now: int, usual_kw: float
+) -> int | None:
+    """The first interval from `now` in which an added cap lowers the cap in force, if there is one."""
     moments = {now, *(cap.start for cap in added), *(cap.end for cap in before)}
-    highest_kw = float("inf")
     lowered = (
         each
         for each in moments
-        if each >= now
-        and cap_in_force_kw(each, highest_kw, added) < cap_in_force_kw(each, highest_kw, before)
+        if each >= now and cap_in_force_kw(each, usual_kw, added) < cap_in_force_kw(each, usual_kw, before)
     )
     return min(lowered, default=None)
