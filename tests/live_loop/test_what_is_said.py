@@ -195,18 +195,37 @@ def test_farms_that_are_cut_off_while_they_import_make_no_certain_breach_of_the_
     assert status.verdict == case.quarter_hour("export")[0] == "may_be_over" and "absent" in status.doubt
 
 
-@pytest.mark.parametrize("large_farms_kw", [370.0, 0.0])
-@pytest.mark.parametrize("load", [0.93, 1.14])
-def test_beside_one_large_connection_only_a_real_overload_gets_discharge_and_an_alarm(load, large_farms_kw):
+def beside_a_large_farm(load, large_farms_kw):
+    """The alarm for this load while batteries are stalled, and the draw once they have answered."""
     feeder = FeederModel(500.0, 0.0, meters=())
     feeder.import_kw[0] = 400.0
     feeder.change_owner().run(60)
     feeder.load_kw[:], feeder.load_kw[0] = (load * CAP_KW - large_farms_kw) / 19, large_farms_kw
     feeder.is_stalled[:] = True
     feeder.run(90)
-    assert bool(overload_alarm(feeder.status.constraints[0])) == (load > 1)
-    feeder.is_stalled[:] = False
-    assert feeder.run(1650)[-900:].mean() == pytest.approx(min(load, 0.985), abs=0.012)
+    alarm, feeder.is_stalled[:] = overload_alarm(feeder.status.constraints[0]), False
+    return alarm, feeder.run(1650)[-900:].mean()
+
+
+LIFTED = still_open("a large farm that draws less than it can report lifts the sum")
+
+
+@pytest.mark.parametrize("large_farms_kw", [370.0, pytest.param(0.0, marks=LIFTED)])
+@pytest.mark.parametrize("load", [0.93, 1.14])
+def test_beside_one_large_connection_only_a_real_overload_gets_discharge_and_an_alarm(load, large_farms_kw):
+    alarm, draw = beside_a_large_farm(load, large_farms_kw)
+    assert bool(alarm) == (load > 1) and draw == pytest.approx(min(load, 0.985), abs=0.012)
+
+
+@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 200.0, 300.0])
+def test_no_draw_of_a_large_farm_hides_an_overload(large_farms_kw):
+    alarm, draw = beside_a_large_farm(1.04, large_farms_kw)
+    assert alarm and draw < 1
+
+
+def test_an_alarm_that_a_floor_could_have_raised_says_so():
+    alarm, _ = beside_a_large_farm(0.93, 0.0)
+    assert "may have been over" in alarm.text and "a large farm may draw less" in alarm.text
 
 
 def test_meters_that_are_found_to_read_low_clear_no_breach():
@@ -229,18 +248,17 @@ def test_an_export_cap_holds_no_farm_back_while_the_feeder_imports():
     assert not case.loop.status(case.now_s).constraints[-1].binds
 
 
-def test_floors_hide_a_large_farm_again_once_the_load_has_long_been_far_from_the_cap():
+def test_no_load_changes_the_floor_that_hides_a_large_farm():
     feeder = FeederModel(500.0, 0.0, 0.0, meters=())
-    feeder.import_kw[0], floors_kw = 400.0, []
+    feeder.import_kw[0], feeder.is_stalled[:], floors_kw = 400.0, True, set()
     feeder.change_owner()
-    for load_kw, seconds in (500.0, 60), (900.0, 4000), (500.0, 3000), (500.0, 700):
+    for load_kw, seconds in (500.0, 60), (900.0, 4000), (1200.0, 300), (500.0, 3700):
         feeder.set_load(load_kw)
         feeder.run(seconds)
-        floors_kw.append(feeder.live.ranges.low_kw[0])
-    assert floors_kw[0] == floors_kw[3] > 200 and floors_kw[1] == floors_kw[2] == 0
+        floors_kw.add(feeder.live.ranges.low_kw[0])
+    assert len(floors_kw) == 1 and min(floors_kw) > 200
 
 
-@still_open("dropping the floors in an apparent overload shows a large farm's draw as a step")
 def test_no_step_in_the_sum_shows_a_large_farms_draw():
     steps_kw = []
     for large_farms_kw in 40.0, 150.0:

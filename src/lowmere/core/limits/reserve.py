@@ -23,9 +23,9 @@ from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
 
-# In kW of room, for each kW that a floor cuts off a farm's range. A sum less all that is cut off must pass
-# the cap before it asks for discharge or shows a breach. So only a few farms' ranges are cut.
-FLOOR_COST = 0.1
+# In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can lift the sum over the
+# cap, which asks for discharge and raises an alarm. Chosen: see journal/an-overload-hidden-by-floors.md.
+FLOOR_COST = 0.2
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
 
@@ -118,7 +118,8 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
 
     A lower G frees room kW for kW, but a farm that draws less than its floor takes the difference. G makes
     their sum least, if at the cap each farm draws anything up to twice its part of it, by connection.
-    Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms.
+    Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms. A site
+    that is listed to export more than it imports will often do so, and G is at least that export.
     """
     import_kw, export_kw = _connections_kw(feeder, sunless)
     if not import_kw.any():
@@ -126,7 +127,8 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
     if feeder.export_cap_kw is not None:  # All that floors may hide would come off the export cap.
         return float((import_kw + export_kw).max())
     most_kw = (import_kw * min(2 * feeder.cap_kw / import_kw.sum(), 1.0)).clip(1.0)
-    guards_kw = np.ceil(np.linspace(1, 0, 101) * (import_kw + export_kw).max())
+    least_kw = export_kw.max(initial=0, where=export_kw > import_kw)
+    guards_kw = np.ceil(np.linspace((import_kw + export_kw).max(), least_kw, 101))
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)
     cut_off_kw = (import_kw + export_kw - guards_kw[:, None]).clip(0)
     under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)

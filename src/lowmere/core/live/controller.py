@@ -42,8 +42,6 @@ FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems fro
 ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
 SIGNAL_SHOWN_S = 2 * PERIOD_S
-WHOLE_RANGES_S = 3600.0  # at least: each change of ranges takes new pads, and shows as a step in the sum
-NEW_RANGES_S = 3 * TICK_S  # over the cap, for which discharge waits for a sum with no floors
 SUM_LIFE_S = 1.2 * TICK_S
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 
@@ -81,7 +79,6 @@ class FeederController:
         self._checking, self._beyond = CheckingMeters(), FarmsBeyond()
         self._sent: _Sent | None = None
         self._has_new_reading = False
-        self._whole_since_s: float | None = None  # when floors could last have put the sum over the cap
         self._began_s = math.inf
         self._known_s = -math.inf  # at the last tick
 
@@ -147,9 +144,8 @@ class FeederController:
         self._sum = reading
         if not self.is_metered:
             seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
-            self._summed_flows = self._sums.flows(reading, seen, reserves_kw)
+            self._summed_flows = self._sums.flows(reading, seen, reserves_kw, self._cap_kw[slot_at(now_s)])
             self._note(now_s, *self._summed_flows)
-            self._choose_ranges(now_s, self._sums, seen.draw_kw)
             if not self.branch:
                 self._beyond.note(now_s, (self.site_ids[row] for row in np.flatnonzero(reading.is_beyond)))
         else:
@@ -167,15 +163,6 @@ class FeederController:
     def _note(self, now_s: float, draw: Flow, export: Flow) -> None:
         cap_kw, self._has_new_reading = self._cap_kw[slot_at(now_s)], True
         self.log.note(now_s, self._checking.checked(now_s, draw, cap_kw, 1), cap_kw, self._possible)
-
-    def _choose_ranges(self, now_s: float, sums: FarmsSum, draw_kw: float) -> None:
-        """Go to whole ranges if the sum stays over the cap, and back once floors can't put it there."""
-        cap_kw, since_s = self._cap_kw[slot_at(now_s)], self._whole_since_s
-        is_near = since_s is not None and draw_kw + sums.floors_kw > cap_kw
-        if is_near or (draw_kw > cap_kw and self.log.over_cap_s(now_s)):
-            self._whole_since_s = now_s
-        elif since_s is not None and abs(now_s - since_s) >= WHOLE_RANGES_S:
-            self._whole_since_s = None
 
     def _measure(
         self, now_s: float, sums: FarmsSum, summed: SumReading
@@ -210,15 +197,7 @@ class FeederController:
     @property
     def ranges(self) -> Ranges | None:
         """The ranges of that sum, in the order of `site_ids`; None until the roster is known."""
-        ranges = self._ranges.get(self.quantity)
-        if ranges and self._sums and not self.is_metered and self.wants_whole_ranges:
-            return ranges._replace(low_kw=self._sums.whole_ranges.low_kw)
-        return ranges
-
-    @property
-    def wants_whole_ranges(self) -> bool:
-        """Whether its sum of draws must have no floors, to tell an overload from those."""
-        return self._whole_since_s is not None
+        return self._ranges.get(self.quantity)
 
     def is_due(self, now_s: float) -> bool:
         """Whether it is time for a signal: every PERIOD_S, and sooner while the meters read over the cap.
@@ -263,8 +242,6 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
-            if self.log.over_cap_s(now_s) < NEW_RANGES_S:
-                seen = seen._replace(unsure_kw=seen.unsure_kw + self._sums.lifted_kw(summed))
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)

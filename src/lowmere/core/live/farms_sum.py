@@ -1,9 +1,8 @@
 """What a live sum of draws says of its feeder: the draw, and the reserve for all that the sum can't see.
 
 A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
-under its floor lifts the sum, so a sum over the cap may be no overload. The owner then takes it over whole
-ranges, until the load has fallen. Each reading says which ranges it was taken over, and its reserve and
-bounds go by those. journal/an-overload-hidden-by-floors.md has the trials.
+under its floor lifts the sum. Whatever told that from load would show the farm's draw, so ranges never change
+with the load, and the owner acts on the sum as it is. journal/an-overload-hidden-by-floors.md has the trials.
 """
 
 import numpy as np
@@ -18,6 +17,7 @@ from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
 _ABSENT = "some farms are absent from the sum"
+_LIFTED = "a large farm may draw less than it can report"
 _DOUBTS = {  # by reserve
     "guard_kw": "one farm's figure may be wrong",
     "uninstalled_kw": "sites with no controller are not in the sum",
@@ -33,9 +33,8 @@ class FarmsSum:
     def __init__(self, feeder: Feeder, bounds: FarmBounds) -> None:
         self._bounds = bounds
         self._covers_lies = feeder.guard == "connection"  # and not only a meter that reads nothing
-        self.floors_kw = float(bounds.floor_kw.clip(0).sum())  # the most that they lift a sum with no export
-        self.whole_ranges = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
-        self._lowest_kw = self.whole_ranges.low_kw.astype(float)
+        whole = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
+        self._lowest_kw = whole.low_kw.astype(float)
         self._uninstalled_export_kw = sum(
             site.connection_kw[1] for site in feeder.sites if not site.installed
         )
@@ -44,12 +43,8 @@ class FarmsSum:
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
 
-    def lifted_kw(self, reading: SumReading) -> float:
-        """The most that floors have added to a sum."""
-        return float((reading.least_kw - self._lowest_kw).clip(0) @ (reading.age != NOT_COUNTED))
-
     def flows(
-        self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float]
+        self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float], cap_kw: float
     ) -> tuple[Flow, Flow]:
         """The import and the export that a sum stands for, given what `measure` made of it.
 
@@ -59,9 +54,12 @@ class FarmsSum:
         is_counted, absent = reading.age != NOT_COUNTED, reading.absent
         import_kw, low_kw = self._bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
-        unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
+        lifted_kw = (low_kw - self._lowest_kw).clip(0)
+        unshown_kw = lifted_kw.sum() + self._uninstalled_export_kw
         least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
+        if 0 < seen.draw_kw - cap_kw <= lifted_kw @ ~absent:
+            doubt = _LIFTED
         draw = Flow(
             seen.draw_kw,
             Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw)),

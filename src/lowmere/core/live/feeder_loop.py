@@ -102,11 +102,6 @@ class FeederLoop(FeederController):
             checked = self._checking.checked(now_s, export, self._export.cap_kw, -1)
             self._export_log.note(now_s, checked, self._export.cap_kw, self._possible.mirrored())
 
-    @property
-    def wants_whole_ranges(self) -> bool:
-        """Whether the feeder's own cap or any branch's needs a sum with no floors."""
-        return super().wants_whole_ranges or any(own.wants_whole_ranges for own in self._branches.values())
-
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum, and give each branch its total. One over other sections is dropped."""
         if len(reading.sections_kw) != (int(self._sections.max()) + 1 if len(self._sections) else 0):
