@@ -5,6 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Branch
+from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.live.interface import CapsInForce
+from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum
 from lowmere.store.credentials import MeterEnrolment
 from tests.coordinator.test_live_draw import station  # noqa: F401
@@ -52,3 +55,14 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(
     verdicts = {row["constraint"]: row["over_cap"] for row in await rows(station.scene.store)}
     assert verdicts == {"import": "no", name: verdict}
     assert (await station.gauges())["measured_breaches"] == (name != "export"), "the alert rule goes by this"
+
+
+def test_reports_of_50_kw_from_each_farm_of_that_branch_can_be_those_of_a_branch_under_its_cap():
+    """Nine draw that, and one exports 100 kW with a faulty meter. So the proof may not say `yes`."""
+    loop, true_kw = FeederLoop(), 9 * 50.0 - FARM.export_kw
+    loop.follow(CapsInForce(BRANCHED, outlook_at(0, BRANCHED.cap_kw, (), ())))
+    live_sum = PlainSum(loop.ranges, 0.0, np.random.default_rng(0))
+    for tick in range(91):
+        loop.read_sum(10.0 * tick, live_sum.tick(tick, 10.0 * tick, np.full(len(SITES), 50.0)))
+    measured = loop.handover(900.0).intervals["branch hill"][0]
+    assert measured.bounds.least <= true_kw < measured.cap_kw and measured.is_breach

@@ -80,7 +80,9 @@ async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been
         (draw(97, covered_s=850), "possibly"),
         (draw(101, covered_s=880), "possibly"),
         (draw(75, covered_s=700), "possibly"),
-        (draw(50, covered_s=700), "no"),
+        (draw(50, covered_s=700), "unknown"),
+        (draw(50, covered_s=720), "no"),
+        (draw(199, covered_s=700), "possibly"),
         (None, "unknown"),
     ],
 )
@@ -92,7 +94,7 @@ def test_a_row_is_within_the_cap_only_if_it_surely_was(record, verdict):
 @pytest.mark.parametrize(
     ("figures", "verdict"),
     [
-        ((True, 897, 870_000, 900_000, 0, 0), "no"),
+        ((True, 900, 760_000, 900_000, 0, 0), "possibly"),  # The other meter may have read 1,900 kW.
         ((True, 900, 1_100_000, 900_000, 0, 0), "yes"),
         ((True, 749, 870_000, 900_000, 0, 0), "possibly"),  # A surge may have fallen in the gap.
         ((True, 900, 906_000, 900_000, 0, 0), "possibly"),  # The other meter may have read 894 kW.

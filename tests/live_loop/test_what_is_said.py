@@ -72,13 +72,20 @@ def test_a_day_of_charging_up_to_the_cap_with_no_fault_has_no_alarm_and_is_prove
     feeder, verdicts, kinds = uneven_feeder(seed, meters, 1), [], set()
     if seed:  # as on a small feeder, with cheap meters
         feeder.sum_noise, feeder.noise = 0.015, 0.01
-    seen, usual_kw = watched(feeder), feeder.load_kw.copy()
-    for hour in range(24):
-        feeder.load_kw[:] = usual_kw
-        play(feeder, ["want", "outcome", "surge"])
-        now = FIRST + 4 * hour + 3
-        verdicts += [feeder.live.intervals[each].verdict for each in range(max(now - 4, FIRST), now)]
-        kinds |= {alarm.kind for alarm in feeder.live.measured(now).alarms}
+    seen, run = watched(feeder), feeder.run
+
+    def judging_each_hour(seconds):
+        draws = run(seconds)
+        if feeder.now_s % 3600 == 20:
+            now = int(feeder.now_s // 900)
+            verdicts.extend(feeder.live.intervals[each].verdict for each in range(max(now - 4, FIRST), now))
+            kinds.update(alarm.kind for alarm in feeder.live.measured(now).alarms)
+        return draws
+
+    feeder.run = judging_each_hour
+    play(feeder, ["want", "outcome", "surge"], 24 * 3600 + 20)
+    assert len(verdicts) == 96
+    assert meters or np.mean([status.verdict == "under" for status, _ in seen]) >= 0.95
     assert verdicts.count("under") >= 0.95 * len(verdicts)
     assert not kinds | feeder.told and not any(overload_alarm(status) for status, _ in seen)
     assert np.mean([status.binds for status, _ in seen]) > 0.2, "a feeder that is never full proves nothing"
@@ -327,3 +334,31 @@ def test_the_loops_own_cuts_on_ten_large_batteries_leave_no_quarter_hour_in_doub
     feeder.decide(sold_kw=100.0)
     feeder.run(3620)
     assert {feeder.live.intervals[FIRST + each].verdict for each in range(4)} == {"under"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("sold_kw", [100.0, 450.0])
+@pytest.mark.parametrize("hides", [False, True])
+def test_a_full_feeder_of_ten_farms_with_no_meter_is_truly_said_to_be_under_its_cap(hides, sold_kw, seed):
+    feeder = FeederModel(280.0, 0.0, 900.0, meters=(), farms=10, seed=seed)
+    feeder.sum_noise, verdicts = 0.015, []
+    if hides:
+        feeder.hides[0], feeder.load_kw[0] = True, feeder.import_kw[0]
+    feeder.decide(sold_kw=sold_kw)
+    for _ in range(180):
+        feeder.run(10)
+        (status,) = feeder.status.constraints
+        verdicts.append(status.verdict)
+        if status.mean_s:
+            assert np.mean(feeder.draws_kw[-int(status.mean_s) :: 10]) <= status.mean_most_kw <= CAP_KW
+    assert verdicts.count("under") >= 0.95 * len(verdicts) and np.mean(feeder.charged_kw) > 400
+
+
+@pytest.mark.parametrize(("rise_kw", "ticks"), [(50, 12), (90, 3), (150, 1)])
+def test_an_earlier_calm_does_not_hide_that_the_reserves_no_longer_fit(rise_kw, ticks):
+    """The guard is 300 kW, so 680 kW fit."""
+    case = Overload("import")
+    case.sum.noise_kw = 15.0
+    *_, calm = (case.tick(np.full(12, 50.0)) for _ in range(80))
+    said = [case.tick(np.full(12, (680 + rise_kw) / 12)).verdict for _ in range(30)]
+    assert calm.verdict == "under" and set(said[ticks - 1 :]) == {"may_be_over"}

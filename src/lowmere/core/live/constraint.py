@@ -13,7 +13,7 @@ from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import slot_in_words
-from lowmere.core.live.means import Flow, IntervalMeans, Intervals, last_hour
+from lowmere.core.live.means import Flow, IntervalMeans, Intervals, LatestSums, last_hour
 from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import Handover
@@ -29,10 +29,12 @@ class ConstraintLog:
         self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
         self.name = ConstraintStatus(kind, branch_id, 0.0).name
         self._over_since_s, self._read_s = math.inf, -math.inf
+        self._latest = LatestSums()
         self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
+        self._latest.note(now_s, flow)
         if self.clock_error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
@@ -69,6 +71,9 @@ class ConstraintLog:
     ) -> ConstraintStatus:
         """With `flow` as its fresh reading. `steering` is whether it binds, and what is reserved of it."""
         bounds = flow.bounds_alone if flow else None
+        verdict = verdict_of(bounds, cap_kw)
+        is_noise = flow and flow.noise_kw and verdict == "may_be_over"
+        mean = self._latest.mean_under(cap_kw) if is_noise else None
         last = self.means.intervals.get(int(max(self._read_s, 0.0) // INTERVAL_S) - 1)
         return ConstraintStatus(
             self._kind,
@@ -79,7 +84,9 @@ class ConstraintLog:
             float(steering[1]),
             least_kw=float(bounds.least) if bounds else None,
             most_kw=float(bounds.most) if bounds else None,
-            verdict=verdict_of(bounds, cap_kw),
+            mean_most_kw=mean[0] if mean else None,
+            mean_s=mean[1] if mean else 0.0,
+            verdict="under" if mean else verdict,
             last_verdict=last.verdict if last else "not_measured",
             doubt=flow.doubt if flow else "",
             over_cap_s=self.over_cap_s(now_s),

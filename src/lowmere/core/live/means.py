@@ -1,6 +1,7 @@
 """The flow under a cap in each recent quarter-hour: its measured mean, and bounds on its true mean."""
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
@@ -54,13 +55,13 @@ class MeasuredInterval(NamedTuple):
     ) -> "MeasuredInterval":
         """An interval that was recorded with no bounds, but with some doubts below and above its mean.
 
-        A lower meter was ignored until it was far off. A sum held guesses, and lacked what a farm can hide.
+        A sum held guesses, and lacked what a farm can hide. A lower meter was ignored until it was far off,
+        and a far higher one was left out with no trace. So only meters give a least, and nothing a most.
         """
         highest_kw = MOST_DRAW * max(cap_kw, abs(mean_kw)) + max(doubts_kw)
         ignored_kw = METER_MISMATCH * abs(mean_kw) + METER_ERROR * cap_kw
-        by_meters = Bounded(mean_kw - ignored_kw, mean_kw).widened(*doubts_kw)
-        least_kw, most_kw = by_meters if is_metered else (-highest_kw, highest_kw)
-        return cls(covered_s, mean_kw, cap_kw, least_kw, most_kw, -highest_kw, highest_kw)
+        least_kw = mean_kw - ignored_kw - doubts_kw[0] if is_metered else -highest_kw
+        return cls(covered_s, mean_kw, cap_kw, least_kw, highest_kw, -highest_kw, highest_kw)
 
     @property
     def is_covered(self) -> bool:
@@ -76,12 +77,13 @@ class MeasuredInterval(NamedTuple):
     @property
     def verdict(self) -> Verdict:
         """On the whole interval."""
-        return verdict_of(self.bounds, self.cap_kw)
+        return interval_verdict(self.bounds, self.cap_kw, self.covered_s)
 
     @property
     def is_breach(self) -> bool:
         """Whether its mean was over the cap: surely, or as measured. A doubt alone is no breach."""
-        return self.mean_kw + self.untold_kw > self.cap_kw and (self.is_covered or self.verdict == "over")
+        is_known = self.is_covered or self.bounds.least > self.cap_kw
+        return self.mean_kw + self.untold_kw > self.cap_kw and is_known
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """These readings and more of the same interval, together."""
@@ -93,6 +95,14 @@ class MeasuredInterval(NamedTuple):
 
 
 Intervals = dict[int, MeasuredInterval]
+
+
+def interval_verdict(bounds: Bounded, cap_kw: float, covered_s: float) -> Verdict:
+    """What is known of an interval's mean. None is certain that rests much on what a feeder can draw."""
+    verdict = verdict_of(bounds, cap_kw)
+    if covered_s >= COVERED * INTERVAL_S:
+        return verdict
+    return "not_measured" if verdict == "under" else "may_be_over"
 
 
 class IntervalMeans:
@@ -133,6 +143,39 @@ class IntervalMeans:
             self.intervals[interval] = each._replace(
                 least_kw=min(each.least_kw, true_kw), most_kw=max(each.most_kw, true_kw)
             )
+
+
+class LatestSums:
+    """The last interval's worth of noisy readings, with no gap between them.
+
+    One of them can't show a full feeder to be under its cap, since its noise is more than the loop's margin.
+    The cap is on a mean, and so is what a few of them together can show.
+    """
+
+    def __init__(self) -> None:
+        self._flows: deque[tuple[float, Flow]] = deque(maxlen=round(INTERVAL_S / TICK_S))
+
+    def note(self, now_s: float, flow: Flow) -> None:
+        """Take a reading."""
+        if self._flows and not (flow.noise_kw and 0 < now_s - self._flows[-1][0] <= LONGEST_STEP_S):
+            self._flows.clear()
+        if flow.noise_kw:
+            self._flows.append((now_s, flow))
+
+    def mean_under(self, cap_kw: float) -> tuple[float, float] | None:
+        """The most that the mean of the fewest latest readings that are under a cap can be, and their span.
+
+        None if noise is not what keeps fewer of them from showing that, so an earlier calm hides no rise.
+        """
+        total_kw = variance = 0.0
+        for count, (at_s, flow) in enumerate(reversed(self._flows), 1):
+            total_kw, variance = total_kw + flow.bounds.most, variance + flow.noise_kw**2
+            noise_kw = NOISE_SIGMAS * math.sqrt(variance)
+            if flow.kw > cap_kw or total_kw - noise_kw > count * cap_kw:
+                break
+            if total_kw + noise_kw <= count * cap_kw:
+                return float(total_kw + noise_kw) / count, float(self._flows[-1][0] - at_s + TICK_S)
+        return None
 
 
 def _between(last: Flow, flow: Flow) -> Bounded:

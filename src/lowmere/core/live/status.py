@@ -33,7 +33,10 @@ class ConstraintStatus(Struct, frozen=True):
     reserved_kw: float = 0.0  # of the cap, for what the reading can't show
     least_kw: float | None = None  # that the flow can truly be
     most_kw: float | None = None
-    verdict: Verdict = "not_measured"
+    # Where only a sum's noise leaves it in doubt: the most that its mean can be, over so many last seconds.
+    mean_most_kw: float | None = None
+    mean_s: float = 0.0
+    verdict: Verdict = "not_measured"  # on that mean, if there is one
     last_verdict: Verdict = "not_measured"  # on the mean of the interval that ended last
     doubt: str = ""  # the chief reason why the least and the most are apart
     over_cap_s: float = 0.0  # for how long `kw` has been over the cap, without a break

@@ -10,9 +10,9 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from lowmere.core.grid.bounded import verdict_of
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.means import interval_verdict
 from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
 from lowmere.core.protocol.proof import SignedProof, sign_proof
 from lowmere.replica.api.feeders import read_settings
@@ -89,7 +89,7 @@ def _figures(draw: RecordedDraw | None) -> dict[str, str]:
     if not draw:
         return {"measured_by": "nothing", "measured_s": "0", "over_cap": OVER_CAP["not_measured"]}
     bounds, draw_kw, cap_kw = draw.bounds, draw.mean_w / 1000, draw.cap_w / 1000
-    verdict = verdict_of(bounds, cap_kw)
+    verdict = interval_verdict(bounds, cap_kw, draw.covered_s)
     figures_kw = {"draw_kw": draw_kw, "least_kw": bounds.least, "most_kw": bounds.most, "cap_kw": cap_kw}
     figures_kw["excess_kw"] = max(draw_kw - cap_kw, 0)
     return {name: f"{kw:.3f}" for name, kw in figures_kw.items()} | {

@@ -173,9 +173,6 @@ class LiveSum:
         if not self.signals:
             return
         self.signals.read_sum(reading)
-        plan, ranges = self.machine.plan, self._feedback.ranges
-        if plan and ranges and not plan.ranges.equals(ranges):
-            self.follow()  # The reading has called for other ranges.
         if reading.quantity == Quantity.DRAW:
             for question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
                 self._compared[question.branch_id] = (compare := Compare(*question)), total_kw
