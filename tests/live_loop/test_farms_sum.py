@@ -191,6 +191,15 @@ def test_a_farm_that_tells_of_four_times_its_connection_causes_no_breach_and_is_
     assert feeder.live.intervals[FIRST + 1].bounds.most >= np.mean(feeder.draws_kw[900:1800])
 
 
+def test_beside_a_farm_at_nearly_twice_its_connection_the_others_charge_until_it_draws_far_more():
+    feeder = unmetered(load_kw=400.0)
+    feeder.load_kw[0] = 1.9 * feeder.import_kw[0]
+    assert feeder.run(900)[120:].mean() > 0.96 - GUARD and feeder.charged_kw[-1] > 150
+    feeder.load_kw[0] = 4.5 * feeder.import_kw[0]
+    assert longest_over_s(feeder.run(600)) <= 30 and feeder.worst_mean < 1
+    assert feeder.told == {AlarmKind.BEYOND_CONNECTION}
+
+
 def test_farms_that_charge_up_to_their_connections_tell_of_no_load_beyond_them():
     feeder = FeederModel(500.0, 100.0, meters=())
     feeder.import_kw[:] = 40.0

@@ -33,6 +33,7 @@ pytestmark = pytest.mark.slow
 
 EVERY_ROUND, EVERYONE = range(1, 5), range(FARMS)
 ROOM_KW = CONNECTION_KW - usual_kw().max()  # in each farm's connection
+TOLD_KW = ROOM_KW + CONNECTION_KW
 SUDDEN = {"jump": since(0), "spike": COLUMNS == NOW + 1}
 
 
@@ -41,16 +42,15 @@ def assert_over_by_no_more_than(night, beyond_kw, unmetered_kw=0.0):
     assert night.excess_kw(unmetered_kw) <= beyond_kw
 
 
+@pytest.mark.parametrize("kw", [ROOM_KW, TOLD_KW], ids=["its-connection", "twice-its-connection"])
 @pytest.mark.parametrize("how", SUDDEN)
-def test_one_farms_sudden_load_up_to_its_connection(how):
-    added(ROOM_KW, SUDDEN[how], FIRST_FARM).assert_safe_and_charging()
+def test_one_farms_sudden_load_up_to_the_most_that_it_can_tell_of(how, kw):
+    added(kw, SUDDEN[how], FIRST_FARM).assert_safe_and_charging()
 
 
-@pytest.mark.parametrize("kw", [ROOM_KW + CONNECTION_KW, 3000], ids=["twice", "over-three-times"])
 @pytest.mark.parametrize("how", SUDDEN)
-def test_one_farms_sudden_load_beyond_its_connection_holds_charging_back_only_while_it_lasts(how, kw):
-    """It does not tell by how much, so both loads look alike."""
-    night = added(kw, SUDDEN[how], FIRST_FARM)
+def test_one_farms_sudden_load_of_over_three_times_its_connection_holds_charging_back_while_it_lasts(how):
+    night = added(3000, SUDDEN[how], FIRST_FARM)
     night.assert_safe()
     assert (night.charging_kw[-4:][SUDDEN[how][NOW : NOW + 4] == 0] > 0.05 * CAP_KW).all()
 

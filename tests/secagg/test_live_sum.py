@@ -334,13 +334,25 @@ def test_a_farm_whose_meter_seems_dead_says_so_and_still_counts_towards_a_sum_of
     assert np.flatnonzero(reading.is_doubted).tolist() == [3] and not reading.absent.any()
 
 
-def test_load_beyond_a_connection_is_told_as_one_bit():
+def test_a_load_that_swings_beyond_a_connection_is_told_as_one_bit_a_tick():
+    feeder, told = Feeder(), []
+    for kw in 5000, 101, 100, 150, 200, 201, 0, 112:
+        feeder.log, feeder.next_kw = [], np.r_[float(kw), np.zeros(11)].copy
+        feeder.run(2)
+        feeder.log = []
+        feeder.run(1)
+        told.append((kw > HIGH_KW, max(each.beyond for _, each in feeder.log if hasattr(each, "beyond"))))
+    assert set(told) == {(False, 0), (True, 4)}
+
+
+def test_load_beyond_a_connection_is_marked_only_by_whether_it_has_passed_twice_that():
     feeder = Feeder()
     feeder.log = []
     feeder.next_kw = lambda: np.array([100, 101, 112, 113, 150, 151, 200, 5000, 0, 0, 0, 0], float)
     reading = feeder.run(2)[-1]
     assert reading.is_beyond.tolist() == [False] + [True] * 7 + [False] * 4
-    assert len({each.beyond for _, each in feeder.log if hasattr(each, "beyond")}) == 2
+    assert np.flatnonzero(reading.is_far_beyond).tolist() == [7]
+    assert len({each.beyond for _, each in feeder.log if hasattr(each, "beyond")}) == 3
     assert reading.total_kw == pytest.approx(8 * HIGH_KW)
 
 

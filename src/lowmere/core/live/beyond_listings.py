@@ -1,7 +1,8 @@
 """Farms that tell the live sum of load beyond their listed connections: what is reserved, and who is named.
 
-A farm tells only that its load is beyond, and not by how much (P5). So it counts at the most that any fuse
-would carry. That may stop all charging, since the cap comes before P7, until the operator has decided.
+A farm tells only that its load is beyond, and whether that has passed twice its connection in the last day
+(P5). It counts at twice its connection, or after such a load at the most that any fuse would carry. That may
+stop all charging, since the cap comes before P7, until the operator has decided.
 """
 
 from collections.abc import Collection, Iterable
@@ -12,6 +13,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import MOST_CONNECTIONS
 from lowmere.core.limits.reserve import FarmBounds
+from lowmere.core.secagg.live.values import FAR_BEYOND
 
 NAMED_AFTER = 6  # sums, so that a motor's start pages nobody
 NAMED_FOR_S = 900.0  # after the last of them
@@ -19,8 +21,9 @@ MOST_NAMED = 5
 
 
 def most_beyond_kw(bounds: FarmBounds, overruled: Collection[str]) -> Floats:
-    """By farm, the load beyond its connection that is reserved for while it tells of any."""
-    most_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
+    """By farm, the load beyond its connection that is reserved for: if it is just beyond, and if far."""
+    far_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
+    most_kw = (FAR_BEYOND - 1) * bounds.import_kw, far_kw
     return np.where([each in overruled for each in bounds.site_ids], 0.0, most_kw)
 
 

@@ -87,7 +87,9 @@ class FarmsSum:
             reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
-        reserves_kw["beyond_listings_kw"] = float(self._beyond_kw @ reading.is_beyond)
+        (beyond_kw, far_kw), is_far = self._beyond_kw, reading.is_far_beyond
+        beyond_kw = beyond_kw if is_far is None else np.where(is_far, far_kw, beyond_kw)
+        reserves_kw["beyond_listings_kw"] = float(beyond_kw @ reading.is_beyond)
         doubted = reading.is_doubted
         reserves_kw["doubted_kw"] = (
             0.0 if doubted is None else float(self._bounds.usual_kw[doubted, slot].sum())

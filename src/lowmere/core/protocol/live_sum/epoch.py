@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.protocol.live_sum.messages import (
+    JUST_BEYOND,
     STOCKS_PER_QUERY,
     Deal,
     LiveToFarm,
@@ -112,7 +113,7 @@ class Epoch:
         # Each farm's last report.
         self._reported = np.full(len(plan.site_ids), -1, np.int64)
         self._numbers, self._ciphers = np.zeros((2, len(plan.site_ids)), np.int64)
-        self._flags = np.zeros((2, len(plan.site_ids)), bool)
+        self._flags = np.zeros((3, len(plan.site_ids)), bool)
         self._asked: _Asked | None = None
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
 
@@ -241,7 +242,7 @@ class Epoch:
                 if report.tick > self._reported[place]:
                     self._reported[place], self._numbers[place] = report.tick, number
                     self._ciphers[place] = cipher
-                    self._flags[0, place], self._flags[1, place] = report.beyond > 0, report.is_doubted
+                    self._flags[:, place] = report.beyond > 0, report.is_doubted, report.beyond > JUST_BEYOND
 
     def ages(self, tick: int) -> NDArray[np.uint8]:
         """The age of each farm's last report."""

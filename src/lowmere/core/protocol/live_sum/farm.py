@@ -11,6 +11,7 @@ import numpy as np
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import (
     BEYOND,
+    JUST_BEYOND,
     MAX_EPOCHS,
     Deal,
     LiveFromFarm,
@@ -29,6 +30,8 @@ from lowmere.core.secagg.live.client import Dither, Entropy, Pads
 from lowmere.core.secagg.live.keeper import Keeper, NoiseWords
 from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
 from lowmere.core.secagg.live.values import (
+    FAR_BEYOND,
+    FAR_BEYOND_S,
     NOISE_WORDS,
     TICK_S,
     Quantity,
@@ -77,6 +80,7 @@ class FarmLiveSum:
         self.repeat_due_s = math.inf  # the uptime of the report that it has promised
         self._polled = self._repeats = 0  # the last poll's tick, and the reports since
         self._spent_until_s = -math.inf  # the uptime by which it will have earned the values that it has sent
+        self._far_s = -math.inf  # the uptime at which its load was last FAR_BEYOND
         # The seam for faults. Each is given an honest value, and returns the one that is used.
         self.kw_hook: Callable[[Quantity, float], float] | None = None
         self.level_hook: Callable[[int], int] | None = None
@@ -137,7 +141,7 @@ class FarmLiveSum:
     def _report(self, uptime_s: float, tick: int) -> Report:
         repeats = self._repeats < MOST_REPEATS and self.can_repeat(uptime_s)
         self.repeat_due_s = self.repeat_due_s + TICK_S if repeats else math.inf
-        sample, ciphers, beyond = self.read_kw(uptime_s), {}, 0
+        sample, ciphers, newest = self.read_kw(uptime_s), {}, None
         spent_until_s = max(self._spent_until_s, uptime_s) + TICK_S / 2
         if not sample or spent_until_s > uptime_s + MOST_SAVED_VALUES * TICK_S / 2:
             return Report(tick, {}, 0, repeats)
@@ -148,8 +152,16 @@ class FarmLiveSum:
             if pads.can_report(tick) and math.isfinite(kw):
                 level = pads.level(tick, kw)
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
-                beyond = BEYOND * bool(quantity == Quantity.DRAW and is_load_beyond(kw, sample[1], import_kw))
+                newest = (kw, sample[1], import_kw) if quantity == Quantity.DRAW else None
+        beyond = self._beyond(uptime_s, *newest) if newest else 0
         return Report(tick, ciphers, beyond, repeats, self.is_doubted())
+
+    def _beyond(self, uptime_s: float, draw_kw: float, battery_kw: float, import_kw: float) -> int:
+        if not is_load_beyond(draw_kw, battery_kw, import_kw):
+            return 0
+        if is_load_beyond(draw_kw, battery_kw, FAR_BEYOND * import_kw):
+            self._far_s = uptime_s
+        return BEYOND if uptime_s - self._far_s < FAR_BEYOND_S else JUST_BEYOND
 
     def _sketch(self, query: StockQuery) -> StockSketch:
         """A query that is repeated after a reconnection gets the same answer."""
@@ -186,7 +198,7 @@ def warm_up_live_sum() -> None:
     level_of(0.0, 0, 1, 0.0), is_summable(0, 0)
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
     ages = summable_ages(ages_at(0, nothing), nothing)
-    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, np.zeros((2, 0), bool))
+    reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, np.zeros((3, 0), bool))
 
 
 def _put(held: dict[int, T], key: int, value: T, most: int) -> None:

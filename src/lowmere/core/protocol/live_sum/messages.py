@@ -20,7 +20,8 @@ from lowmere.core.secagg.live.shares import MAX_SECTIONS, Claim, Entry, Nonce, R
 from lowmere.core.secagg.live.values import TOP_LEVEL
 
 MAX_EPOCHS = 3  # that a farm holds at once: the one in use, the next, and one that has just replaced that
-BEYOND = 4  # Release 0.5.0 reads it as the most that a farm can tell, and sends any number up to it.
+# What a farm tells while its load is beyond its connection: the second if that has lately been FAR_BEYOND.
+JUST_BEYOND, BEYOND = 1, 4
 STOCKS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 
 StockName = Annotated[int, Meta(ge=0, lt=2**32)]

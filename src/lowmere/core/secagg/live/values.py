@@ -27,6 +27,8 @@ LATE_TICKS = 2  # A farm whose last report is older than this is absent, and mus
 # which covers a reconnection. Meanwhile it is counted and reserved for too, which costs room.
 CARRY_TICKS = 18
 NOT_COUNTED = 255  # as an age
+FAR_BEYOND = 2.0  # times its connection
+FAR_BEYOND_S = 86400.0  # for which a farm marks its reports after such a load, so they don't trace it
 NOISE_WORDS = 4  # for each group of keepers; twelve uniform numbers add up to a bell with a variance of 1
 MOST_NOISE = GROUPS * NOISE_WORDS // 2  # times its deviation, either way
 
@@ -80,6 +82,7 @@ class SumReading(NamedTuple):
     is_beyond: Bools  # Its load is beyond its connection, by an amount that is not in the total.
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
     is_doubted: Bools | None = None  # Its meter may be hiding load. None if no farm's is.
+    is_far_beyond: Bools | None = None  # It `is_beyond`, and may be FAR_BEYOND. None if no farm is.
 
     @property
     def absent(self) -> NDArray[np.bool_]:
@@ -90,10 +93,8 @@ class SumReading(NamedTuple):
         """The reading of one section, whose farms have these places."""
         total_kw, noise_kw = self.sections_kw[section]
         by_farm = self.age[farms], self.least_kw[farms], self.is_beyond[farms]
-        is_doubted = None if self.is_doubted is None else self.is_doubted[farms]
-        return SumReading(
-            self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm, (), is_doubted
-        )
+        marks = (None if each is None else each[farms] for each in (self.is_doubted, self.is_far_beyond))
+        return SumReading(self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm, (), *marks)
 
 
 @numba.njit(cache=True)
@@ -104,7 +105,7 @@ def level_of(kw, low_kw, high_kw, dither):  # type: ignore[no-untyped-def]
 
 
 def is_load_beyond(draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike) -> Bools:
-    """The one bit that a farm tells unmasked. Charging does not count, since that backs off in seconds."""
+    """A farm tells this unmasked. Charging does not count, since that backs off in seconds."""
     is_beyond: Bools = np.greater(np.subtract(draw_kw, np.maximum(battery_kw, 0.0)), high_kw)
     return is_beyond
 
@@ -164,11 +165,11 @@ def reading_of(
 ) -> SumReading:
     """A tick's reading, given `units`, the noisy sum of span * level.
 
-    The two rows of `flags` are the farms whose load is beyond their connections, and the doubted.
+    The rows of `flags` are the reading's `is_beyond`, `is_doubted` and `is_far_beyond`.
     With sections there is a sum for each, which is 0 if none of its farms is counted.
     """
     low_kw, rounding, least_kw = _public_parts(ranges.low_kw, ranges.high_kw, ages)
-    is_beyond, is_doubted = flags & (ages != NOT_COUNTED) & (ranges.quantity == Quantity.DRAW)
+    is_beyond, is_doubted, is_far = flags & (ages != NOT_COUNTED) & (ranges.quantity == Quantity.DRAW)
     each = units if isinstance(units, Sequence) else (units,)
     variance, sections_kw = noise_kw**2 + rounding, []
     if len(sections := ranges.sections):
@@ -192,6 +193,7 @@ def reading_of(
         is_beyond,
         tuple(sections_kw),
         is_doubted if is_doubted.any() else None,
+        is_far if is_far.any() else None,
     )
 
 
@@ -202,7 +204,8 @@ class PlainSum:
         self.ranges, self.noise_kw, self._rng = ranges, noise_kw, rng
         self._reported = np.full(len(ranges.low_kw), -1, np.int64)
         self._kw, self._dither = np.zeros((2, len(ranges.low_kw)))
-        self._flags = np.zeros((2, len(ranges.low_kw)), bool)
+        self._flags = np.zeros((3, len(ranges.low_kw)), bool)
+        self._far_s = np.full(len(ranges.low_kw), -math.inf)  # when each was last FAR_BEYOND
 
     def tick(
         self,
@@ -224,6 +227,9 @@ class PlainSum:
         has_reported = ~np.isnan(kw)
         np.copyto(self._flags[0], is_load_beyond(kw, battery_kw, ranges.high_kw), where=has_reported)
         np.copyto(self._flags[1], is_doubted, where=has_reported)
+        if self._flags[0].any():
+            self._far_s[is_load_beyond(kw, battery_kw, FAR_BEYOND * ranges.high_kw)] = taken_s
+        self._flags[2] = self._flags[0] & (taken_s - self._far_s < FAR_BEYOND_S)
         is_open, units, ages = _plain_tick(tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw)
         if not is_open:
             return None
