@@ -102,6 +102,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The cap's dialog gave one end in two time zones](a-cap-in-two-zones.md)
 - [A cut-off farm ignored a cap that had been over a day away](a-cap-over-a-day-away.md)
 - [The API kept a certificate that its wrong clock had dated](a-certificate-from-the-future.md)
+- [A change of ranges showed a large farm's draw](a-change-of-ranges-showed-a-large-farm.md)
 - [A change of replicas, while one is not signing](a-change-of-replicas-with-one-down.md)
 - [A cheaper form of the repaired check](a-cheaper-check.md)
 - [A cheating owner could read a farm's draw at once](a-cheating-owner-reads-more-slowly.md)
@@ -208,6 +209,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A signal that lapsed at level 1 released a firm allowance that had no room](a-level-that-rests-at-1.md)
 - [A listing that changed, and changed back, while its farm was away](a-listing-that-changed-and-changed-back.md)
 - [A listing took from the backup](a-listing-that-lowered-the-backup.md)
+- [A farm a little beyond its listing stopped all charging](a-little-beyond-stopped-all-charging.md)
 - [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
 - [With default settings, a lone replica answered from an old disk](a-lone-replica-with-no-witness.md)
 - [A lower export cap was not met while a farm was down](a-lower-export-cap-and-an-absent-farm.md)
@@ -523,6 +525,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A change of replicas closed the way back to 0.4.1](no-way-back-after-a-replacement.md)
 - [The sum's mean noise was taken off the design event](noise-in-the-design-event.md)
 - [Three requests that the API mishandled](odd-requests.md)
+- [Old and thin rows of the proof said `no`](old-and-thin-rows-of-the-proof.md)
 - [A farm that joined again went by the state of its earlier join](old-data-after-a-new-join.md)
 - [An old machine never found replicas that had moved](old-machine-after-a-move.md)
 - [A round with no sum sized the fallback as if silent farms heard it](older-fallbacks-with-no-sum.md)
@@ -530,6 +533,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One inequality for the cap check](one-inequality.md)
 - [One farm that lies within its ranges](one-liar-within-range.md)
 - [One list of invariants](one-list-of-invariants.md)
+- [A full feeder with no meter nearly always "may be over"](one-noisy-sum-proved-nothing.md)
 - [A branch or the export could be overloaded in silence](one-record-for-every-cap.md)
 - [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
 - [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)

@@ -21,4 +21,4 @@ My wrong guess was that floors were only an economy. I had deleted them before t
 
 **Cost.** A larger guard for an hour or more after the sum has been over the cap. Replicas then see what a feeder's meters would show, and two steps, each the large farms' summed lift at one moment.
 
-**The step stays open.** A second check read a lone large farm's draw from it, to within 4 kW. Any design that has both a sum with floors and a true one shows their difference, and the two designs that have only one are in the table. The same step shows whenever that farm is absent for three minutes, or its listing changes.
+**The step was a leak,** so [the change of ranges is gone again](a-change-of-ranges-showed-a-large-farm.md). The third design is built.

@@ -24,7 +24,8 @@ from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
 
 # In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can lift the sum over the
-# cap, which asks for discharge and raises an alarm. Chosen: see journal/an-overload-hidden-by-floors.md.
+# cap, which asks for discharge and raises an alarm.
+# Chosen: see journal/a-change-of-ranges-showed-a-large-farm.md.
 FLOOR_COST = 0.2
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
 
