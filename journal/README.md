@@ -311,6 +311,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A signal that comes back](a-signal-that-comes-back.md)
 - [A new owner with no readings left the last owner's signal in force](a-signal-that-no-owner-withdrew.md)
 - [Signing in a process of its own](a-signer-of-its-own.md)
+- [One silent farm on a small branch held the check](a-silent-farm-held-a-small-branchs-check.md)
 - [One silent meter made curtailment overload the feeder](a-silent-meter-that-curtailed-the-feeder.md)
 - [A silent solar inverter was recorded as no sun](a-silent-solar-inverter.md)
 - [A simulation waited for a farm that the operator had revoked](a-simulation-that-awaited-a-revoked-farm.md)
@@ -340,6 +341,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Farms with no readings count towards the eight of a sum (open)](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [A surge that no owner saw is not made up for](a-surge-that-no-owner-saw.md)
+- [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
 - [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
 - [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
 - ["Why this allowance?" had a table that disagreed with its sentence](a-table-that-disagreed-with-its-sentence.md)
@@ -449,6 +451,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Discharge was taken for headroom when power turned cheap](discharge-before-cheap-power.md)
 - [A deep cap's first round asked for too little discharge](discharge-in-a-caps-first-round.md)
 - [Discharge was taken for headroom](discharge-taken-for-headroom.md)
+- [Discharge under the usual cap ended once farms were absent](discharge-that-left-with-absent-farms.md)
 - [Drivers: how a dead controller stops its battery](drivers.md)
 - [Enrolment](enrolment.md)
 - [An etcd with a known stale read was accepted](etcd-stale-reads.md)

@@ -13,7 +13,6 @@ from lowmere.core.limits.envelope import binding_limits, unchecked_cuts
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.settings import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop, changed, steady_kw
-from tests.open_bugs import still_open
 
 SILENT = range(20)
 
@@ -127,8 +126,24 @@ def test_a_feeder_that_is_too_small_for_a_sum_does_not_keep_its_shares_for_good_
     assert not keeps_its_share(coop, 0)
 
 
-@still_open("under the usual cap, discharge ends once the farms that overfill it are absent")
 def test_discharge_under_the_usual_cap_goes_on_when_a_sum_lacks_the_farms_that_overfill_it():
     coop = Coop(demand_kw=steady_kw(120.0)).run()
     required = unpack(coop.limit.required_discharge)
     assert unpack(coop.run(hours=2, away=range(12)).limit.required_discharge) == pytest.approx(required)
+
+
+def test_discharge_outlasts_a_deeper_cut_that_comes_and_goes_while_farms_are_absent():
+    coop = cut(Coop().run(), 1000.0).run()
+    required = unpack(coop.limit.required_discharge)
+    cut(coop, 900.0).run(away=SILENT).caps.pop()
+    assert unpack(coop.run(away=SILENT).limit.required_discharge) == pytest.approx(required)
+
+
+@pytest.mark.parametrize("is_removed", [False, True], ids=["the others draw less", "they leave the roster"])
+def test_discharge_that_is_held_for_absent_farms_ends_once_their_peaks_fit(is_removed):
+    coop = Coop(demand_kw=steady_kw(120.0)).run().run(away=range(28, 40))
+    if is_removed:
+        coop.feeder, coop.farms, coop.absences = replace(FEEDER, sites=SITES[:28]), coop.farms[:28], [()] * 28
+    else:
+        coop.demand_kw[:28] /= 2
+    assert coop.run(away=range(28, 40)).published and not unpack(coop.limit.required_discharge).any()

@@ -6,13 +6,15 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.owner.round_config import RoundConfig
-from lowmere.core.protocol.records import Verified
+from lowmere.core.protocol.owner.stragglers import LINGER_S
+from lowmere.core.protocol.records import Attempted, Summed, Verified
 from tests.protocol.test_relays import RelayedWorld
 
 
-def verified(*counts):
-    """A round up to the keepers' totals, with so many farms on no branch, and on each of two."""
+def with_sections(*counts):
+    """So many farms are on no branch, and on each of two."""
     world = RelayedWorld(sum(counts))
     names = np.repeat(["", "east", "west"], counts).tolist()
     sites = tuple(
@@ -21,6 +23,12 @@ def verified(*counts):
     feeder = replace(world.terms.feeder, sites=sites, branches=(Branch("east", 600.0), Branch("west", 600.0)))
     world.terms = RoundConfig.of(world.terms.settings, feeder)
     world.take_over()
+    return world
+
+
+def verified(*counts):
+    """A round up to the keepers' totals."""
+    world = with_sections(*counts)
     return world, world.run(1, until=Verified)
 
 
@@ -39,3 +47,13 @@ def test_a_keeper_gives_no_total_for_a_section_of_seven():
     (asked,) = world.owner.session.questions(keeper)
     with pytest.raises(Malformed, match="each section at least 8"):
         world.tell(keeper, replace(asked, sections=b"\1" + asked.sections[1:]))
+
+
+@pytest.mark.parametrize("count", [8, 9])
+def test_one_silent_farm_on_a_small_branch_holds_the_check_no_longer_than_any_other(count):
+    world = with_sections(0, count, count)
+    world.network = lambda site_id, said: [said] * (site_id != "farm-00" or not isinstance(said, MaskedShare))
+    world.run(1, until=Attempted)
+    asked_s = world.now
+    assert len(world.run(until=Summed).sites) == 2 * count - 1
+    assert world.now - asked_s == pytest.approx(LINGER_S)

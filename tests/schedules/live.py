@@ -23,7 +23,6 @@ from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Re
 from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.field import P
-from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import Entry
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.masks import Refusal
@@ -257,7 +256,6 @@ class LiveSchedule(Schedule):
             self.spawn(farm.keep_repeating())
         await asyncio.sleep(STORMY_S)
         self.faults.stopped = True
-        self._put_back_enough_farms()
         self.record(FaultsStopped(2))
         for farm in self._farms:  # An outcome that was lost is sent again only to a new connection.
             farm.disconnect()
@@ -266,14 +264,6 @@ class LiveSchedule(Schedule):
             await asyncio.sleep(5)
         self.faults.struck["live sum waited for a deal"] += self.now_s > STORMY_S + CALM_S + 1
         self.record(Ended({}))
-
-    def _put_back_enough_farms(self) -> None:
-        """A retired farm leaves at once, and a new one waits for a round. Too few for a sum is a fault."""
-        owner = self._ownerships[-1].owner
-        if owner.machine and len(owner.machine.config.site_ids & set(owner.feedback.site_ids)) < MIN_SUM:
-            self.etcd.put(KEYS.roster, encode(owner.machine.config.feeder))
-            self.record(Enrolled(owner.machine.config.site_ids))
-            owner.notice()
 
     def _is_steered(self) -> bool:
         return all(farm.is_steered for farm in self._members() if farm.site_id not in self.hostile)

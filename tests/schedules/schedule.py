@@ -105,7 +105,7 @@ class Schedule:
         """Any owner that is still running will do, unless the farm has rebooted."""
         running = [each for each in self._ownerships if each.alive and each.owner.machine]
         ownership = self.rng.choice(running) if running else None
-        if not ownership or site_id not in ownership.owner.machine.config.site_ids:
+        if not ownership or not ownership.owner.admits(site_id):
             return None
         return ownership if ownership is self._ownerships[-1] or not rebooted else None
 

@@ -9,7 +9,7 @@ import numpy as np
 from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
-from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING
+from lowmere.core.limits.envelope import ALL_ZERO
 from lowmere.core.limits.state import LastSum
 from lowmere.core.secagg.keepers import MIN_SUM
 
@@ -38,11 +38,8 @@ def standing_sum(
         load_kw = np.zeros(DAY)  # It can never have a sum, so peaks are all the evidence that there is.
         # Nor may a lower usual cap keep its farms to their shares for good.
         last = LastSum(ALL_ZERO, pack(unpack(last.checked_cap_kw).clip(max=outlook.nominal_cap_kw)))
-    # Under a checked cut, load that needed discharge is not gone just because some of its farms are absent.
-    was_kw = unpack(last.load_kw)
-    is_held = (cap_kw < outlook.nominal_cap_kw * (1 - ROUNDING)) & (was_kw > cap_kw)
-    is_held &= unpack(last.checked_cap_kw) * (1 - ROUNDING) <= cap_kw
-    load_kw = np.where(is_held, was_kw.clip(load_kw, load_kw + absent_kw), load_kw)
+    # Load that needed discharge is not gone just because some of its farms are absent.
+    was_kw, checked_kw = unpack(last.load_kw), unpack(last.checked_cap_kw)
+    load_kw = np.where(was_kw > checked_kw, was_kw.clip(load_kw, load_kw + absent_kw), load_kw)
     left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + absent_kw
-    unchecked_kw = np.maximum(unpack(last.checked_cap_kw), cap_kw)
-    return LastSum(pack(load_kw), pack(np.where(left_kw <= cap_kw, cap_kw, unchecked_kw)))
+    return LastSum(pack(load_kw), pack(np.where(left_kw <= cap_kw, cap_kw, np.maximum(checked_kw, cap_kw))))

@@ -172,6 +172,11 @@ class Owner:
             for connection in self.connections.values():
                 connection.close()
 
+    def admits(self, site_id: str) -> bool:
+        """Whether the round has this farm, or the live loop does, which follows the roster at once."""
+        machine = self.machine
+        return bool(machine and (site_id in machine.config.site_ids or site_id in self.feedback.site_ids))
+
     def joined(
         self,
         connection: Peer,

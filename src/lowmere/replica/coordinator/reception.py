@@ -27,10 +27,10 @@ def answer_hello(owner: Owner, connection: Peer, hello: Hello, relay: ShareHolde
     owner.clock_check.heard(card.site_id, hello.wall_s)  # A round may be waiting for farms' clocks.
     if owner.clock_check.is_outvoted:
         reason = "the replicas' clocks differ"
-    elif card.site_id not in machine.config.site_ids:
+    elif not owner.admits(card.site_id):
         if outlook := machine.outlook:
             connection.write(frame(NewRoundInputs(outlook.for_farm(card.site_id))))
-        reason = "this farm is new, and takes part from the next round"
+        reason = "this farm is not yet listed as installed"
     elif owner.is_checking_with_older_card(card):
         reason = "its new keys take part from the next round"
     if reason:

@@ -15,6 +15,8 @@ class Participants:
     def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
         self.present: dict[str, SignedMaskKey] = {}
         self.keeper_nonces: dict[str, bytes] = {}  # from each farm's last greeting
+        # Connected farms that the round's roster lacks, each with its card, relay and keeper's nonce.
+        self.newcomers: dict[str, tuple[SignedMaskKey, str, bytes]] = {}
         self._grace_s = grace_s
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
@@ -25,6 +27,7 @@ class Participants:
     def joined(self, now: float, card: SignedMaskKey, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected."""
         self.present[card.site_id], self.keeper_nonces[card.site_id] = card, keeper_nonce
+        self.newcomers.pop(card.site_id, None)
         self.heard(now, card.site_id)
 
     def heard(self, now: float, site_id: str) -> None:
@@ -46,6 +49,7 @@ class Participants:
     def left(self, now: float, site_id: str) -> None:
         """Note that a farm's connection has ended. It is waited for during one more grace period."""
         self.present.pop(site_id, None)
+        self.newcomers.pop(site_id, None)
         if site_id in self._awaited:
             self._awaited[site_id] = now + self._grace_s
 

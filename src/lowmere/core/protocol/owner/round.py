@@ -157,7 +157,8 @@ class RoundMachine:
         self._revised = feeder, outlook
         self._news.append(CapsInForce(feeder, outlook))
         if outlook != was:
-            self._send(list(self.participants.present), NewRoundInputs(outlook, self.round))
+            connected = [*self.participants.present, *self.participants.newcomers]
+            self._send(connected, NewRoundInputs(outlook, self.round))
 
     @property
     def outlook(self) -> RoundInputs | None:
@@ -205,7 +206,16 @@ class RoundMachine:
         return [log for log in (self._last, self._log) if log]
 
     def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL, keeper_nonce: bytes = b"") -> None:
-        """Note that a farm has connected, and bring it up to date, wherever the round has got to."""
+        """Note that a farm has connected, and bring it up to date, wherever the round has got to.
+
+        One that was listed since the round began hears only prices and caps, until a round has it.
+        """
+        if card.site_id not in self.config.site_ids:
+            self.participants.left(now, card.site_id)
+            self.participants.newcomers[card.site_id] = card, relay, keeper_nonce
+            if outlook := self.outlook:
+                self._send([card.site_id], NewRoundInputs(outlook, self.round))
+            return
         self.participants.joined(now, card, keeper_nonce)
         self._returning.discard(card.site_id)
         # The newest caps go first, since the line may be cut after any message.
@@ -335,6 +345,8 @@ class RoundMachine:
                 self.participants.give_up_on(self.participants.awaited() - self.config.site_ids)
                 self._send(list(everyone), self._announcement(now, log))
                 self._send_revision(list(everyone))
+                for newcomer in list(self.participants.newcomers.values()):
+                    self.joined(now, *newcomer)
             case Accepted():
                 self._uploads.accepted(log, entry)
             case Sealed():

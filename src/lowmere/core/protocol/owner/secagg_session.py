@@ -99,10 +99,9 @@ class SecAggSession:
         return lost
 
     def needs_missing_farms(self) -> bool:
-        """Whether one of them is in a section that one false proof would now leave too small to be summed."""
-        sections = self._config.sections
-        sizes = Counter(map(sections.__getitem__, self.draws))
-        return any(sizes[sections[site_id]] <= MIN_SUM for site_id in self.missing & sections.keys())
+        """Whether without them there would be no sum at all, or none after one false proof."""
+        sizes = Counter(map(self._config.sections.__getitem__, self.draws))
+        return len(self.draws) <= MIN_SUM or max(sizes.values()) < MIN_SUM
 
     def close(self) -> None:
         """Take no more draws."""
