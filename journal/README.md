@@ -162,6 +162,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A replica with a full disk was called ready](a-full-disk-called-ready.md)
 - [A gap just before a routine cancelled today's rise](a-gap-before-a-routine.md)
 - [A gap in one column was imported as 0](a-gap-in-one-column.md)
+- [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
 - [A lone replica on its first image ignored its outside copy](a-gate-before-serving.md)
 - [Behind a frozen gateway, the battery ran blind](a-gateway-that-froze-every-figure.md)
 - [A restart between a gauge's reports let the backup be spent](a-gauge-across-a-restart.md)
@@ -371,6 +372,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A device that never shows a zero was locked out](a-zero-that-was-never-shown.md)
 - [`--timezone`, given for one file, moved every ESB Networks file](a-zone-that-moved-irish-files.md)
 - [Absent farms have their own routine](absent-farms-have-their-own-routine.md)
+- [Export passed its cap while farms with a signal could have held it](absent-farms-held-an-older-need.md)
 - [Absent farms lifted export over its cap for no need](absent-farms-that-lifted-export.md)
 - [Curtailment overloaded a branch whose pumps were cut off](absent-pumps-on-a-sunny-branch.md)
 - [A farm that lost its data folder never found replicas that had all moved](addresses-lost-with-the-data-folder.md)
@@ -586,6 +588,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A power cut lost the record of sent messages](sent-messages-in-a-power-cut.md)
 - [Compiled code for a user with no home, and testing the guide as root](service-user.md)
 - [Setpoints queued in Home Assistant](setpoints-queued-in-home-assistant.md)
+- [Export shares went to farms with no sun](shares-for-farms-with-no-sun.md)
 - [Shares were scaled by the cap that a branch had in the last outcome](shares-scaled-by-an-old-branch-cap.md)
 - [Going to the shares ended a required discharge](shares-that-ended-a-discharge.md)
 - [The sum skipped some shifts of a wide design event](shifts-that-the-sum-skipped.md)
@@ -601,6 +604,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Cheating replicas read single days from the sum (open)](single-days-and-cheating-replicas.md)
 - [Slow batteries were counted as back before they could have started](slow-batteries-after-a-fault.md)
 - [Slow batteries, and loads that switch](slow-batteries.md)
+- [Small export caps were breached](small-export-caps.md)
 - [A farm's first start, and the operator's commands, again](small-waits-again.md)
 - [A smaller shift under a lower allowance](smaller-shifts-under-a-lower-allowance.md)
 - [Solar and export columns were dropped in silence](solar-columns-left-unread.md)

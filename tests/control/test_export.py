@@ -87,11 +87,28 @@ def test_with_a_sample_that_cannot_be_true_solar_keeps_to_the_share():
     assert farm.state["solar_limit_kw"] == SHARE_KW
 
 
-def test_a_signal_that_withholds_shares_cuts_under_the_share_until_it_lapses():
+def test_a_signal_that_sheds_solar_goes_under_the_share_until_it_lapses():
     farm = SunnyFarm()
     farm.run(20)
-    assert farm.run(10, export_cut=0.25, withholds_export_shares=True) == (15, 0)
+    assert farm.run(10, export_cut=1.0, export_shed=0.025) == (15, 0)
+    assert farm.run(30, export_cut=0.0, export_increment=1.0) == (15, 0)
     assert farm.run(30) == (SHARE_KW, 0)
+
+
+def test_a_farm_sheds_all_its_solar_at_most_and_takes_back_no_more_than_its_share():
+    farm = SunnyFarm()
+    assert farm.run(100, export_cut=1.0, export_shed=1.0) == (-DEMAND_KW, 0)
+    assert farm.run(10, export_cut=1.0, export_shed=-0.02) == (4 - DEMAND_KW, 0)
+    assert farm.run(20, export_cut=1.0, export_shed=-1.0) == (SHARE_KW, 0)
+    assert farm.run(10, export_cut=0.0, export_increment=0.1) == (SHARE_KW + 20, 0)
+
+
+def test_a_farm_that_sheds_stores_what_it_can_before_it_curtails():
+    farm = SunnyFarm(150.0)
+    farm.run(60, export_cut=1.0)
+    farm.run(10, export_cut=1.0, export_shed=0.2)
+    farm.run(60, export_cut=1.0)
+    assert farm.export_kw < -19.9 and farm.solar_kw == pytest.approx(SUN_KW)
 
 
 def test_solar_that_an_import_cap_needs_is_exported_only_with_no_lease():

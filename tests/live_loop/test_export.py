@@ -66,7 +66,7 @@ def test_a_large_farms_import_stays_in_the_sum_while_export_is_near_its_cap():
 @pytest.mark.parametrize(("export_kw", "withholds"), [(0.97 * 3000, False), (1.2 * 3000, True)])
 def test_shares_are_withheld_only_if_a_whole_cut_leaves_export_over_its_cap(export_kw, withholds):
     decision = Owner(ONE_LARGE).run(10, -export_kw / 40)
-    assert decision.export_cut > 0 and decision.withholds_export_shares == withholds
+    assert decision.export_cut > 0 and (decision.export_shed > 0) == withholds
 
 
 def test_an_order_that_ends_charging_cuts_the_export_that_counted_on_it_at_once():
@@ -88,12 +88,12 @@ def test_a_cut_in_a_branchs_charging_cuts_export_in_the_same_signal():
 @pytest.mark.parametrize("reserve", ["meter_excess_kw", "beyond_listings_kw"])
 def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_shows_export(reserve):
     (export := ExportController()).follow(ONE_LARGE, CheckState())
-    lease = export.sparing(Lease(1.0, 0.0, False), np.ones(40, bool), -3100.0, {reserve: 9000.0}, 4000.0)
+    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), -3100.0, {reserve: 9000.0}, 4000.0)
     assert lease.export_cut > 0 == lease.export_increment
 
 
 def test_absent_farms_lift_no_cut_while_the_import_cap_has_room_for_all_of_them():
     (export := ExportController()).follow(ONE_LARGE, CheckState())
     reserves_kw = {"absent_kw": 3800.0, "guard_kw": 1900.0}
-    lease = export.sparing(Lease(1.0, 0.0, False), np.ones(40, bool), -400.0, reserves_kw, 4000.0)
+    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), -400.0, reserves_kw, 4000.0)
     assert lease.export_cut > 0 == lease.export_increment

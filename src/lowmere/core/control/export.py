@@ -2,13 +2,18 @@
 
     leave       = max(its fixed share, its lease); with no lease, max(its share, what an import cap needs)
     lease       = (1 - cut) * its measured export, or with no cut its export + the increments not yet seen
+    leave       = its measured export - shed * its export connection, while the feeder sheds solar
     battery    >= the surplus beyond the leave, as far as its bounds and its grant allow
     solar limit = demand + the battery's measured charging + leave - what it has exported beyond its leave
 
-The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share. A signal
-withholds the share only while the feeder is measured over its export cap. Solar is limited only by what the
-battery is measured to take, so a battery that is full or stalls causes no export. Discharge doesn't lower the
-limit: the battery only covers load that the sun leaves.
+The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share.
+
+Shedding is to export what discharge is to import. It begins only once the feeder is measured over its cap
+with every lease ended. It can take the leave under the share, and under zero: the farm's own load then takes
+up solar that a neighbour can't limit.
+
+Solar is limited only by what the battery is measured to take, so a battery that is full or stalls causes no
+export. Discharge doesn't lower the limit: the battery only covers load that the sun leaves.
 """
 
 import math
@@ -24,6 +29,7 @@ PROBE = 0.05  # of the battery's kW: what it adds at each sample to find curtail
 METER_LATE_S, SOLAR_LATE_S = 13.0, 33.0
 EXCUSED_S = 9.0  # of its leave, which is 1% of a quarter-hour: an excess that the shares leave room for
 MAKE_UP_S = 30.0  # over which any more is made up. Faster would swing behind a late meter.
+EASE = 0.3  # of what a farm may take back, if its meter does not show the last. More would swing.
 _INCREMENTS, _SAMPLES = 8, 24
 _TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE = range(6)
 
@@ -33,7 +39,7 @@ EXPORT_FIELDS = [
     ("export_lease_kw", "f8"),
     ("export_signal_s", "f8"),  # when the last signal with a lease was issued
     ("export_increments", "f8", (_INCREMENTS, 2)),  # newest first: when each was issued, and its kW
-    ("withholds_share", "i8"),  # whether that signal did
+    ("is_shedding", "i8"),  # If so, its lease holds even under its share.
     ("steady_demand_kw", "f8"),  # that the limit was last set by
     ("exported_over_kws", "f8"),  # beyond its leave, and not yet made up
     ("solar_count", "i8"),
@@ -42,23 +48,40 @@ EXPORT_FIELDS = [
 
 
 @numba.njit(cache=True)
-def leave_kw(state, uptime_s, export_kw, bounds, signal):  # type: ignore[no-untyped-def]
-    """The most that the farm may export now. It renews the lease, given the measured `export_kw`."""
+def leave_kw(state, uptime_s, export_kw, solar_kw, bounds, signal):  # type: ignore[no-untyped-def]
+    """The most that the farm may export now. It renews the lease, given the measured export and solar."""
     if signal.export_cut >= 0 and state.export_signal_s < signal.issued_s:
         increments, unseen_kw = state.export_increments, 0.0
         for row in range(_INCREMENTS - 1, -1, -1):
             unseen_kw += increments[row, 1] * (increments[row, 0] > signal.issued_s - signal.response_s)
             for column in range(2):  # Assigning a whole row takes the compiler 20 MB.
                 increments[row, column] = increments[max(row - 1, 0), column]
-        measured_kw = max(export_kw, 0.0)
-        base_kw = (1 - signal.export_cut) * measured_kw if signal.export_cut else measured_kw + unseen_kw
+        held_kw, share_kw = _held_kw(state, uptime_s, bounds), bounds.export_share_kw
         is_in_time = uptime_s <= signal.issued_s + INCREMENT_LIFE_S
         added_kw = is_in_time * signal.export_increment * bounds.export_kw
-        state.export_lease_kw = min(base_kw, _held_kw(state, uptime_s, bounds)) + added_kw
-        state.withholds_share = signal.withholds_export_shares
+        shed_kw = (is_in_time or signal.export_shed > 0) * signal.export_shed * bounds.export_kw
+        state.is_shedding = shed_kw > 0 or held_kw < share_kw
+        if state.is_shedding:
+            least_kw = min(export_kw - solar_kw, 0.0)  # It can shed no more than all its solar.
+            state.export_lease_kw = max(_after_shedding_kw(held_kw, export_kw, shed_kw, share_kw), least_kw)
+        else:
+            measured_kw = max(export_kw, 0.0)
+            base_kw = (1 - signal.export_cut) * measured_kw if signal.export_cut else measured_kw + unseen_kw
+            state.export_lease_kw = min(base_kw, held_kw) + added_kw
         state.export_signal_s = increments[0, 0] = signal.issued_s
         increments[0, 1] = added_kw
     return _held_kw(state, uptime_s, bounds)
+
+
+@numba.njit(cache=True, inline="always")
+def _after_shedding_kw(held_kw, export_kw, shed_kw, share_kw):  # type: ignore[no-untyped-def]
+    """It builds on the measured export, so that it does not compound behind a slow inverter.
+
+    A farm that imports more than its leave asks goes by that leave, so that all farms shed alike.
+    """
+    if shed_kw > 0:
+        return min(max(export_kw, min(held_kw, 0.0)) - shed_kw, held_kw)
+    return min(max(export_kw - shed_kw, min(held_kw, 0.0) - EASE * shed_kw), share_kw)
 
 
 @numba.njit(cache=True, inline="always")
@@ -66,7 +89,7 @@ def _held_kw(state, uptime_s, bounds):  # type: ignore[no-untyped-def]
     if uptime_s >= state.export_signal_s + LIFE_S:
         return max(bounds.export_share_kw, bounds.needed_export_kw)
     lease_kw = min(state.export_lease_kw, bounds.export_kw)
-    return lease_kw if state.withholds_share else max(lease_kw, bounds.export_share_kw)
+    return lease_kw if state.is_shedding else max(lease_kw, bounds.export_share_kw)
 
 
 @numba.njit(cache=True)
@@ -108,7 +131,7 @@ def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ig
     state.exported_over_kws = max(state.exported_over_kws + over_kw * seconds, 0.0)
     if sample.now_s % INTERVAL_S < seconds:  # A quarter-hour that has ended can't be made up for.
         state.exported_over_kws = 0.0
-    owed_kws = max(state.exported_over_kws - EXCUSED_S * leave_kw, 0.0)
+    owed_kws = max(state.exported_over_kws - EXCUSED_S * max(leave_kw, 0.0), 0.0)
     return max(limit_kw - owed_kws / MAKE_UP_S, 0.0)
 
 

@@ -59,7 +59,7 @@ class HeardSignal(NamedTuple):
     releases_awards: bool = True
     export_cut: float = NO_LEASE
     export_increment: float = 0.0
-    withholds_export_shares: bool = False
+    export_shed: float = 0.0
 
     def is_fresh(self, uptime_s: float) -> bool:
         """Whether it has yet to lapse."""

@@ -10,14 +10,15 @@ order, evenly within each step:
     1. to a branch's farms that have sun, as far as its demand needed that sun on the week's worst day
     2. to all farms that have sun, as far as the feeder's did
     3. to a branch's farms that have sun, as far as the branch's connections are over its firm cap
-    4. to all farms
+    4. to all farms that have sun, unless two meters let leases fill the cap
+    5. to all farms
 
 Where the shares fall short of 1 and 2, the import cap wins: at those times of day, a farm with no lease may
 export its part of what is needed, and an alarm says so. journal/export-shares-and-branches.md has the other
 rules that were tried.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -86,7 +87,7 @@ def with_export_shares(
     """
     if feeder.export_cap_kw is None:
         state = replace(state, issued_export_shares={}, export_shares={}, export_cap_kw=None)
-        return replace(state, needed_solar_kw={}, curtailing=())
+        return replace(state, needed_solar_kw={}, held_needs={}, curtailing=())
     known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
     state = replace(state, needed_solar_kw={name: known[name] for name in _names(feeder) if name in known})
     ids, size_kw, shared_kw = farms.site_ids, _curtailable_kw(feeder, state), _shared_kw(feeder, state)
@@ -102,6 +103,7 @@ def with_export_shares(
     return replace(
         state,
         export_cap_kw=feeder.export_cap_kw,
+        held_needs=dict(_held_needs(feeder, state, checked)),
         issued_export_shares=dict(zip(ids, issued.tolist(), strict=True)),
         export_shares=dict(zip(ids, np.maximum(held, issued).tolist(), strict=True)),
     )
@@ -154,12 +156,18 @@ def needed_share_of(limit: SafetyLimits, branch_id: str, interval: int, share: f
     return max(needs, default=0.0)
 
 
-def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
-    """By farm, the most of its export connection that it may use with no lease, at any time of day."""
-    shares = np.array([state.export_shares.get(site.site_id, 1.0) for site in feeder.installed_sites])
-    for _, needed_kw, sunny_kw in _needs(feeder, state):
-        shares = np.maximum(shares, (sunny_kw > 0) * _part(needed_kw.max(), sunny_kw.sum()))
+def held_shares(feeder: Feeder, state: CheckState) -> Floats:
+    """By farm, the highest share that it may hold. One that does not curtail has its whole connection."""
+    shares = [state.export_shares.get(site.site_id, 1.0) for site in feeder.installed_sites]
     return np.where(_curtailable_kw(feeder, state) > 0, shares, 1.0)
+
+
+def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
+    """Slot x farm: the most of its export connection that it may use with no lease."""
+    shares = np.tile(held_shares(feeder, state), (DAY, 1))
+    for name, _, sunny_kw in _needs(feeder, state):
+        shares = np.maximum(shares, np.outer(unpack(state.held_needs.get(name, ALL_ZERO)), sunny_kw > 0))
+    return shares
 
 
 def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
@@ -176,6 +184,13 @@ def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
             alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
             found.append(on_branch(name, alarm) if name else alarm)
     return tuple(found)
+
+
+def _held_needs(feeder: Feeder, state: CheckState, checked: Bools) -> Iterator[tuple[str, bytes]]:
+    """A farm that is not `checked` still goes by the need of an earlier round."""
+    for name, needed_kw, sunny_kw in _needs(feeder, state):
+        kept = unpack(state.held_needs.get(name, ALL_ZERO)) * sunny_kw[~checked].any()
+        yield name, pack(np.clip(needed_kw / max(sunny_kw.sum(), 1e-9), kept, 1))
 
 
 def _falls_short(given_kw: float, needed_kw: Floats, sunny_kw: Floats) -> bool:
@@ -211,6 +226,7 @@ def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
         (on_branches, [needed_kw.max() for _, needed_kw, _ in branches]),
         ([sunny], [feeders_kw.max()]),
         (on_branches, possible_kw),
+        ([sunny], [sunny_kw.sum() * (not feeder.has_two_meters)]),
         ([np.ones(len(size_kw), bool)], [size_kw.sum()]),
     ]
     shares, shared_kw = np.zeros(len(size_kw)), _shared_kw(feeder, state)

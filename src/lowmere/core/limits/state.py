@@ -35,6 +35,7 @@ class CheckState(msgspec.Struct, frozen=True):
     branches_usual_price: dict[str, bytes] = {}
     # For the feeder, under "", and by branch: the solar that kept it under its cap, by slot, at its last sum.
     needed_solar_kw: dict[str, bytes] = {}
+    held_needs: dict[str, bytes] = {}  # likewise, the highest part of a connection that farms may hold for it
     curtailing: tuple[str, ...] = ()  # under an export cap, the farms that last declared that they curtail
     export_cap_kw: float | None = None  # that the last shares were dealt from
     issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out

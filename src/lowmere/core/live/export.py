@@ -16,17 +16,19 @@ import numpy as np
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.export import hidden_export_kw, unleased_shares
+from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_shares
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
+from lowmere.core.live.constraint import slot_at
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
-from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
+from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
 SPARED = 0.05  # of an import cap: what curtailment leaves free, for the noise in its reading
+PACE = 0.25  # of an import cap's room, or lack of it: what one signal moves, since readings show it late
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
 
 
@@ -35,7 +37,7 @@ class Lease(NamedTuple):
 
     export_cut: float
     export_increment: float
-    withholds_export_shares: bool
+    export_shed: float
 
 
 class ExportController:
@@ -48,13 +50,17 @@ class ExportController:
         self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
         self._used = 1.0  # the part of that which batteries were last measured to take
         self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
-        self._withheld_in = -1  # the last interval in which the shares failed to hold the cap
+        self._sheds_in = -1  # the last interval in which the shares failed to hold the cap
 
     def follow(self, feeder: Feeder, state: CheckState) -> None:
         """Take the roster, and the shares that its farms may hold."""
         farms, curtails = farm_bounds(feeder, state), [site.curtails for site in feeder.installed_sites]
         self.cap_kw, self._hidden_kw = feeder.export_cap_kw or 0.0, hidden_export_kw(feeder, farms)
-        self._farms, shares = farms, unleased_shares(feeder, state)
+        self._rating_kw = max(feeder.cap_kw, self.cap_kw)
+        self._farms, by_slot = farms, unleased_shares(feeder, state)
+        self._unleased_kw, shares = by_slot * farms.export_kw, by_slot.max(0)
+        held = held_shares(feeder, state)
+        self._is_needed, self._shared_kw = by_slot > held, float(held @ farms.export_kw)
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw
         self._carried_kw = np.minimum(farms.peak_kw + farms.battery_kw, farms.import_kw)
         self._stated = ["absent_kw"] + ["uninstalled_kw"] * (feeder.uninstalled_peak_kw is not None)
@@ -83,7 +89,10 @@ class ExportController:
         is_carried = absent & (reading.age != NOT_COUNTED)
         reserve_kw = self._hidden_kw + leased_kw
         reserve_kw += float(self._absent_kw @ absent + self._carried_kw @ is_carried)
-        seen_kw = -reading.total_kw, 0.0, reserve_kw, reading.noise_kw
+        sent_kw, slot = 0.0, slot_at(now_s)
+        if self._is_needed[slot] @ absent:  # They export beyond their shares, so the others must make room.
+            sent_kw, self._sheds_in = float(self._unleased_kw[slot] @ absent), int(now_s // INTERVAL_S)
+        seen_kw = sent_kw - reading.total_kw, 0.0, reserve_kw - sent_kw, reading.noise_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen_kw, unseen_kw, present_kw)
 
     @property
@@ -111,13 +120,17 @@ class ExportController:
         interval = int(now_s // INTERVAL_S)
         self._ended = [each for each in self._ended if each[0] > seen.taken_s - response_s]
         seen = seen._replace(reserve_kw=seen.reserve_kw + sum(kw for _, kw in self._ended))
-        gross_kw = GROSS * self.cap_kw
-        cut, increment, beyond = self._regulator.decide(now_s, seen, self.cap_kw, gross_kw, response_s)
+        # Steps in load go by the feeder's size, however small its export cap. So must the margin for them.
+        larger_kw, gross_kw = self._rating_kw - self.cap_kw, GROSS * self.cap_kw
+        aimed = seen._replace(draw_kw=seen.draw_kw + larger_kw - aim_kw(larger_kw, 0.0, response_s))
+        cut, increment, shed = self._regulator.decide(now_s, aimed, self.cap_kw, gross_kw, response_s)
         self._ledger_at(now_s).note(now_s, increment, recipients)
         # A whole cut has shown, and has left an excess. Some farm is not keeping to its share.
-        if beyond > 0 and self._is_clearly_over(seen, intervals, interval):
-            self._withheld_in = interval
-        return Lease(float(cut), float(increment), self._withheld_in == interval)
+        is_expected = self._sheds_in == interval - 1 or self._shared_kw > self.cap_kw
+        if shed > 0 and (is_expected or self._is_clearly_over(seen, intervals, interval)):
+            self._sheds_in = interval
+        shed = shed if self._sheds_in == interval else min(shed, 0.0)
+        return Lease(float(cut), float(increment), float(shed))
 
     def _is_clearly_over(self, seen: Measurement, intervals: Intervals, interval: int) -> bool:
         if (so_far := intervals.get(interval)) and so_far.covered_s > PERIOD_S:
@@ -139,9 +152,13 @@ class ExportController:
         room_kw, steered_kw = cap_kw - draw_kw - stated_kw - other_kw, float(self._steered_kw @ farms)
         # Farms export no more than their neighbours' demand and the net export.
         exported_kw = min(steered_kw, float(self._carried_kw @ farms) + stated_kw + max(-draw_kw, 0.0))
-        return lease._replace(
+        # A shortfall that only absent farms make is no emergency, and haste would overshoot into export.
+        paced_kw = min(PACE * room_kw, room_kw + reserves_kw.get("absent_kw", 0.0))
+        part = max(paced_kw / max(steered_kw, 1.0), -1.0)
+        return Lease(
             export_cut=min(lease.export_cut, max(room_kw / max(exported_kw, 1.0), 0.0)),
-            export_increment=max(lease.export_increment, min(-room_kw / max(steered_kw, 1.0), 1.0)),
+            export_increment=max(lease.export_increment, -part),
+            export_shed=min(lease.export_shed, part),
         )
 
     def _ledger_at(self, now_s: float) -> Ledger:

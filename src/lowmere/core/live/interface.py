@@ -54,4 +54,4 @@ class Decision(NamedTuple):
     releases_awards: bool  # If not, grants can only keep farms under their fallback allowances.
     export_cut: float = NO_LEASE  # the part of its measured export that a farm must give up
     export_increment: float = 0.0  # the part of its export connection that it may add
-    withholds_export_shares: bool = False  # If so, the cut goes under them: they have not held the cap.
+    export_shed: float = 0.0  # the part that it must give up even under its share; or under 0, may take back

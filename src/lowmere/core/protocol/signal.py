@@ -33,6 +33,7 @@ _PURPOSE = b"lowmere signal"
 def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
     """The unsigned signal for a decision that the owner made at this uptime. Rounding only lowers grants."""
     export = math.ceil(decision.export_cut * WHOLE), math.floor(decision.export_increment * WHOLE)
+    shed = math.ceil(decision.export_shed * WHOLE)
     return Signal(
         fence,
         issued=math.floor(uptime_s * STEPS_PER_S),
@@ -43,8 +44,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         response_s=math.floor(decision.response_s),
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
-        export=None if decision.export_cut == NO_LEASE else export,
-        withholds_export_shares=decision.withholds_export_shares,
+        export=None if decision.export_cut == NO_LEASE else (*export, shed),
     )
 
 
@@ -54,7 +54,7 @@ def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Sig
 
 
 def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
-    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-2], *[True] * signal.withholds_export_shares))
+    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-1]))
 
 
 class _Sync(NamedTuple):
@@ -150,5 +150,5 @@ class SignalReceiver:
             signal.releases_awards,
             signal.export[0] / WHOLE if signal.export else NO_LEASE,
             signal.export[1] / WHOLE if signal.export and not is_misdated else 0.0,
-            signal.withholds_export_shares,
+            signal.export[2] / WHOLE if signal.export else 0.0,
         )

@@ -10,6 +10,7 @@ STEPS_PER_S = 64  # of a signal's time
 WHOLE = 2**16 - 1  # a part of 1
 
 Part = Annotated[int, Meta(ge=0, le=WHOLE)]
+SignedPart = Annotated[int, Meta(ge=-WHOLE, le=WHOLE)]
 Seconds = Annotated[int, Meta(ge=0, le=86_400)]
 
 
@@ -23,11 +24,10 @@ class Signal(Message, frozen=True, tag="S"):
     issued: Annotated[int, Meta(ge=0, lt=2**48)]  # on that owner's uptime
     cut: Part
     increment: Part
-    discharge: Annotated[int, Meta(ge=-WHOLE, le=WHOLE)]
+    discharge: SignedPart
     reading_age_s: Seconds
     response_s: Seconds
     pause_s: Seconds
     releases_awards: bool
-    export: tuple[Part, Part] | None = None  # its cut and increment, if it gives a lease
+    export: tuple[Part, Part, SignedPart] | None = None  # its cut, increment and shed, if it gives a lease
     signature: bytes = b""
-    withholds_export_shares: bool = False  # signed only if set, so farms of the last release take the rest

@@ -176,7 +176,7 @@ def step_sites(states, rows, signals, now_s, is_linked, is_draw):  # type: ignor
             BatteryParams(*to_fixed_tuple(row[_BATTERY_AT:], _BATTERY)),
         )
         figures, ratings = _figures(row, now_s), SiteRatings(*to_fixed_tuple(row[_RATINGS_AT:], _RATINGS))
-        signal = HeardSignal(*(heard[:-4] + (heard[-4] != 0,) + heard[-3:-1] + (heard[-1] != 0,)))  # noqa: RUF005
+        signal = HeardSignal(*(heard[:-4] + (heard[-4] != 0,) + heard[-3:]))  # noqa: RUF005
         verdict = turn(state, (now_s, now_s), figures, ratings, inputs, signal)
         _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
         _curtail(row, state.solar_limit_kw)
