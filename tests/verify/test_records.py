@@ -181,12 +181,9 @@ def test_a_run_that_skips_the_live_loop_breaks_nothing_and_is_whole_if_its_farms
     assert report.verdict("P3") == ("kept" if farms_step else "in part")
 
 
-@pytest.mark.parametrize(
-    ("ticks_before_the_last", "is_altered", "verdict"),
-    [(0, False, "in part"), (1, False, "BROKEN"), (0, True, "BROKEN")],
-)
-def test_only_a_missing_report_of_the_last_tick_is_excused_and_it_is_a_gap(
-    original, tmp_path, ticks_before_the_last, is_altered, verdict
+@pytest.mark.parametrize(("ticks_before_the_last", "is_altered"), [(0, False), (1, False), (0, True)])
+def test_a_summed_report_that_its_farm_did_not_send_is_caught_even_at_the_last_tick(
+    original, tmp_path, ticks_before_the_last, is_altered
 ):
     run = copy_of(original, tmp_path)
     events = list(read_events(run / "history/host-0"))
@@ -207,8 +204,7 @@ def test_only_a_missing_report_of_the_last_tick_is_excused_and_it_is_a_gap(
         history.add(event)
     report = verify_run(run, processes=1)
 
-    assert report.verdict("P5") == verdict
-    assert (Invariant.FRESH_FARMS in report.broken) == (verdict == "BROKEN")
+    assert report.verdict("P5") == "BROKEN" and Invariant.FRESH_FARMS in report.broken
 
 
 def test_a_farm_whose_meter_seems_dead_reports_only_what_it_reads(tmp_path):

@@ -102,8 +102,10 @@ class FarmHistory:
             self._lost = True
             self._report.gaps["times that a history named a message that was lost"] += 1
 
-    def finish(self) -> None:
-        """Completes the observations. Call it once, after the farm's last event."""
+    def finish(self, is_cut_short: bool = False) -> None:
+        """Completes the observations. Call it once, after the last event in the farm's file."""
+        if is_cut_short:  # Its last report comes after its last dispatch, and may be all that is lost.
+            self._observed.blind.setdefault(self._site_id, [])
         self._blind_until(self._data.rounds)
         self._shares.testify()
         added_kw = self._known_battery_kw() + self._curtailed_kw
@@ -113,6 +115,11 @@ class FarmHistory:
         self._observed.steps_kw = self._observed.steps_kw + self._steps_kw
         if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.
             self._account_for_absences()
+
+    @property
+    def lacks_last_dispatch(self) -> bool:
+        """Whether its history ends before the run does."""
+        return bool(np.isnan(self._battery_kw[-1]))
 
     def _known_battery_kw(self) -> Floats:
         """The battery's power by the history, or else by the run's results. NaN where neither has it."""

@@ -38,13 +38,8 @@ class EpochSums:
         feeder: Feeder,
         lost: Container[str],
         expect: Expect,
-        last_tick: float = math.inf,
     ) -> None:
-        """`lost` has the farms whose histories may lack a report.
-
-        Any may from `last_tick` on: that follows a farm's last dispatch, so nothing shows if it was cut off.
-        """
-        self._last_tick = last_tick
+        """`lost` has the farms whose histories may lack a report."""
         self.unrecorded = 0  # reports in its sums that no history has, and that are excused for that
         self._terms, self._told, self._expect = terms, told, expect
         self._groups = {seat.card.site_id: n for n, group in enumerate(terms.groups) for seat in group}
@@ -104,7 +99,7 @@ class EpochSums:
         )
         slots = (tick - ages - self._terms.first_tick).clip(0, PADS - 1)
         sent = self._ciphers[numbers, slots]
-        may_be_lost = self._may_be_lost[numbers] | (tick - ages >= self._last_tick)
+        may_be_lost = self._may_be_lost[numbers]
         is_sent = (sent == marked & TOP_LEVEL) | ((sent == UNSENT) & may_be_lost)
         self.unrecorded += int(((sent == UNSENT) & may_be_lost).sum())
         self._expect_all(Invariant.FRESH_FARMS, is_sent, numbers, tick, "did not send what the sum holds")

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
+from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.messages import SUM_FORMAT
 from lowmere.core.protocol.signal_messages import Signal
@@ -92,11 +92,8 @@ def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, repo
                 claim, holds, "feeder {}, round {}, tick {}: {}", feeder.feeder_id, round, tick, example
             )
 
-    end_tick = int((data.first_interval + data.rounds * INTERVALS_PER_HOUR) * INTERVAL_S // TICK_S)
-    # Ticks' numbers run a little ahead of the clock.
-    last_tick = max([end_tick, *(entry.tick for told in observed.epochs.values() for entry in told.answers)])
     for terms, told in observed.epochs.items():
-        (sums := EpochSums(terms, told, feeder, observed.blind, expect, last_tick)).judge()
+        (sums := EpochSums(terms, told, feeder, observed.blind, expect)).judge()
         report.gaps["reports in live sums that no history has"] += sums.unrecorded
 
 
@@ -126,8 +123,9 @@ def _replay(hosts: Iterable[Path]) -> Replayed:
                 observed = replayed.feeders[data.fleet.feeder_of(site_id).feeder_id]
                 histories[site_id] = FarmHistory(data, site_id, observed, replayed.report)
             histories[site_id].replay(event)
+        is_cut_short = any(history.lacks_last_dispatch for history in histories.values())
         for history in histories.values():
-            history.finish()
+            history.finish(is_cut_short)
         replayed.site_ids.update(histories)
     return replayed
 
