@@ -139,25 +139,43 @@ def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_
         assert (first_answer(coop, token), caps_kw(coop)) == (200, [500])
 
 
+def remove_the_leaver_and_roll_back(coop: Coop) -> None:
+    for replica in coop.replicas:
+        replica.copy_disk(1)
+    coop.start_all()
+    coop.ask("replicas", "list", "--wait", 120)
+    coop.ask("operators", "remove", "leaver")
+    for replica in coop.replicas:
+        replica.kill()
+        replica.roll_back(1)
+
+
 @pytest.mark.parametrize(
     ("replicas", "running"),
-    [(1, running_coop), (3, coop_with_copies), pytest.param(3, running_coop, marks=still_open("every disk"))],
+    [(1, running_coop), (3, coop_with_copies), (3, running_coop)],
     ids=["one with no settings", "three with copies", "three with no settings"],
 )
 def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, replicas, running):
     with running(tmp_path, replicas) as coop:
         token = coop.ask("operators", "add", "leaver")["token"]
         coop.stop_all()
-        for replica in coop.replicas:
-            replica.copy_disk(1)
-        coop.start_all()
-        coop.ask("replicas", "list", "--wait", 120)
-        coop.ask("operators", "remove", "leaver")
-        for replica in coop.replicas:
-            replica.kill()
-            replica.roll_back(1)
+        remove_the_leaver_and_roll_back(coop)
         coop.start_all()
         assert {first_answer(coop, token, number) for number in reversed(range(replicas))} == {401}
+
+
+@still_open("no copy outlives every machine")
+def test_whole_machines_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
+    with running_coop(tmp_path, 3) as coop:
+        token = coop.ask("operators", "add", "leaver")["token"]
+        coop.stop_all()
+        shutil.copytree(state, tmp_path / "old state")
+        remove_the_leaver_and_roll_back(coop)
+        shutil.rmtree(state)
+        (tmp_path / "old state").rename(state)
+        coop.start_all()
+        assert first_answer(coop, token) == 401
 
 
 def test_a_replacement_that_is_made_but_not_confirmed_still_writes_its_folder(tmp_path):

@@ -46,8 +46,12 @@ def test_it_is_hardened_but_can_write_its_folder_and_numbas_cache(tmp_path: Path
     code, said = analyze("security", "--offline=true", "--threshold=25", unit)  # of 100
     assert code == 0, said
     keys = service(unit)
-    assert keys["Environment"] == f"NUMBA_CACHE_DIR=/var/cache/{keys['CacheDirectory']}"
-    assert Path(shlex.split(keys["ExecStart"])[-1]).parent == Path("/var/lib", keys["StateDirectory"])
+    variables = dict(each.split("=") for each in keys["Environment"].split())
+    assert variables.pop("NUMBA_CACHE_DIR") == f"/var/cache/{keys['CacheDirectory']}"
+    folders = [Path(shlex.split(keys["ExecStart"])[-1]).parent]
+    if name == "lowmere-replica.service":
+        folders.append(Path(variables.pop("XDG_STATE_HOME"), "lowmere"))
+    assert folders == [Path("/var/lib", each) for each in keys["StateDirectory"].split()] and not variables
 
 
 def test_a_bad_config_ends_with_the_code_that_stops_restarts(tmp_path: Path, name: str) -> None:

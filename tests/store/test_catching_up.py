@@ -5,7 +5,9 @@ import asyncio
 import contextlib
 import copy
 import itertools
+import os
 import random
+import shutil
 import time
 from pathlib import Path
 
@@ -24,15 +26,15 @@ from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
 from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
-from lowmere.replica.start_gate import catch_up
+from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
 from lowmere.store.copy_notes import CopyNote
-from lowmere.store.etcd.status import Status
-from lowmere.store.feeder_log import Tip
+from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.feeder_log import Tip, withdraw_future_rounds
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 from lowmere.store.restore import restore
 from tests.coordinator.pipes import settle
@@ -42,7 +44,6 @@ from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
 from tests.enrolment.test_earlier_claims import Folder, Scene
 from tests.hostile import api
 from tests.hostile.api import Member, serving
-from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 from tests.schedules.etcd import Etcd
 from tests.store.test_restored_prices import day_of
@@ -94,7 +95,7 @@ async def test_any_image_that_is_killed_anywhere_ends_at_the_last_confirmed_stat
     tmp_path, monkeypatch, seed, replicas
 ):
     monkeypatch.setattr("lowmere.store.restore.BATCH_KEYS", 1)
-    configs = with_copies(tmp_path, 3) if replicas > 1 else [with_a_witness(*configs_from_init(tmp_path))]
+    configs = [with_a_witness(each) for each in configs_from_init(tmp_path, replicas)]
     chance, store = random.Random(seed), (await founded()).client
     copies, images = [OutsideCopy(each, store, CLOCK) for each in configs], [Etcd()]
     for _ in range(chance.randrange(4, 14)):
@@ -280,11 +281,55 @@ async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_pa
         await catch_up(config, image, CLOCK, 0)
 
 
-@still_open("on loopback, a missing copy may be a new one")
 async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tmp_path):
-    (config,), waits = with_copies(tmp_path), False
-    try:
-        await catch_up(config, Etcd(), CLOCK, 0)
-    except OSError:
-        waits = True
-    assert waits
+    (config,), store = with_copies(tmp_path), (await founded()).client
+    shutil.copytree(data := config.member.data_dir, tmp_path / "image")
+    await catch_up(config, Etcd(), CLOCK, 0)
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    shutil.rmtree(data)
+    (tmp_path / "image").rename(data)
+    (tmp_path / "a").rename(tmp_path / "unmounted")
+    with pytest.raises(OSError, match="Mount its storage"):
+        await catch_up(config, empty := Etcd(), CLOCK, 0)
+    (tmp_path / "unmounted").rename(tmp_path / "a")
+    await catch_up(config, empty, CLOCK, 0)
+    assert await state_of(empty) == await state_of(store)
+
+
+async def test_with_no_state_folder_only_several_replicas_start_without_a_file(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
+    assert not with_a_witness(configs_from_init(tmp_path / "three", 3)[0]).outside_copy
+    with pytest.raises(BadConfig, match="not a folder that this user can write to"):
+        with_a_witness(*configs_from_init(tmp_path / "one"))
+    with pytest.raises(OSError, match="Mount its storage"):
+        await catch_up(*with_copies(tmp_path), Etcd(), CLOCK, 0)
+
+
+async def test_a_default_copy_among_three_is_made_again_and_holds_up_no_change(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
+    config = with_a_witness(configs_from_init(tmp_path, 3, "a.example")[0])
+    await (spare := OutsideCopy(config, (await founded()).client, CLOCK)).catch_up()
+    shutil.rmtree(state)
+    await spare.before_confirming()
+    await OutsideCopy(config, (await founded()).client, CLOCK).catch_up()
+    assert Path(config.outside_copy).exists()
+
+
+async def test_a_copy_from_before_a_future_round_was_withdrawn_does_not_bring_it_back(tmp_path):
+    config, store = with_copies(tmp_path, 3)[0], (await founded()).client
+    store.put(KEYS.tip, encode(Tip(round=9000)))
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    assert await withdraw_future_rounds(store, "feeder", 0, first_round=5)
+    before = dict(store.items)
+    await catch_up(config, store, CLOCK, 0)
+    assert store.items == before
+
+
+async def test_a_replica_that_answers_but_never_compares_holds_up_no_other_for_good(tmp_path, monkeypatch):
+    async def survey(*_):
+        stuck = Status("a", "", "waiting", copy_doubt="It is comparing.")
+        return {"a": stuck} | {name: Status(name, "", "voting") for name in "bc"}
+
+    monkeypatch.setattr(SupervisorClient, "survey", survey)
+    monkeypatch.setattr("lowmere.replica.start_gate.LOOK_S", 0)
+    await asyncio.wait_for(until_all_have_compared(configs_from_init(tmp_path, 3)[1].member), 30)

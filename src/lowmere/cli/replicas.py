@@ -51,8 +51,8 @@ def replica(config: ReplicaToml) -> None:
     parsed = read_replica_config(config)
     with naming(config):
         check_replica(parsed)
+        log_to_stderr(parsed.member.name)
         parsed = with_a_witness(parsed)
-    log_to_stderr(parsed.member.name)
     run_replica(parsed)
 
 

@@ -1,7 +1,7 @@
 """A backup that a replica keeps up to date on other storage, so that a change outlives every replica's disk.
 
 The replica confirms a change only once the copy holds it. That makes the copy a witness too: a store that
-lacks something in it has been rolled back, which a lone replica has no other way to tell.
+lacks something in it has been rolled back, which a quorum of old disks has no other way to tell.
 See start_gate.py.
 """
 
@@ -20,11 +20,10 @@ from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
-from lowmere.runtime.pki.checks import check_folder
 from lowmere.store import layout
 from lowmere.store.backup import Backup, read_store, save, unpack
 from lowmere.store.client import Client, Get, Put, StoreUnavailable, under
-from lowmere.store.copy_notes import CopyNote
+from lowmere.store.copy_notes import CopyNote, until_copied
 from lowmere.store.divergence import has_lost
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
@@ -51,6 +50,12 @@ class OutsideCopy:
         # The revision of the file's last change, round entry or vote; and its quarter-hour.
         self._holds = 0, 0
         self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
+
+    async def before_confirming(self) -> None:
+        """Waits until a change that was just stored is copied. Raises Unavailable, unless ours is a spare."""
+        if not self._is_spare():
+            await self.catch_up()
+        await until_copied(self._client)
 
     async def catch_up(self) -> None:
         """Returns once the file holds every change that was stored before the call. Raises Unavailable."""
@@ -123,8 +128,9 @@ class OutsideCopy:
     def _replace(self, backup: Backup) -> None:
         """A file with anything that the store lacks is kept under another name."""
         member = self._config.member
+        is_lost = self._is_spare() and _make_folder_for(self._path) and not self._path.exists()
         try:
-            old = read_copy(self._path, member, self._config.needs_its_copy)
+            old = None if is_lost else read_copy(self._config)
             reason = "the store lacks some of it" if old and has_lost(backup.values, old.values) else ""
         except (UserError, Malformed, ValueError) as error:
             reason = str(error)
@@ -133,20 +139,29 @@ class OutsideCopy:
             write_atomically(kept, self._path.read_bytes(), 0o600)
             log.error("%s is kept as %s, since %s; see `lowmere restore`", self._path, kept, reason)
         save(self._path, backup)
-        if not _is_marked(mark := MemberDisk(member).outside_copy_mark, self._path):
-            write_atomically(mark, bytes(self._path.absolute()))
+        marks = [MemberDisk(member).outside_copy_mark]
+        is_on_own_path = len(current_peers(member)) == 1 and self._path != _default_copy(member)
+        if is_on_own_path and not self._config.needs_its_copy and _make_folder_for(_second_mark(member)):
+            marks.append(_second_mark(member))
+        for mark in marks:
+            if not _is_marked(mark, self._path):
+                write_atomically(mark, bytes(self._path.absolute()))
+
+    def _is_spare(self) -> bool:
+        """Whether nobody asked for this copy, and other replicas hold every change too."""
+        member = self._config.member
+        return self._path == _default_copy(member) and len(current_peers(member)) > 1
 
 
 def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
-    """The config, in which a lone replica always has an `outside_copy`. Raises BadConfig if it must be set.
+    """The config, with an `outside_copy` in the user's state folder if it names none.
 
-    On loopback all its clients share its machine, so the user's state folder is as far off as any can be.
+    That outlives the replica's folder, but not its machine. It won't do for a lone replica whose clients are
+    on other machines, and BadConfig is then raised.
     """
-    member = config.member
-    if len(current_peers(member)) > 1:
-        return config
+    is_alone = len(current_peers(config.member)) == 1
     if config.outside_copy:
-        if Path(config.outside_copy).resolve().is_relative_to(Path(config.signing_key).parent):
+        if is_alone and Path(config.outside_copy).resolve().is_relative_to(Path(config.signing_key).parent):
             raise BadConfig(
                 f"`outside_copy`: {config.outside_copy} is in the replica's own folder, and would be rolled "
                 "back with it; choose storage that outlives this machine"
@@ -157,19 +172,23 @@ def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
             "`outside_copy` is missing, and without it a lone replica can't tell that its disk is an old "
             "one; make an empty file on storage that outlives this machine, and give its path"
         )
-    folder = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "lowmere"
-    check_folder("outside_copy", folder)
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    return replace(config, outside_copy=str(folder / f"{member.cluster_id}-{member.name}.backup"))
+    path = _default_copy(config.member)
+    if _make_folder_for(path):
+        return replace(config, outside_copy=str(path))
+    fault = f"`outside_copy` is missing, and {path.parent} is not a folder that this user can write to"
+    if is_alone:
+        raise BadConfig(fault)
+    log.warning("%s, so only the other replicas can tell that this one's disk is an old one", fault)
+    return config
 
 
-def read_copy(path: Path, member: MemberConfig, must_exist: bool) -> Backup | None:
+def read_copy(config: ReplicaConfig) -> Backup | None:
     """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
 
     A bare mount point is a folder too. The disk's mark tells that from a new place, unless the disk is older
-    than the first copy. So where nothing else vouches for the disk, the file `must_exist`, and may be empty.
+    than the first copy. So where nothing else vouches for the disk, the file must exist, and may be empty.
     """
-    mark = MemberDisk(member).outside_copy_mark
+    path, mark = Path(str(config.outside_copy)), MemberDisk(config.member).outside_copy_mark
     try:
         if not (data := path.read_bytes()) and not _is_marked(mark, path):
             return None
@@ -179,13 +198,38 @@ def read_copy(path: Path, member: MemberConfig, must_exist: bool) -> Backup | No
             raise OSError(
                 f"it is gone. Mount its storage; or if it is lost for good, delete {mark}"
             ) from None
-        if must_exist:
+        if _must_exist(config, path):
             raise OSError(
-                "it is missing. Mount its storage; or if it is new, make it as an empty file"
+                "it is missing. Mount its storage; or if it is new or lost for good, make it as an empty file"
             ) from None
         return None
-    check_cluster(backup := unpack(data), member.cluster_id)
+    check_cluster(backup := unpack(data), config.member.cluster_id)
     return backup
+
+
+def _must_exist(config: ReplicaConfig, path: Path) -> bool:
+    """A lone replica takes a missing file for new only on loopback, and on the state folder's word."""
+    if len(current_peers(config.member)) > 1:
+        return False
+    mark = _second_mark(config.member)
+    return config.needs_its_copy or not _make_folder_for(mark) or _is_marked(mark, path)
+
+
+def _default_copy(member: MemberConfig) -> Path:
+    state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(state, "lowmere", f"{member.cluster_id}-{member.name}.backup")
+
+
+def _second_mark(member: MemberConfig) -> Path:
+    """The disk's mark again, where a rollback of the replica's folder leaves it."""
+    return _default_copy(member).with_suffix(".outside-copy")
+
+
+def _make_folder_for(file: Path) -> bool:
+    """Makes the folder if it can, and says whether the file could be written there."""
+    with contextlib.suppress(OSError):
+        file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return os.access(file.parent, os.W_OK | os.X_OK)
 
 
 def _is_marked(mark: Path, path: Path) -> bool:

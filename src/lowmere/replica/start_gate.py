@@ -24,7 +24,7 @@ from lowmere.store.after_theft import for_review
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import DEADLINE_S, Backup, read_store
 from lowmere.store.client import Client, Get, StoreUnavailable
-from lowmere.store.divergence import entries_only_in, has_lost, is_behind, may_repeat_a_round
+from lowmere.store.divergence import changes_only_in, entries_only_in, has_lost, is_behind, may_repeat_a_round
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 
 COMPARING = "It answers nobody until it has compared the store with its outside copy."
 LOOK_S = 0.1  # between surveys of the replicas
+PATIENT_LOOKS = 900  # for another replica, which may be unable to reach the quorum that we see
 RETRY_S = 1.0
 STORAGE_S = 10.0  # for the copy's first byte, where other replicas wait for this one
 
@@ -56,19 +57,30 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
 async def until_all_have_compared(member: MemberConfig) -> None:
     """Returns once there is a quorum, and every replica that answers has compared the store with any copy."""
     async with SupervisorClient.of(member, member.deadline_s) as link:
-        while True:
-            found = await link.survey(current_peers(member), member.cluster_id)
-            has_store = member.name in found and _voter(found, member.name)
-            if has_store and not any(each.copy_doubt for each in found.values()):
-                return
-            await asyncio.sleep(LOOK_S)
+        await _voter_after(member, link, lambda _: True)
+
+
+async def _voter_after(
+    member: MemberConfig, link: SupervisorClient, is_awaited: Callable[[str], bool]
+) -> Status:
+    """A voter, once the awaited replicas have compared. One that answers, but never does, is passed over."""
+    looks = 0  # with a quorum
+    while True:
+        found = await link.survey(current_peers(member), member.cluster_id)
+        comparing = {name for name, each in found.items() if each.copy_doubt} | ({member.name} - found.keys())
+        comparing = set(filter(is_awaited, comparing))
+        if voter := _voter(found, member.name):
+            if not comparing or (looks > PATIENT_LOOKS and member.name not in comparing):
+                return voter
+            looks += 1
+        await asyncio.sleep(LOOK_S)
 
 
 async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int) -> None:
     """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
     assert config.outside_copy
     name, path = config.member.name, Path(config.outside_copy)
-    if not (copy := await asyncio.to_thread(read_copy, path, config.member, config.needs_its_copy)):
+    if not (copy := await asyncio.to_thread(read_copy, config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
     live, saved = await read_store(client), copy.values
@@ -78,6 +90,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
         restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
         if awaits_restore or any(not each.target for each in restores):
             return
+        if changes_only_in(live, saved) and not is_behind(live, saved):
+            return  # The store is the later one. Rounds that it lacks may have been withdrawn.
         if not (has_lost(live, saved) or may_repeat_a_round(live, saved, gap.first_round)):
             return
     if is_behind(live, saved):
@@ -90,12 +104,12 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
 
 async def _try_once(config: ReplicaConfig, clock: Clock, link: SupervisorClient) -> str:
     """Why the store may still lack something that this replica's copy holds; empty if it can't."""
-    member, peers = config.member, current_peers(config.member)
-    found = await link.survey(peers, member.cluster_id)
-    is_our_turn = not any(each.copy_doubt and each.name < member.name for each in found.values())
-    if not is_our_turn or not (voter := _voter(found, member.name)):
-        return COMPARING
+    member = config.member
+    voter = await _voter_after(member, link, lambda name: name < member.name)
+    peers = current_peers(member)
     urls = {peer.name: peer.client_url for peer in peers} | {member.name: member.local_client_url}
+    if voter.name not in urls:  # It has just been removed.
+        return COMPARING
     client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
     try:
         if len(peers) > 1:

@@ -49,7 +49,6 @@ from lowmere.runtime.pki.authority import load_key
 from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
-from lowmere.store.copy_notes import until_copied
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.latest_keys import LatestKeys
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
@@ -199,8 +198,7 @@ class Api:
         if route.method == "GET":
             await self._who(route, request)
         elif self._copy and route.role != "meter":
-            await self._copy.catch_up()
-            await until_copied(self._client)
+            await self._copy.before_confirming()
         return answer
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:

@@ -113,9 +113,9 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
     # A backup file on storage that outlives this machine's disk. With it, a change that this replica confirms
-    # survives the loss or rollback of every replica's disk. A lone replica can't start without it, except on
-    # loopback. Among several it is off by default, since only the operator knows such a place; set it on
-    # every real replica. See journal/an-outside-copy.md.
+    # survives the loss or rollback of every replica's disk. Left out, the copy is in the user's state folder,
+    # which outlives only the replica's folder. Only the operator knows a better place, so set it on every
+    # real replica. A lone one can't start without it, except on loopback. See journal/an-outside-copy.md.
     outside_copy: str | None = None
     openadr: OpenAdrConfig | None = None  # only if the network operator sends caps that way
 
