@@ -11,12 +11,11 @@ from lowmere.store.etcd.membership import Member, Membership
 from lowmere.store.etcd.start_policy import (
     COPYING_PATIENCE_S,
     STUCK_PATIENCE_S,
-    Action,
-    NextStep,
     Observation,
     decide,
 )
 from lowmere.store.etcd.status import Status
+from lowmere.store.etcd.steps import Action, NextStep
 from lowmere.store.etcd.wal import Log
 from tests.open_bugs import still_open
 
@@ -176,7 +175,7 @@ def test_an_empty_replica_removes_no_voter_that_the_quorum_needs() -> None:
         me, members = replica("a", index, len(voters)), membership(voters, leaving=IDS[leaving])
         return decide(Observation(tuple(voters), me, {}, members)).action
 
-    assert action("abc", None) is Action.WAIT
+    assert action("abc", None) is Action.RESTART_OTHERS
     assert action("abc", 9) is action("abc", None, "a") is action("abcde", None) is Action.REMOVE
 
 
@@ -280,17 +279,23 @@ def test_all_die_while_a_fourth_voters_removal_is_undecided_and_two_logs_lag() -
     assert doing(Action.STOP, committed(a), *survivors) == "c"
 
 
-@still_open("a new voter's log is longer than any other")
 def test_all_die_while_only_a_fourth_voter_knows_that_it_was_promoted_and_its_log_is_the_longest() -> None:
     unaware = (
         with_log(replica(name, 8, size=4), commit=7, committed_voters=frozenset({1, 2, 3})) for name in "bc"
     )
     everyone = replica("a", 7), *unaware, replica("d", 9, size=4)
-    assert doing(Action.WAIT, *everyone) != "abcd"
+    assert (doing(Action.COPY_LOG, *everyone), doing(Action.WAIT, *everyone)) == ("abc", "d")
 
 
 def test_among_four_no_placeholder_is_added() -> None:
-    assert with_quorum(membership("abc"), names=tuple("abcd"), blocked_s=1e6).action is Action.WAIT
+    step = with_quorum(membership("abc"), names=tuple("abcd"), blocked_s=1e6)
+    assert (step.action, step.member.name) == (Action.MARK_LEAVING, "a")
+
+
+def test_among_four_two_voters_always_stay() -> None:
+    assert with_quorum(membership("ab"), names=tuple("abcd"), blocked_s=1e6).action is Action.WAIT
+    assert with_quorum(membership("ab", "c"), names=tuple("abcd"), blocked_s=1e6).member.name == "c"
+    assert with_quorum(membership("bc", "d"), names=tuple("abcd"), blocked_s=1e6).member.name == "d"
 
 
 def test_a_newcomer_joins_only_once_every_other_knows_of_it() -> None:
@@ -329,7 +334,6 @@ def test_a_removed_replicas_member_goes_before_any_other_may_leave() -> None:
     assert member_list.with_peer(peers[1]).placeholder_url("e") == MemberList(0, peers).placeholder_url("e")
 
 
-@still_open("one of four dies in its rejoin")
 def test_among_four_a_replica_restarts_though_another_died_in_its_rejoin() -> None:
     others = {name: replica(name, 9, state="voting") for name in "bc"}
     step = with_quorum(
@@ -348,12 +352,15 @@ def test_a_majority_with_current_disks_goes_on_after_a_power_cut():
     assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == "ab"
 
 
-@still_open("only the failing etcd may hold the last write")
 def test_two_sound_replicas_go_on_though_the_longest_log_is_on_a_failing_etcd():
-    assert doing(Action.START, replica("a", 9), replica("b", 9), replica("c", 10, is_failing=True))
+    failing = replica("c", 10, is_failing=True)
+    assert doing(Action.COPY_LOG, replica("a", 9), replica("b", 9), failing) == "ab"
+    assert doing(Action.START, replica("a", 10), replica("b", 9), failing) == "ab"
 
 
-@still_open("a voter loses its log while another rejoins")
 def test_a_replica_that_lost_its_log_rejoins_though_another_was_leaving():
     members = membership("abc", leaving=IDS["c"])
-    assert decide(Observation(tuple("abc"), replica("a", None), {}, members)).action is not Action.WAIT
+    seen = Observation(tuple("abc"), replica("a", None), {}, members)
+    assert decide(replace(seen, void_mark=members.leaving_revision - 1)).action is Action.RESTART_OTHERS
+    step = decide(replace(seen, void_mark=members.leaving_revision))
+    assert (step.action, step.member.name) == (Action.MARK_LEAVING, "a")

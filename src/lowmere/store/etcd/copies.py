@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 
 class CopyInDoubt(StoreUnavailable):
-    """A learner must wait for a voter's damage to be dealt with. Asking again is costly."""
+    """A member must wait for a fault in another's data to be dealt with. Asking again is costly."""
 
 
 class Comparison(Struct, frozen=True):

@@ -25,6 +25,7 @@ from lowmere.store.etcd.member_list import MemberList, newest
 
 # The id of the only member that may be removed. etcd can't make a removal conditional, so this key does:
 # it changes only once that member is gone, and ids are never reused, so a delayed removal does nothing.
+# The one exception first restarts every voter, so that no removal is on its way.
 LEAVING_KEY = "/lowmere/members/leaving"
 MEMBER_LIST_KEY = "/lowmere/members/list"  # absent until the first change
 NEWCOMER_KEY = "/lowmere/members/newcomer"  # the replica that was just added, until all the others know of it

@@ -13,8 +13,9 @@ from lowmere.store.client import StoreUnavailable
 from lowmere.store.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import MemberList, PushMemberList, read_member_list
+from lowmere.store.etcd.membership import Membership
+from lowmere.store.etcd.restart_policy import is_ahead, rank
 from lowmere.store.etcd.resume import HoldProof, SpendProof
-from lowmere.store.etcd.start_policy import is_ahead, rank
 from lowmere.store.etcd.status import Status, SupervisorClient
 
 STEP_DEADLINE_S = 20.0
@@ -22,8 +23,10 @@ START_DEADLINE_S = 40.0  # An empty member waits 6 s for each running one that h
 HALT_S = STEP_DEADLINE_S + START_DEADLINE_S  # after which a supervisor takes a recovery to be interrupted
 
 
-class Halt(Struct, frozen=True, tag=True):
+class Halt(Struct, frozen=True, tag=True, omit_defaults=True):
     """A command to a supervisor: stop etcd, and keep it stopped."""
+
+    for_s: float = HALT_S
 
 
 class Lead(Struct, frozen=True, tag=True):
@@ -103,6 +106,20 @@ async def _recover(link: SupervisorClient, member_list: MemberList, answering: l
 
 async def _halt(link: SupervisorClient, peers: list[Peer]) -> list[Status]:
     return await asyncio.gather(*(link.ask(peer, Halt()) for peer in peers))
+
+
+async def restart_voters(config: MemberConfig, others: list[Peer], membership: Membership) -> None:
+    """Stops the other voters together, which ends every request to them, and lets them start again.
+
+    Raises StoreUnavailable unless every replica answers and each of those votes, since they need that.
+    """
+    voters = [peer for peer in others if (each := membership.named(peer.name)) and not each.is_learner]
+    async with SupervisorClient.of(config, STEP_DEADLINE_S) as link:
+        found = await link.survey(others, config.cluster_id)
+        if len(found) < len(others) or any(found[peer.name].state != "voting" for peer in voters):
+            raise StoreUnavailable("the other voters are restarted only while all are well")
+        await _halt(link, voters)
+        await asyncio.gather(*(link.ask(peer, Halt(for_s=0)) for peer in voters))
 
 
 async def found_again(config: MemberConfig) -> int:

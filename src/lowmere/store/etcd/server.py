@@ -7,6 +7,7 @@ member gets the leader's messages on connections that it opens itself.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Iterable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, cast
 
@@ -14,15 +15,18 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.core.protocol.codec import Malformed, decode_json, encode, encode_json
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import certificate_pem, fingerprint, replica_authority_name, trust_anchor
 from lowmere.runtime.pki.checks import key_fingerprint
 from lowmere.runtime.pki.tls import peer_key
+from lowmere.store.etcd import wal
 from lowmere.store.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.store.etcd.connections import ReplicaLimiter
+from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.recovery import SupervisorCommand
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.etcd.wal_records import Damaged
 
 SPREAD_S = 1.0
 
@@ -127,6 +131,7 @@ async def serve(
 
     app = web.Application(middlewares=[listed_only])
     app.add_routes([web.get("/status", answer), web.post("/order", take_order)])
+    app.router.add_get("/log/{after}", partial(_send_tail, config))
     app.on_shutdown.append(stop_listening)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
@@ -137,3 +142,12 @@ async def serve(
     if listening.done():
         listening.result()  # raises why it can't listen
     return runner
+
+
+async def _send_tail(config: MemberConfig, request: web.Request) -> web.Response:
+    try:
+        after = int(request.match_info["after"])
+        tail = await asyncio.to_thread(wal.entries_after, MemberDisk(config).wal_dir, after)
+    except (ValueError, Damaged, OSError) as error:
+        return web.Response(status=400, text=str(error))
+    return web.Response(body=encode(tail))

@@ -18,20 +18,24 @@ from lowmere.store.etcd.copies import CopyInDoubt
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, PushMemberList, newest
 from lowmere.store.etcd.membership import MEMBER_LIST_KEY, Admin, Membership
 from lowmere.store.etcd.own_member import Learner, OwnMember
-from lowmere.store.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, SupervisorCommand
+from lowmere.store.etcd.recovery import (
+    HALT_S,
+    STEP_DEADLINE_S,
+    Follow,
+    Found,
+    Halt,
+    Lead,
+    SupervisorCommand,
+    restart_voters,
+)
+from lowmere.store.etcd.restart_policy import known_commit
 from lowmere.store.etcd.resume import HeldProofs, HoldProof, SpendProof, claim_proof, void_proofs
 from lowmere.store.etcd.server import serve
 from lowmere.store.etcd.slow_leader import pass_on_a_slow_lead
-from lowmere.store.etcd.start_policy import (
-    Action,
-    NextStep,
-    Observation,
-    awaited_by_best_log,
-    blocker,
-    decide,
-    known_commit,
-)
+from lowmere.store.etcd.start_policy import Observation, awaited_by_best_log, blocker, decide
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.etcd.steps import Action, NextStep
+from lowmere.store.etcd.wal_records import Damaged
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +58,7 @@ class Supervisor:
         self._swept = 0  # the last member list found to have no member of a removed replica
         self._blocker = ""
         self._blocked_since_s = 0.0
-        self._turns_had = 0
+        self._turns_had = self._void_mark = 0
         self._halted_until_s = self._listens_until_s = 0.0
 
     @property
@@ -151,7 +155,10 @@ class Supervisor:
         if not (silent := awaited_by_best_log(seen)):
             return False
         members, keys = await asyncio.to_thread(
-            own.disk.logged_values, known_commit(seen), MEMBER_LIST_KEY, layout.REPLICA_LIST
+            own.disk.logged_values,
+            known_commit(seen.me, seen.others.values()),
+            MEMBER_LIST_KEY,
+            layout.REPLICA_LIST,
         )
         logged = newest(own.member_list, decode(members, MemberList) if members else None)
         if any(logged.includes(own.peer(name)) for name in silent):
@@ -181,7 +188,7 @@ class Supervisor:
             tuple(peer.name for peer in peers), own.status, {}, is_in_member_list=is_in_member_list
         )
         if own.status.state == "voting":
-            own.sponsor, self._blocker, self._turns_had = "", "", 0
+            own.sponsor, self._blocker, self._turns_had, self._void_mark = "", "", 0, 0
             if own.member_list.order and self._swept < (number := own.member_list.number):
                 self._swept = 0 if await own.admin(config.name).remove_left_over() else number
             return seen
@@ -201,8 +208,8 @@ class Supervisor:
         if membership and (name := blocker(seen, membership)) and name != self._blocker:
             self._blocker, self._blocked_since_s = name, time.monotonic()
         blocked_s = time.monotonic() - self._blocked_since_s if self._blocker else 0.0
-        seen = replace(seen, others=others, membership=membership, blocked_s=blocked_s)
-        seen = replace(seen, is_informed=own.keys.is_informed, turns_had=self._turns_had)
+        seen = replace(seen, others=others, membership=membership, is_informed=own.keys.is_informed)
+        seen = replace(seen, blocked_s=blocked_s, turns_had=self._turns_had, void_mark=self._void_mark)
         seen = replace(seen, is_unsound=bool(own.disk.known_damage), has_clients=not own.private_port)
         if own.learner and membership:
             return await self._observe_learner(seen, own.learner)
@@ -240,9 +247,8 @@ class Supervisor:
             await void_proofs(link, self._config.name, own.others)
             own.start()
             own.reached = seen.me.log.last_index
-        elif step.action is Action.COMMIT and seen.me.log:
-            await asyncio.to_thread(wal.commit_all, own.disk.wal_dir, seen.me.log)
-            own.disk.forget_log()
+        elif step.action in (Action.COMMIT, Action.COPY_LOG) and seen.me.log:
+            await self._write_log(seen.me.log, seen.others.get(step.name))
         elif step.action is Action.STOP:
             await own.stop()
         elif step.action is Action.RESTART and (learner := own.learner):
@@ -263,9 +269,27 @@ class Supervisor:
         else:
             await self._change_membership(step, seen, own.admin(own.sponsor))
 
+    async def _write_log(self, ours: wal.Log, source: Status | None) -> None:
+        """Brings the stopped member's log up to the source's; or with none, commits it."""
+        own = self._own
+        try:
+            if not (source and source.log):
+                return await asyncio.to_thread(wal.commit_all, own.disk.wal_dir, ours)
+            async with SupervisorClient.of(self._config, STEP_DEADLINE_S) as link:
+                url = f"{own.peer(source.name).supervisor_url}/log/{ours.commit}"
+                tail = decode(await link.fetch(url, name=source.name), wal.Tail)
+            await asyncio.to_thread(wal.extend, own.disk.wal_dir, tail, source.log)
+        except (ValueError, Damaged) as error:
+            raise CopyInDoubt(str(error)) from None
+        finally:
+            own.disk.forget_log()
+
     async def _change_membership(self, step: NextStep, seen: Observation, sponsor: Admin) -> None:
         if step.action is Action.ADD_PLACEHOLDER:
             await sponsor.add(self._own.peer(step.name), as_learner=False)
+        elif step.action is Action.RESTART_OTHERS and seen.membership:
+            await restart_voters(self._config, self._own.others, seen.membership)
+            self._void_mark = seen.membership.leaving_revision
         elif step.action is Action.SETTLE_IN:
             await sponsor.settle_in(self._config.name)
         elif step.action is Action.MARK_LEAVING and step.member and seen.membership:
@@ -305,7 +329,7 @@ class Supervisor:
             own.failures = own.failures if own.has_failed() else 0
             await own.stop()
             self._proofs.clear()
-            self._halted_until_s = time.monotonic() + HALT_S
+            self._halted_until_s = time.monotonic() + min(order.for_s, HALT_S)
             await own.look()
             return
         if isinstance(order, Found):

@@ -41,6 +41,15 @@ class Log(Struct, frozen=True):
     snapshot_index: int = 0
 
 
+class Tail(Struct, frozen=True):
+    """The end of one member's log, for another that lacks it."""
+
+    after: int  # the index of the entry before these
+    term: int  # of that entry
+    entries: list[bytes]
+    commit: int
+
+
 def segments(wal_dir: Path) -> list[Path]:
     """The log's files, oldest first."""
     return sorted(wal_dir.glob("*.wal"))
@@ -157,6 +166,45 @@ def commit_all(wal_dir: Path, log: Log) -> None:
     """Commit the whole log of a stopped member. Its term and its vote stay as they are."""
     state, _, _ = _read_tail(_records_backwards(files := segments(wal_dir)))
     append_records(files[-1], [(STATE, encode(state.number(1), state.number(2), log.last_index))])
+
+
+def entries_after(wal_dir: Path, index: int) -> Tail:
+    """The log after an index, or after its snapshot if that is later."""
+    state, snapshot, entries = _read_tail(_records_backwards(segments(wal_dir)))
+    terms = _terms(snapshot, entries)
+    after = min(max(index, snapshot.number(1)), max(terms))
+    later = (each for each in entries if each.number(3) > after)
+    encoded = [encode(*map(each.number, (1, 2, 3)), each.blob(4)) for each in later]
+    return Tail(after, terms[after], encoded, state.number(3))
+
+
+def extend(wal_dir: Path, tail: Tail, source: Log) -> None:
+    """Makes a stopped member's log the same as a more advanced one, as Raft's AppendEntries would.
+
+    Raises ValueError unless the tail begins in this log and ends where `source` does. Entries that both have
+    are not written again: a power cut after the first of those would drop the rest.
+    """
+    state, snapshot, entries = _read_tail(_records_backwards(files := segments(wal_dir)))
+    ours = _terms(snapshot, entries)
+    theirs = {each.number(3): each.number(2) for each in map(ProtobufMessage, tail.entries)}
+    end = source.last_index
+    if list(theirs) != list(range(tail.after + 1, end + 1)) or theirs.get(end) != source.last_term:
+        raise ValueError("that log has changed")
+    if ours.get(tail.after) != tail.term or (ours[max(ours)], max(ours)) >= (source.last_term, end):
+        raise ValueError("that log does not go on from this one")
+    first = min(index for index, term in theirs.items() if ours.get(index) != term)
+    if first <= state.number(3):
+        raise ValueError("that log lacks an entry that this one has committed")
+    term, vote = max((state.number(1), state.number(2)), (source.last_term, 0))
+    # Two writes, each in the shape of one of etcd's. No entry's term may be later than the stored one.
+    append_records(files[-1], [(STATE, encode(term, vote, state.number(3)))])
+    new = [(ENTRY, each) for each in tail.entries[first - tail.after - 1 :]]
+    commit = max(state.number(3), min(tail.commit, end))
+    append_records(files[-1], [*new, (STATE, encode(term, vote, commit))])
+
+
+def _terms(snapshot: ProtobufMessage, entries: list[ProtobufMessage]) -> dict[int, int]:
+    return {snapshot.number(1): snapshot.number(2)} | {each.number(3): each.number(2) for each in entries}
 
 
 def append_new_membership(wal_dir: Path, log: Log, term: int, peer_urls: Mapping[int, str]) -> None:
