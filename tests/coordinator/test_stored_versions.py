@@ -34,7 +34,6 @@ from lowmere.store.restore import plan
 from lowmere.store.votes import count_votes, read_lone_history
 from tests.coordinator.test_between_rounds import KEYS
 from tests.coordinator.test_signal_sender import Scene
-from tests.open_bugs import still_open
 from tests.protocol.replicas import credentials
 from tests.protocol.world import SETTINGS, SIGNING, TARIFF
 from tests.schedules.loop import JumpingLoop
@@ -99,10 +98,13 @@ class Cluster(Scene):
         self.start_signer(own)
         if is_first:
             await asyncio.sleep(1)
+        await self.list_grown(number)
+        await self.take_over()
+
+    async def list_grown(self, number):
         lone = self.under_the_list(A).replicas.lone_history or (await read_lone_history(self, 0))[0]
         longer = credentials(SIGNING, "abc"[:number], number)[0].replicas
         self.change_list(sign_list(replace(longer, lone_history=lone), SIGNING))
-        await self.take_over()
 
     async def swap(self, old, names, number):
         """As `lowmere replicas replace` does. The newcomer is the last of `names`, and owns the feeder."""
@@ -467,7 +469,7 @@ async def test_a_pause_holds_an_order_to_go_back_that_has_yet_to_act_and_tells_o
     assert "ersion" not in (await pause(cluster.call, FeederSelection())).message
 
 
-@pytest.mark.parametrize("lost_in", [2, 1, pytest.param(0, marks=still_open("every disk, while growing"))])
+@pytest.mark.parametrize("lost_in", [2, 1, 0])
 @in_virtual_time
 async def test_farms_hear_refusals_once_a_lone_replicas_backup_is_in_a_grown_cluster(cluster, lost_in):
     await cluster.found(ALONE)
@@ -478,7 +480,7 @@ async def test_farms_hear_refusals_once_a_lone_replicas_backup_is_in_a_grown_clu
         await cluster.until(lost_in, 120)
         del cluster.disks[B.public_key]
     else:  # before any farm has heard from the two
-        cluster.change_list(credentials(SIGNING, "ab", 2)[0].replica_list)
+        await cluster.list_grown(2)
     cluster.items.clear()
     for key, value in (backup | {layout.GAP: encode(RecoveryMarker(first_round=3))}).items():
         cluster.put(key, value)

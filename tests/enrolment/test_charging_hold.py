@@ -190,6 +190,11 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
         changes = [each["what"] for each in await coop.command("changes")]
         assert any(f"confirmed the caps and rosters with digest {digest}" in each for each in changes)
         assert any("as stolen" in each for each in changes)
+        # It has a date of its own, for a revocation that was made with no quorum, and so has none.
+        listed = CoopFolder(coop.operator).lists.list_cache.replicas
+        assert [number for number, by_s in listed.revocations if by_s < time.time() + 3600][
+            -1
+        ] == listed.number
 
         # The thief's backup comes back after every disk is lost, and must be reviewed again.
         await asyncio.to_thread(lose_every_disk_and_restore, coop, "stolen.backup")

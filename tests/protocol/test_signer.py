@@ -329,7 +329,7 @@ def test_a_founder_that_is_stolen_later_gets_nothing_signed_but_what_the_coop_vo
 ):
     cluster, (alone,) = Cluster(first), credentials(SIGNING, "c")
     true = cluster.play(1, alone)
-    lone = LoneHistory(0, cluster.revision_of(KEYS.digest), 0.0)
+    lone = LoneHistory(0, cluster.revision_of(KEYS.digest), 0.0, (true.version_digest,))
     grown = sign_list(replace(B.replicas, number=2, lone_history=lone), SIGNING)
     newcomer = dataclasses.replace(B, replica_list=grown)
     cluster.wipe(B)

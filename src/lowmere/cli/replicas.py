@@ -230,6 +230,7 @@ def confirm(
             "they have changed, so review them again"
         )
     signed = coop.lists.confirmation(review["charge_from_s"], read_operator_config(api.config).token)
+    signed = _dated(coop, signed, api.ask("GET", PATH))  # The revocation may have had no quorum, or date.
     with coop.changing_token() as token:
         body = {"digest": digest, "replica_list": list_as_text(signed), "new_token": token}
         note = api.ask("POST", path, body)["message"]

@@ -216,7 +216,7 @@ def _must_exist(config: ReplicaConfig, path: Path) -> bool:
 
 
 def _default_copy(member: MemberConfig) -> Path:
-    state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")  # noqa: PTH111
     return Path(state, "lowmere", f"{member.cluster_id}-{member.name}.backup")
 
 

@@ -20,8 +20,8 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest, Vote, signed_by, skew_s
 from lowmere.runtime.clock import Clock
 from lowmere.store.client import Client, Get, Item, RevisionIs, under, value_of
-from lowmere.store.feeder_log import FeederLog, Fenced
-from lowmere.store.layout import DIGESTS, GAP, SETTINGS, FeederKeys
+from lowmere.store.feeder_log import FeederLog, Fenced, last_outcome
+from lowmere.store.layout import DIGESTS, GAP, HEADS, SETTINGS, FeederKeys
 from lowmere.store.recovery_marker import marker_in
 
 FIRST_WAIT_S, LONGEST_WAIT_S = 0.004, 0.1  # between the owner's reads
@@ -155,9 +155,11 @@ async def read_head(
 
 async def read_lone_history(client: Client, recovery_epoch: int) -> tuple[LoneHistory, list[RevisionIs]]:
     """What the co-op must vouch for to grow a cluster of one, and the conditions under which that is all."""
-    digests, settings, gaps = await client.read(under(DIGESTS), Get(SETTINGS), Get(GAP))
+    digests, heads, settings, gaps = await client.read(under(DIGESTS), under(HEADS), Get(SETTINGS), Get(GAP))
     lost_until_s = decode(settings[0].value, Settings).start_of(marker_in(gaps).end - 1)
-    history = LoneHistory(recovery_epoch, max((each.revision for each in digests), default=0), lost_until_s)
+    revision = max((each.revision for each in digests), default=0)
+    versions = tuple(last_outcome(each.value).version_digest for each in heads)
+    history = LoneHistory(recovery_epoch, revision, lost_until_s, versions)
     return history, [RevisionIs(each.key, each.revision) for each in digests]
 
 

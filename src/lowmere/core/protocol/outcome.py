@@ -40,6 +40,12 @@ class Outcome(Struct, frozen=True, array_like=True):
         return self.version == self.round
 
     @property
+    def version_digest(self) -> str:
+        """A hash of the feeder, the version's number and its policy, in hex."""
+        named = encode((self.feeder_id, self.version, policy_sha256(self.policy)))
+        return hashlib.blake2b(named, digest_size=16).hexdigest()
+
+    @property
     def missed_s(self) -> float:
         """When a farm that has heard no later outcome takes the next round for missed."""
         return self.start_s + 1.25 * self.length_s
@@ -87,10 +93,13 @@ def verify_earlier(
     """An outcome that may have been signed before `replicas` was issued.
 
     Raises Malformed unless it has a majority of its own list and `least` signers, one of them still listed.
-    Revoked keys count only for rounds from before their revocation.
+    Revoked keys count only for rounds from before their revocation. One signer is enough for a version that
+    the co-op vouched for when the cluster grew from one.
     """
     then = verify_list(signed.replica_list, cluster_key) if signed.replica_list else replicas
     outcome, keys = verify(signed, then), signers(signed, then)
+    if (lone := replicas.lone_history) and outcome.version_digest in lone.versions:
+        least = 1
     if len(keys) < least or keys.isdisjoint(replicas.signing_keys):
         raise Malformed(f"too few of the outcome's signers count under replica list {replicas.number}")
     return verify(signed, replicas) if replicas.had_replaced(then, outcome.start_s) else outcome

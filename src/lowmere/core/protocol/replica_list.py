@@ -35,7 +35,7 @@ class ListedReplica(Struct, frozen=True, array_like=True):
     authority_key: bytes  # P-256, public and compressed; signs that replica's certificates and no others
 
 
-class LoneHistory(Struct, frozen=True):
+class LoneHistory(Struct, frozen=True, omit_defaults=True):
     """How far the store had got when a cluster of one grew. The co-op vouches for each feeder's last outcome.
 
     The new replicas can't prove those for themselves, and the lone one's word won't do: its key may be stolen
@@ -45,6 +45,7 @@ class LoneHistory(Struct, frozen=True):
     recovery_epoch: int
     revision: int  # of the last write of any feeder's digest
     lost_until_s: float  # A restore or recovery may have lost rounds that started up to then.
+    versions: tuple[str, ...] = ()  # each feeder's `Outcome.version_digest`; a restore loses `revision`
 
 
 class ReplicaList(Struct, frozen=True, array_like=True):
