@@ -21,6 +21,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.provision.folders import Server, write_coop
 from lowmere.provision.replicas import CoopFolder
+from lowmere.replica import start_gate
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
@@ -325,11 +326,12 @@ async def test_a_copy_from_before_a_future_round_was_withdrawn_does_not_bring_it
     assert store.items == before
 
 
-async def test_a_replica_that_answers_but_never_compares_holds_up_no_other_for_good(tmp_path, monkeypatch):
+@pytest.mark.parametrize("doubt", ["NO_QUORUM", "COMPARING"])
+async def test_a_replica_that_answers_but_never_compares_is_passed_over(tmp_path, monkeypatch, doubt):
     async def survey(*_):
-        stuck = Status("a", "", "waiting", copy_doubt="It is comparing.")
+        stuck = Status("a", "", "waiting", copy_doubt=getattr(start_gate, doubt))
         return {"a": stuck} | {name: Status(name, "", "voting") for name in "bc"}
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
-    monkeypatch.setattr("lowmere.replica.start_gate.LOOK_S", 0)
+    monkeypatch.setattr(start_gate, f"{doubt}_S", 0.2)
     await asyncio.wait_for(until_all_have_compared(configs_from_init(tmp_path, 3)[1].member), 30)

@@ -30,7 +30,7 @@ from lowmere.replica.coordinator.signing import run_signer
 from lowmere.replica.coordinator.worker import Worker
 from lowmere.replica.openadr.follower import follow_network_operator
 from lowmere.replica.prices.fetcher import fetch_prices
-from lowmere.replica.start_gate import COMPARING, pass_gate
+from lowmere.replica.start_gate import NO_QUORUM, pass_gate
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.runtime.logs import log_to_stderr
@@ -93,7 +93,7 @@ def run_replica(
 async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work) -> None:
     _cancel_on(signal.SIGTERM)
     async with asyncio.TaskGroup() as tasks:
-        supervisor = Supervisor(config.member, COMPARING if config.outside_copy else "")
+        supervisor = Supervisor(config.member, NO_QUORUM if config.outside_copy else "")
         tasks.create_task(supervisor.run())
         tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
         if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.

@@ -9,7 +9,9 @@ a replica with no copy, since a change to the old store would make the loss perm
 import asyncio
 import contextlib
 import logging
+import math
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -34,8 +36,10 @@ from lowmere.store.restore import restore
 log = logging.getLogger(__name__)
 
 COMPARING = "It answers nobody until it has compared the store with its outside copy."
+NO_QUORUM = "It has yet to reach a quorum, and to compare the store with its outside copy."
 LOOK_S = 0.1  # between surveys of the replicas
-PATIENT_LOOKS = 900  # for another replica, which may be unable to reach the quorum that we see
+# How long there must have been a quorum, before another replica is passed over as a silent one is.
+NO_QUORUM_S, COMPARING_S = 10.0, 90.0
 RETRY_S = 1.0
 STORAGE_S = 10.0  # for the copy's first byte, where other replicas wait for this one
 
@@ -45,7 +49,12 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
     member = config.member
     async with SupervisorClient.of(member, member.deadline_s) as link:
         told = COMPARING
-        while doubt := await _try_once(config, clock, link):
+        await _voter_after(member, link, lambda _: False)
+        report(COMPARING)
+        while True:
+            voter = await _voter_after(member, link, lambda name: name < member.name)
+            if not (doubt := await _try_once(config, clock, voter)):
+                break
             if doubt not in (told, COMPARING):
                 log.error("%s", told := doubt)
             report(doubt)
@@ -64,16 +73,23 @@ async def _voter_after(
     member: MemberConfig, link: SupervisorClient, is_awaited: Callable[[str], bool]
 ) -> Status:
     """A voter, once the awaited replicas have compared. One that answers, but never does, is passed over."""
-    looks = 0  # with a quorum
+    waited_s = 0.0
     while True:
+        began_s = time.monotonic()
         found = await link.survey(current_peers(member), member.cluster_id)
-        comparing = {name for name, each in found.items() if each.copy_doubt} | ({member.name} - found.keys())
-        comparing = set(filter(is_awaited, comparing))
-        if voter := _voter(found, member.name):
-            if not comparing or (looks > PATIENT_LOOKS and member.name not in comparing):
-                return voter
-            looks += 1
+        patience_s = {
+            name: NO_QUORUM_S if each.copy_doubt == NO_QUORUM else COMPARING_S
+            for name, each in found.items()
+            if each.copy_doubt
+        }
+        if member.name in patience_s or member.name not in found:
+            patience_s[member.name] = math.inf
+        voter = _voter(found, member.name)
+        if voter and all(waited_s >= patience_s[name] for name in filter(is_awaited, patience_s)):
+            return voter
         await asyncio.sleep(LOOK_S)
+        # A pause of this machine gives the others no time.
+        waited_s = waited_s + min(time.monotonic() - began_s, RETRY_S) if voter else 0.0
 
 
 async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int) -> None:
@@ -102,11 +118,9 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name)
 
 
-async def _try_once(config: ReplicaConfig, clock: Clock, link: SupervisorClient) -> str:
+async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
     """Why the store may still lack something that this replica's copy holds; empty if it can't."""
-    member = config.member
-    voter = await _voter_after(member, link, lambda name: name < member.name)
-    peers = current_peers(member)
+    member, peers = config.member, current_peers(config.member)
     urls = {peer.name: peer.client_url for peer in peers} | {member.name: member.local_client_url}
     if voter.name not in urls:  # It has just been removed.
         return COMPARING
