@@ -26,7 +26,7 @@ HALT_S = STEP_DEADLINE_S + START_DEADLINE_S  # after which a supervisor takes a 
 class Halt(Struct, frozen=True, tag=True, omit_defaults=True):
     """A command to a supervisor: stop etcd, and keep it stopped."""
 
-    for_s: float = HALT_S
+    is_brief: bool = False  # It may start again at once, which ends an earlier halt.
 
 
 class Lead(Struct, frozen=True, tag=True):
@@ -119,7 +119,7 @@ async def restart_voters(config: MemberConfig, others: list[Peer], membership: M
         if len(found) < len(others) or any(found[peer.name].state != "voting" for peer in voters):
             raise StoreUnavailable("the other voters are restarted only while all are well")
         await _halt(link, voters)
-        await asyncio.gather(*(link.ask(peer, Halt(for_s=0)) for peer in voters))
+        await asyncio.gather(*(link.ask(peer, Halt(is_brief=True)) for peer in voters))
 
 
 async def found_again(config: MemberConfig) -> int:

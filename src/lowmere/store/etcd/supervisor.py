@@ -329,7 +329,7 @@ class Supervisor:
             own.failures = own.failures if own.has_failed() else 0
             await own.stop()
             self._proofs.clear()
-            self._halted_until_s = time.monotonic() + min(order.for_s, HALT_S)
+            self._halted_until_s = 0.0 if order.is_brief else time.monotonic() + HALT_S
             await own.look()
             return
         if isinstance(order, Found):
