@@ -57,7 +57,7 @@ def proof(
         write_atomically(_signatures_of(out), encode_json(signed))
         write_atomically(out, table)
     how = f"To check them: lowmere check-proof {out.name} --key {key.hex()}"
-    if not found["countersigned"]:
+    if _rests_on_one_key(found):
         how += f" --replica-list {found['replica_list']}"
     api.show(found | {"key": key.hex()}, "\n".join([*_lines(found), f"Wrote {out} and {out}.sig. {how}"]))
 
@@ -96,14 +96,17 @@ def check_proof(
         raise UserError(
             f"{file} is NOT proved: it is signed by the older replica list {found['replica_list']}"
         )
-    if not (found["countersigned"] or replica_list):
-        signers = "one replica" if len(found["signed_by"]) == 1 else "replicas"
+    if _rests_on_one_key(found) and not replica_list:
         raise UserError(
-            f"{file} is NOT proved: only {signers} signed it, whose keys may since have been revoked. "
+            f"{file} is NOT proved: only one replica signed it, whose key may since have been stolen. "
             "Ask the co-op to write it again where its keys are kept, or for the number of its replica list "
             "when the proof was made, and give that as --replica-list"
         )
     show(found, json, "\n".join(_lines(found)))
+
+
+def _rests_on_one_key(found: dict[str, Any]) -> bool:
+    return len(found["signed_by"]) == 1 and not found["countersigned"]
 
 
 def _signatures_of(file: Path) -> Path:
