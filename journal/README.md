@@ -149,6 +149,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
 - [A filled gap can ask for discharge (open)](a-filled-gap-asks-for-discharge.md)
+- [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
 - [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
@@ -213,6 +214,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm a little beyond its listing stopped all charging](a-little-beyond-stopped-all-charging.md)
 - [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
 - [With default settings, a lone replica answered from an old disk](a-lone-replica-with-no-witness.md)
+- [A replica that lost its log while another was leaving stayed out](a-lost-log-while-another-left.md)
 - [A lower export cap was not met while a farm was down](a-lower-export-cap-and-an-absent-farm.md)
 - [A lowered battery was freed while its farm still charged by it](a-lowered-battery.md)
 - [A feeder that a thief made up refused every later replacement](a-made-up-feeder-that-refused-replacements.md)
@@ -243,6 +245,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A power figure that thawed before the gauge let the backup be spent](a-power-figure-that-thawed-first.md)
 - [A battery in shadow mode began a programme that no history showed](a-programme-that-no-history-shows.md)
 - [`check-proof` passed a table that one replica of three had signed](a-proof-on-one-key.md)
+- [Two revoked keys made a proof that passed](a-proof-on-revoked-keys.md)
 - [A Python interface for studies](a-python-interface.md)
 - [A new owner with a slow clock diluted a quarter-hour that had ended](a-quarter-hour-that-was-diluted.md)
 - [Raising the feeder's cap froze a roster that had a branch](a-raised-cap-that-froze-the-roster.md)
@@ -261,6 +264,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [With outside copies, `replicas replace` failed half-way](a-replacement-that-failed-half-way.md)
 - [One unanswered request let a replacement go unchecked](a-replacement-that-went-unchecked.md)
 - [The runbook's recovery made farms throw away the last version](a-replacement-too-soon-after-a-recovery.md)
+- [A replica that could not reach the quorum held the others at the gate](a-replica-that-never-compared.md)
 - [The reserve built up while a feeder was rolled out](a-reserve-that-built-up.md)
 - [The backup rests on a gauge where the inverter has no reserve](a-reserve-that-was-only-read-back.md)
 - [A farm that woke from a pause did not notice that its broker had hung up](a-reset-with-unread-messages.md)
@@ -325,6 +329,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A slow SunSpec chain was never read](a-slow-sunspec-chain.md)
 - [Farms with no panels reported a solar fault](a-solar-fault-with-no-panels.md)
 - [A spike on an earlier day cancelled today's rise](a-spike-that-cancelled-a-rise.md)
+- [A stale copy brought back a round that had been withdrawn](a-stale-copy-and-a-withdrawn-round.md)
 - [An empty replica ended a quorum that had come back](a-stale-mark-and-an-empty-disk.md)
 - [A stalled disk stopped a farm's controller](a-stalled-disk-stopped-the-controller.md)
 - [Stamps an hour ahead hid a delay](a-stamp-an-hour-ahead.md)
@@ -633,6 +638,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The fleet's money, and why an hour is closed](the-fleets-money.md)
 - [The gain check passed its tests by their seed](the-gain-check-passed-by-its-seed.md)
 - [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
+- [The store waited for a person if the longest log could not lead](the-longest-log-on-a-failing-etcd.md)
 - [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)
 - [A lapse released the firm allowance to idle batteries, with no fall in price to warn of it](the-part-of-firm-that-fits.md)
 - [The proof cleared real breaches, and signed false ones](the-proof-bounds-the-whole-quarter-hour.md)
@@ -644,6 +650,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The supervisor's port had no limit on connections](the-supervisors-port.md)
 - [A confirmation could lock the operator out of a rebuilt cluster](the-token-that-backups-know.md)
 - [The work that was set aside](the-work-that-was-set-aside.md)
+- [With default settings, three replicas that were all rolled back answered from the old state](three-folders-rolled-back-together.md)
 - [Timeouts that outlast a grant](timeouts-that-outlast-a-grant.md)
 - [The API took TLS 1.2](tls-at-the-api.md)
 - [Commands gave their token to a revoked replica](tokens-and-revoked-keys.md)

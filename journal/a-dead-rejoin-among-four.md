@@ -6,7 +6,9 @@ restarts, it waits for the dead one for good, though three replicas are running.
 **Cause.** A restarted replica must leave the voters and catch up, and only one may be outside them at a time. Among three or five, the dead one is first put back as
 a voter that is down. Among four, that would raise the quorum to three, with two running.
 
-**Still open.** No fix was built. Letting it leave all the same would make two voters of four replicas, but a restart without a quorum counts on all but one being voters.
-Starting it on its own disk would trust a disk that may be stale. Start the dead replica, or replace it.
+**Fix.** The dead one's learner is removed, and the restarted replica leaves all the same. I had turned that down, since it leaves two voters of four replicas. But the quorum of three voters was two as well,
+so every write is on as many disks as before, and a restart still needs every replica's answer. A third may not leave.
 
-**Test.** `test_among_four_a_replica_restarts_though_another_died_in_its_rejoin` in `tests/store/test_gate.py`, which is expected to fail.
+**Test.** `test_among_four_a_replica_rejoins_though_another_died_in_its_rejoin` in `tests/store/test_unattended_restarts.py`, and `test_among_four_two_voters_always_stay` in `test_gate.py`.
+
+**Cost.** None.

@@ -18,3 +18,6 @@ Now a farm that holds one signature saves the copy with two. It is still no new 
 **What is left.** If every disk is lost before any farm has reconnected to the grown cluster, no second signature is left. A replica can't tell that version from one that a thief
 made up with the first replica's key, so P7 rules out signing it. `resume` or `go-back` publishes a version, which ends it.
 The co-op could list each feeder's version in the replica list as it grows. That was not built: the list goes to every farm with every connection and outcome, and would grow with the feeders for good.
+
+**Later it was built,** with a hash of each feeder's version: 34 bytes a feeder, until a replica is next revoked. One signature is enough for a version that the list names, and for no other.
+The test's last case passes, and `tests/protocol/test_signer.py` shows that the first replica's thief still gets nothing else signed.

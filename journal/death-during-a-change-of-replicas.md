@@ -50,8 +50,9 @@ expected all to wait; it now expects that member to commit and to be among those
 
 **Cost.** One more turn of the gate. No format changed: etcd writes the same record.
 
-## Still open
+## A new voter with the longest log
 
 The gate was run to its end on 5,225 combinations of logs around one change, on two to five stopped replicas. It waited in 25, where it had waited in 131.
 In each, a second or fourth voter is being promoted and has a longer log than any other. The lagging logs would have to be committed too, and a summary
-of a log doesn't show how much of it agrees with the best. `test_all_die_while_only_a_fourth_voter_knows_that_it_was_promoted_and_its_log_is_the_longest` is expected to fail.
+of a log doesn't show how much of it agrees with the best. `test_all_die_while_only_a_fourth_voter_knows_that_it_was_promoted_and_its_log_is_the_longest` was expected to fail.
+It passes now that [they copy the best log](the-longest-log-on-a-failing-etcd.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One more field at the list's end.
 
-**Left.** A replacement without a quorum has no date, since the old machines may return and publish first. Two keys can still sign for a round from before the revocation.
+**Left.** A replacement without a quorum has no date, since the old machines may return and publish first. After a theft, `replicas confirm` now gives it one (`tests/enrolment/test_charging_hold.py`); otherwise the next revocation does. Two keys can still sign for a round from before the revocation.

@@ -1,0 +1,19 @@
+# With default settings, three replicas that were all rolled back answered from the old state
+
+**How it showed.** It was on the project's own record, and an independent review listed it as a bug. Every replica's folder was put back from a copy. A removed login worked again, and later changes were gone.
+
+**Cause.** Only a lone replica kept a copy of the store by default, and a quorum of old disks looks sound.
+
+**Fix.** Every replica keeps a copy. With no `outside_copy` it is in the user's state folder, which the systemd unit now provides. Nobody asked for that copy, so among several
+replicas it never fails a change or a start: a change waits up to 5 s for most copies, and a lost file is written again.
+
+| option | verdict |
+|---|---|
+| Refuse to start without `outside_copy` | Whole, but it stops every released co-op of three until it has a network share |
+| Farms, or the operator's folder, witness the newest change | They hold no data to put back, and a removed login that asks first gets in |
+
+**Test.** "three with no settings" in `tests/deployment/test_outside_copy.py`, which was expected to fail. The seeded property in `tests/store/test_catching_up.py` now has `init`'s settings for three replicas too.
+
+**Cost.** Every replica rewrites a whole backup after each change and round. A replica's workers start only once there is a quorum and it has read the store.
+
+**Left.** If every *machine* is rolled back whole, the state folders go too. No record of the later changes is then left on any replica, so only `outside_copy` can help. That test is expected to fail.
