@@ -153,6 +153,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
 - [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
+- [A forced restore kept a cap that the backup had cancelled](a-forced-restore-kept-a-cancelled-cap.md)
 - [A forged rise of a held share outlasted a confirmation](a-forged-rise.md)
 - [A founder could say that a backup was needed](a-founder-that-asked-for-a-backup.md)
 - [A founder's first disk helped one thief fork a version](a-founders-first-disk.md)

@@ -1,16 +1,22 @@
 """A restore puts back the backup's prices, and leaves those that it never had."""
 
+import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.settings import Prices
+from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
+from lowmere.replica.api.routes import RequestContext
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import put_tariff
-from lowmere.store.client import Get, value_of
+from lowmere.store.client import Delete, Get, Put, value_of
 from lowmere.store.restore import restore
 from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded
 
@@ -40,3 +46,27 @@ async def test_a_later_price_goes_wherever_the_backups_rates_or_market_give_one(
     await put_tariff(call.client, [day_of(9)])
     await restore(call.client, backup, "me", NOW_S, force=False)
     assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == left
+
+
+async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_what_is_later():
+    async def price(call, tariff_id, is_kept=True):
+        terms, day = TariffTerms("UTC", 0.25, 0.125), replace(day_of(0.5), tariff_id=tariff_id)
+        values = {layout.tariff_terms(tariff_id): terms, layout.tariff(7, tariff_id): day}
+        writes = (Put(key, encode(value)) if is_kept else Delete(key) for key, value in values.items())
+        await call.commit(AuditEvent("priced", AuditKind.TARIFF, tariff_id), *writes)
+        return values.keys()
+
+    def on(store):
+        return RequestContext("me", store, None, first.clock, None)
+
+    lost = (first := await founded()).client
+    await add_cap(on(lost), "feeder", NewTemporaryCap(500))
+    dropped = await price(on(lost), "night")
+    older = copy.deepcopy(lost)
+    await cancel_cap(on(lost), "feeder", (await list_caps(on(lost), "feeder"))[0].id)
+    await price(on(lost), "night", is_kept=False)
+    await add_cap(on(older), "feeder", NewTemporaryCap(400))
+    added = await price(on(older), "weekend")
+    await restore(older, await backup_of(on(lost)), "me", NOW_S, force=True)
+    assert [cap.cap_kw for cap in await list_caps(on(older), "feeder")] == [400]
+    assert (dropped | added) & older.items.keys() == added

@@ -107,6 +107,13 @@ def tariff_terms(tariff_id: str) -> str:
     return TARIFF_TERMS + tariff_id
 
 
+def tariff_of(key: str) -> str:
+    """The tariff whose terms, or one day of whose prices, a key holds."""
+    if key.startswith(TARIFF_TERMS):
+        return key.removeprefix(TARIFF_TERMS)
+    return unquote(key.removeprefix(TARIFF).partition("/")[2]) or MAIN_TARIFF
+
+
 def feeder_of(key: str) -> str:
     """The feeder_id at the end of a key."""
     return unquote(key.rpartition("/")[2])

@@ -139,8 +139,10 @@ async def restore(
         if copy_of and not is_behind(live, saved):
             saved = {key: value for key, value in saved.items() if not key.startswith(TURNED_BACK)}
             saved |= {key: value for key, value in live.items() if key.startswith(TURNED_BACK)}
-        elif not is_only_behind(live, saved):
-            saved |= _with_later_prices(live, saved) | _with_later_caps(live, saved)
+        else:
+            later = _may_be_later(live, saved)
+            saved |= _with_later_prices(later, saved) | _with_later_caps(later, saved)
+            saved = {key: later[key] for key in later if key.startswith(layout.TARIFF_TERMS)} | saved
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
         for batch in _batches(writes):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
@@ -168,6 +170,30 @@ def _has_lost_rounds(live: Values, saved: Values, first_round: int) -> bool:
         is_older = any(has_an_older_head(keys, live, saved) for keys in feeders)
         return is_older or may_repeat_a_round(live, saved, first_round)
     return True
+
+
+def _may_be_later(live: Values, saved: Values) -> Values:
+    """The store's prices and caps. If it is behind, only those that a change of its own may have made.
+
+    The rest are older than the backup, which has them or has deleted them.
+    """
+    if not is_behind(live, saved):
+        return live
+    own, later = changes_only_in(live, saved), {}
+    tariffs = {each.target for each in own if each.kind == AuditKind.TARIFF}  # "" stands for any
+    for key in (key for key in live if key.startswith(TURNED_BACK)):
+        if key.startswith(layout.CAPS):
+            feeder_id = layout.feeder_of(key)
+            made = (each for each in own if each.kind == AuditKind.CAP)
+            set_kw = {each.value for each in made if f"{each.target}/".startswith(f"{feeder_id}/")}
+            # OpenADR makes many in one change, whose value is the lowest.
+            if caps := [
+                cap for cap in _caps_in(live[key]) if cap.cap_kw in set_kw or (set_kw and cap.event_id)
+            ]:
+                later[key] = encode(caps)
+        elif tariffs & {"", layout.tariff_of(key)}:
+            later[key] = live[key]
+    return later
 
 
 def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
@@ -271,7 +297,7 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
         differing = (key for key in dict.fromkeys(keys) if key in saved and live.get(key) != saved[key])
         return [Put(key, saved[key]) for key in differing]
 
-    exact = layout.ROOT if is_only_behind(live, saved) else (layout.TARIFF, layout.CAPS)
+    exact = layout.ROOT if is_only_behind(live, saved) else TURNED_BACK
     gone = (key for key in live if key not in saved and key.startswith(exact))
     deletions = [Delete(key) for key in gone if not key.startswith(NEVER_DELETED)]
     return [*puts([*first, *keys]), *deletions, *puts(last)]

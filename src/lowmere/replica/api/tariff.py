@@ -127,7 +127,9 @@ async def set_terms(
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
     if overriding := await _coming_keys(call, tariff_id):
         done += f" The {len(overriding)} day(s) that were loaded still hold, until `lowmere tariff unload`."
-    what = AuditEvent(f"set the terms of tariff {tariff_id}, whose prices {kind}", AuditKind.TARIFF)
+    what = AuditEvent(
+        f"set the terms of tariff {tariff_id}, whose prices {kind}", AuditKind.TARIFF, tariff_id
+    )
     await call.commit(what, Put(layout.tariff_terms(tariff_id), encode(body)))
     return Done(done)
 
@@ -137,7 +139,7 @@ async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
     """Take a tariff's terms away. It keeps the prices that were loaded."""
     if not await _has_terms(call, tariff_id):
         raise NotFound(f"tariff {tariff_id} has no rates from `lowmere tariff set`")
-    what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF)
+    what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF, tariff_id)
     await call.commit(what, Delete(layout.tariff_terms(tariff_id)))
     return Done(f"Tariff {tariff_id} now has only the prices that are loaded.")
 
@@ -199,7 +201,7 @@ async def load_tariff(
     what = f"loaded {len(body)} prices{named}, from {first} to {last}"
     stored = zip(keys, days, await call.read(*keys), strict=True)
     writes = [Put(key, encode(_over(*place, days[place], items))) for key, place, items in stored]
-    await call.commit(AuditEvent(what, AuditKind.TARIFF), *writes)
+    await call.commit(AuditEvent(what, AuditKind.TARIFF, min(tariffs) if len(tariffs) == 1 else ""), *writes)
     return Done(f"{what[0].upper()}{what[1:]}. Farms get them now.")
 
 
@@ -216,7 +218,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
         )
     keys = await _coming_keys(call, tariff_id)
     what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"
-    await call.commit(AuditEvent(what, AuditKind.TARIFF), *map(Delete, keys))
+    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *map(Delete, keys))
     return Done(f"{what[0].upper()}{what[1:]}.")
 
 

@@ -1,0 +1,11 @@
+# A forced restore kept a cap that the backup had cancelled
+
+**How it showed.** Found by an independent check of the operator's tools. Monday's backup was restored, a login was added, and then Tuesday's was restored with `--force`. A cap and a tariff that Tuesday's had deleted stayed in force.
+
+**Cause.** Once the store had any change of its own, all that it held and the backup lacked was taken to be later.
+
+**Fix.** It is later only if one of the store's own changes could have made it: a cap of that size on that feeder, or a change to that tariff. The audit log's entries for tariffs now name theirs in `target`.
+
+**Test.** The last in `tests/store/test_restored_prices.py`.
+
+**Cost.** None. An entry that names no tariff, from an earlier release or a file of several, still keeps them all.
