@@ -4,10 +4,8 @@
 
 **Cause.** The owner's time was kept only in memory.
 
-**Fix.** While the clocks differ, `boot.json` holds the time of the boot by the owner's clock, so setting the clock right still ends the problem. Only a list that revokes a replica clears it.
+**Fix.** While the clocks differ, `boot.json` holds the time of the boot by the owner's clock, so setting the clock right still ends the problem. Only a list that revokes a replica clears it. The difference is synced too, and a reboot of the machine assumes that it still holds, until an owner or a setting of the clock shows otherwise.
 
-**Test.** `test_a_restart_of_the_program_does_not_forget_that_the_clock_is_fast` in `tests/farm/test_after_a_boot.py`.
+**Test.** The tests of a fast clock in `tests/farm/test_after_a_boot.py`.
 
-**Cost.** None.
-
-**Still open.** After a reboot of the machine, nothing shows whether its clock has been set since, so the farm trusts it until it connects. Distrusting it would also stop the discharge to its share. The test of a reboot, in the same file, is expected to fail.
+**Cost.** If a wrong clock is put right while the controller is off, and the machine reboots with no link, the battery stays idle until it connects.

@@ -17,7 +17,6 @@ from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from tests.farm.rig import Rig
-from tests.open_bugs import still_open
 
 
 def test_after_a_reboot_the_battery_does_not_charge_and_the_status_names_no_version(tmp_path):
@@ -108,7 +107,6 @@ async def test_learnt_addresses_outlast_the_data_folder(tmp_path, is_from_the_la
     assert "moved:1" in rig.program.round_client.link.addresses.all()
 
 
-@still_open("a reboot of the machine forgets that the clock is fast")
 async def test_nor_does_a_reboot_of_the_machine_forget_that_the_clock_is_fast(tmp_path, monkeypatch):
     rig = Rig(tmp_path)
     await rig.boot()
@@ -117,3 +115,19 @@ async def test_nor_does_a_reboot_of_the_machine_forget_that_the_clock_is_fast(tm
     monkeypatch.setattr("lowmere.farm.usual_boot.BOOT_ID", boot_id)
     await rig.boot()
     assert rig.program.round_client.clock_is_wrong
+    await rig.boot()
+    assert rig.program.round_client.clock_is_wrong
+    rig.open(1)
+    assert not rig.program.round_client.clock_is_wrong
+
+
+async def test_a_clock_that_was_put_right_with_no_link_is_still_right_after_a_reboot(tmp_path, monkeypatch):
+    rig, time_s = Rig(tmp_path), time.time
+    await rig.boot()
+    rig.open(1, skew_s=3600)
+    monkeypatch.setattr(time, "time", lambda: time_s() - 3600)
+    await rig.run(3)
+    (boot_id := tmp_path / "boot_id").write_text("another")
+    monkeypatch.setattr("lowmere.farm.usual_boot.BOOT_ID", boot_id)
+    await rig.boot()
+    assert not rig.program.round_client.clock_is_wrong

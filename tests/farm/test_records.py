@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import random
 import sqlite3
 import threading
 
@@ -11,16 +12,16 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
+from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.protocol.farm.local import check_vector
-from lowmere.core.protocol.messages import FallBack, HealthReport
+from lowmere.core.protocol.messages import FallBack, HealthReport, Ping
 from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
 from tests.farm.rig import CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 from tests.one_farm import read_sum
-from tests.open_bugs import still_open
 
 
 async def booted(folder, shadow: bool = False) -> Rig:
@@ -227,12 +228,48 @@ async def test_a_greeting_and_a_health_report_are_on_the_disk_before_they_leave(
     assert [each.kind for each in rig.logbook.messages(None)] == [kind]
 
 
-@still_open("the logbook is written every three minutes, to spare an SD card")
 async def test_a_power_cut_loses_nothing_of_the_running_quarter_hour(tmp_path):
     rig = await booted(tmp_path)
     await rig.run(150)
     await rig.boot()
     assert rig.logbook.accounts([NOW, NOW + 1], shadow=False)[0].measured_h > 140 / 3600
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_power_cuts_between_any_writes_leave_each_sample_and_guess_in_the_logbook_once(tmp_path, seed):
+    rig, draw, measured_s = await booted(tmp_path), random.Random(seed), 0
+    rig.stored_kwh = 200
+    rig.publish(prices=np.append(np.nan, 0.4 - CHEAP_FIRST[1:]))
+    rig.program.round_client.hear(FallBack(1))
+    for _ in range(12):
+        await rig.run(3 * draw.randrange(1, 20), load_kw=60)
+        measured_s = interval_means(rig.program.loop.battery.control_state)[-1].covered_s
+        for _ in range(2):
+            await (rig.boot() if draw.random() < 0.5 else rig.program.describe())
+    await rig.boot()
+    rig.publish(2, prices=np.full(96, 0.9))
+    await rig.run(3)
+    (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+    assert 100 < 3600 * account.measured_h == approx(measured_s)
+    assert 1 < account.saving == approx((0.9 - 0.03) * account.discharged_kwh)
+
+
+async def test_a_ping_is_listed_once_after_a_power_cut_and_after_each_start(tmp_path):
+    rig = await booted(tmp_path)
+    assert await BufferedWriter(rig.logbook, rig).note_sent("host:1", Ping(0.0, 0.0))
+    for _ in range(3):
+        assert [each.kind for each in summarise_farm(rig.config, rig.time_s, None).sent] == ["Ping"]
+        await rig.boot()
+    assert len(rig.logbook.messages(None)) == 1
+
+
+async def test_readings_that_a_damaged_logbook_refused_outlast_a_power_cut(tmp_path):
+    rig = await booted(tmp_path)
+    rig.logbook.path.write_bytes(b"damage" * 1000)
+    await rig.run(903)
+    rig.logbook.path.unlink()
+    await rig.boot()
+    assert rig.logbook.readings(NOW, NOW + 1)[NOW][0] == approx(USUAL_KW, abs=0.1)
 
 
 async def test_a_saving_at_a_guessed_price_is_put_right_when_the_true_one_comes(tmp_path):

@@ -96,6 +96,7 @@ class FarmApp:
         """Stop the battery, and save what has been measured."""
         await self.loop.stop()
         await self._writer.write(2 * LOCK_WAIT_S)
+        await self._writer.sync()
 
     def _plan_by(self, sun: SunForecast) -> None:
         self.round_client.machine.battery.planning.sun = sun

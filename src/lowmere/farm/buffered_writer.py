@@ -1,12 +1,13 @@
 """Writes a running farm's database, so that the farm neither waits on the disk nor stops when it fails.
 
-What can't be written stays in memory, and is written when it can be.
+Until its records are written, they stay in memory and in `pending.py`'s file.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator
+import secrets
+from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 import numpy as np
@@ -28,15 +29,17 @@ from lowmere.core.protocol.messages import (
     Sketch,
     Update,
 )
-from lowmere.farm.database import FarmDatabase, SentMessage
+from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase, SentMessage
 from lowmere.farm.measured import ENOUGH_S, IntervalRecord
+from lowmere.farm.pending import Pending, PendingFile
 from lowmere.farm.repricing import GuessedSaving
 from lowmere.learning.update import PARAMETERS
 from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
 
-WRITE_S = 180.0  # Seldom, to spare an SD card; but a power cut still leaves an interval ENOUGH_S of samples.
+WRITE_S = 180.0  # seldom, to spare an SD card
+SYNC_WAIT_S = 0.1  # for the pending file. A report of the live sum can't wait for longer.
 SEND_WAIT_S = 0.5  # for a message's record to reach the disk
 MOST_UNWRITTEN = 20_000  # entries, and messages
 
@@ -54,6 +57,20 @@ class BufferedWriter:
         self._tallies: dict[tuple[str, str], SentMessage] = {}  # by address and kind, since the last write
         self._lock = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
+        self._pending = PendingFile(database.path.parent)
+        self._batch = ""  # that the pending file has
+        self._next_sync: asyncio.Task[None] | None = None  # that has yet to take its copy of the records
+
+    async def recover(self) -> None:
+        """Write what an earlier run left pending. Call it before anything is noted."""
+        if not (left := await asyncio.to_thread(self._pending.load)):
+            return
+        self._batch = left.batch
+        if left.batch != await asyncio.to_thread(self._database.last_batch):
+            self.guesses, self._messages = left.guesses, left.messages
+            for entry in left.entries:
+                self.note(entry)
+            await self.write(LOCK_WAIT_S)
 
     def note(self, entry: IntervalRecord) -> None:
         """Hold the latest state of a part of an interval for the next write."""
@@ -64,16 +81,18 @@ class BufferedWriter:
     async def note_sent(self, address: str, message: FromFarm) -> bool:
         """Record a message, and say whether it may be sent: only once that record is on the disk.
 
-        A greeting or health report waits only briefly, or a bad disk would end the link. A ping's record
-        waits for the next write. So do the live sum's messages of every tick, which share one record.
+        A greeting, health report or ping waits only briefly, or a bad disk would end the link. So do the
+        live sum's messages of every tick, which share one record.
         """
         kind, size_bytes = type(message).__name__, len(encode(message))
         if isinstance(message, Report | TickAnswer):
             self._tally(address, message, size_bytes)
+            await self.sync()
             return True
         sent = SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message))
         self._messages.append(sent)
         if isinstance(message, Ping):
+            await self.sync()
             return True
         await self.write(SEND_WAIT_S)
         if not isinstance(message, Hello | HealthReport) and any(each is sent for each in self._messages):
@@ -86,10 +105,12 @@ class BufferedWriter:
 
     async def write(self, wait_s: float | None = None) -> None:
         """Write what is held. The write outlasts `wait_s` or a cancelled caller, so none is repeated."""
-        task = asyncio.create_task(self._write())
-        self._writes.add(task)
-        task.add_done_callback(self._writes.discard)
-        await asyncio.wait([task], timeout=wait_s)
+        await asyncio.wait([self._started(self._write())], timeout=wait_s)
+
+    async def sync(self) -> None:
+        """Put what is held in the pending file. On a slow disk that goes on after this returns."""
+        self._next_sync = self._next_sync or self._started(self._sync())
+        await asyncio.wait([self._next_sync], timeout=SYNC_WAIT_S)
 
     async def keep_writing(self) -> None:
         """Write every WRITE_S. The control loop also writes as each interval ends."""
@@ -145,6 +166,19 @@ class BufferedWriter:
             contents["highest_beyond"] = max(contents.get("highest_beyond", 0), message.beyond)
         self._tallies[key] = replace(so_far, size_bytes=so_far.size_bytes + size_bytes, contents=contents)
 
+    def _started(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._writes.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._writes.discard)
+        return task
+
+    async def _sync(self) -> None:
+        async with self._lock:
+            self._next_sync, messages = None, [*self._messages, *self._tallies.values()]
+            pending = Pending(secrets.token_hex(8), list(self._entries.values()), self.guesses[:], messages)
+            with contextlib.suppress(OSError):  # The next write of the logbook says what ails the disk.
+                await asyncio.to_thread(self._pending.save, pending)
+                self._batch = pending.batch
+
     async def _write(self) -> None:
         async with self._lock:
             self._messages += self._tallies.values()
@@ -152,7 +186,9 @@ class BufferedWriter:
             entries, messages = list(self._entries.values()), self._messages[:]
             guesses, self.guesses = self.guesses, []
             try:
-                await asyncio.to_thread(self._database.write, entries, messages, guesses, self.outlook)
+                await asyncio.to_thread(
+                    self._database.write, entries, messages, guesses, self.outlook, self._batch
+                )
             except OSError as error:
                 self.guesses[:0] = guesses[-MOST_UNWRITTEN:]
                 if str(error) != self.trouble:

@@ -59,6 +59,7 @@ class ControlLoop:
 
     async def resume(self) -> None:
         """Take up the readings and the interval in progress, from before a restart."""
+        await self._writer.recover()
         state = self.battery.control_state
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if records := await self._writer.last_entries(int(interval), savings.KEPT):
@@ -132,7 +133,8 @@ class ControlLoop:
             troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
-        if interval != self._interval:  # A quarter-hour that has ended can't be measured again.
+        await self._writer.sync()
+        if interval != self._interval:
             self._interval = interval
             await self._writer.write(SEND_WAIT_S)
         for part in {*troubles, *self.troubles}:

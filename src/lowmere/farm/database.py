@@ -107,11 +107,14 @@ class FarmDatabase:
         messages: Sequence[SentMessage],
         guesses: Iterable[GuessedSaving] = (),
         outlook: RoundInputs | None = None,
+        batch: str = "",
     ) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
             for table in TABLES:
                 database.execute(table)
+            database.execute("CREATE TABLE IF NOT EXISTS last_batch (name)")
+            database.execute("INSERT OR REPLACE INTO last_batch (rowid, name) VALUES (1, ?)", [batch])
             for entry in entries:
                 add_part(database, entry)
                 if entry.means.interval % DAY == 0:
@@ -129,6 +132,12 @@ class FarmDatabase:
             for sent in messages:
                 self._path_of(sent).unlink(missing_ok=True)
 
+    def last_batch(self) -> str:
+        """The name that the last `write` was given; empty if that can't be read."""
+        with contextlib.suppress(OSError), self._open() as database:
+            return str(database.execute("SELECT name FROM last_batch").fetchone()[0])
+        return ""
+
     def set_aside(self, sent: SentMessage) -> None:
         """Keep a message in a file of its own until `write` has it. It is listed meanwhile."""
         self._aside.mkdir(mode=0o700, exist_ok=True)
@@ -137,9 +146,11 @@ class FarmDatabase:
     def _path_of(self, sent: SentMessage) -> Path:
         return self._aside / f"{sent.time_s}-{sent.kind}.json"
 
-    def _add_those_aside(self, database: sqlite3.Connection) -> None:
-        """Make the view `every_sent`: the table, and what was set aside and never reached it."""
-        database.execute("CREATE TEMP TABLE aside (time_s, address, kind, size_bytes, contents)")
+    def _add_those_aside(self, database: sqlite3.Connection, pending: Iterable[SentMessage]) -> None:
+        """Make the view `every_sent`: the table, and what is pending or set aside, and has not reached it."""
+        columns = "time_s, address, kind, size_bytes, contents"
+        database.execute(f"CREATE TEMP TABLE aside ({columns}, UNIQUE (time_s, kind) ON CONFLICT IGNORE)")
+        database.executemany("INSERT INTO aside VALUES (?, ?, ?, ?, ?)", map(_row, pending))
         for path in self._aside.glob("*.json"):
             with contextlib.suppress(FileNotFoundError):
                 sent = msgspec.json.decode(path.read_bytes(), type=SentMessage)
@@ -205,10 +216,10 @@ class FarmDatabase:
                 for span in itertools.pairwise(edges)
             ]
 
-    def messages(self, count: int | None) -> list[SentMessage]:
+    def messages(self, count: int | None, pending: Iterable[SentMessage] = ()) -> list[SentMessage]:
         """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""
         with self._open() as database:
-            self._add_those_aside(database)
+            self._add_those_aside(database, pending)
             query = (
                 "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN ('Ping', 'Report', 'TickAnswer')"
             )
@@ -216,10 +227,10 @@ class FarmDatabase:
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
             return [_built(SentMessage, *row[1:-1], msgspec.json.decode(row[-1])) for row in reversed(rows)]
 
-    def totals(self) -> list[Total]:
+    def totals(self, pending: Iterable[SentMessage] = ()) -> list[Total]:
         """What has been sent, by kind of message."""
         with self._open() as database:
-            self._add_those_aside(database)
+            self._add_those_aside(database, pending)
             messages = "sum(coalesce(json_extract(contents, '$.messages'), 1))"
             query = f"SELECT kind, {messages}, sum(size_bytes), min(time_s) FROM every_sent GROUP BY kind"
             return [_built(Total, *row) for row in database.execute(query)]

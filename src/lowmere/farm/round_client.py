@@ -85,7 +85,7 @@ class RoundClient:
             self._vouched_s,
         )
         self.link.addresses.take_over_from(Path(config.data_dir))
-        self._usual_boot = UsualBoot(Path(config.data_dir))
+        self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
@@ -140,6 +140,8 @@ class RoundClient:
 
     def turn(self, sample: DeviceSample) -> BatteryCommand:
         """The battery controller's answer to a sample taken now."""
+        if self._usual_boot.owners_boot_s is not None and not self.clock_is_wrong:  # It has been put right.
+            self._usual_boot.note_owners(None)
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
         command = self.machine.battery.turn(self.moment(), sample, self._clock_trouble())
         if command.is_tracked and not (state := self.machine.battery.control_state)["is_shadow"]:

@@ -1,47 +1,25 @@
-"""The farm's saved state. A crash leaves the old state or the new one, never a mixture.
+"""The farm's saved state. A crash leaves the old state or the new one, never a mixture."""
 
-The file has two slots, and a save overwrites the older in place. Renaming a new file instead would wait
-twice for the file system's journal. A state that is too large for those has two more, further on.
-"""
-
-import errno
-import hashlib
 import logging
-import os
-import struct
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Site
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.core.protocol.farm.machine import Saved
+from lowmere.farm.slot_file import SlotFile
 from lowmere.runtime.config import BadConfig
-from lowmere.runtime.files import sync_folder
 
 log = logging.getLogger(__name__)
 
-SLOT_BYTES = 32 * 2**10
-LARGE_SLOT_BYTES = 128 * 2**10  # with room for an outcome that lists every farm of the largest feeder
-_SMALL, _LARGE = (0, SLOT_BYTES), (2 * SLOT_BYTES, 2 * SLOT_BYTES + LARGE_SLOT_BYTES)  # offsets
-_CHECKSUM_BYTES = 32
-_HEADER = struct.Struct("<QI")  # after the checksum: the save's number, and the length of what follows
 
-
-class _Slot(NamedTuple):
-    number: int
-    offset: int
-    data: bytes
-
-
-class StateFile:
+class StateFile(SlotFile):
     """The file `saved` in a farm's data folder."""
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._path = folder / "saved"
-        self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
+        super().__init__(folder / "saved")
 
     def check_format(self) -> None:
         """Raise BadConfig for a later Lowmere's file, which a controller would take for damage."""
@@ -66,66 +44,8 @@ class StateFile:
 
     def save(self, saved: Saved) -> None:
         """Write and sync the state. Raises OSError, leaving the last one in place."""
-        newest, data = self._newest(), encode(saved)
-        slot = _slot_bytes(newest.number + 1 if newest else 0, data)
-        if len(slot) > LARGE_SLOT_BYTES:
-            raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
-        offset = offset_after(newest, len(slot))
-        was_synced, self._is_synced = self._is_synced and newest is not None, False
-        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            if newest and not was_synced:
-                # Written again first, since after a failed sync the kernel takes those pages for clean.
-                os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
-                os.fdatasync(file.fileno())
-            file.seek(offset)
-            file.write(slot)
-            file.flush()
-            try:
-                os.fdatasync(file.fileno())
-            except OSError:
-                # It would still read as the newest, and the next save would overwrite the only safe slot.
-                os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset)
-                raise
-        if not was_synced:
-            sync_folder(self._path.parent)
-        self._is_synced = True
+        self._write(encode(saved))
 
     def save_first_listing(self, site: Site) -> None:
         """Save the figures that the farm joins with, so that a disk with none is known to have been lost."""
         self.save(replace(self.load(), site=site))
-
-    def _newest(self) -> _Slot | None:
-        try:
-            file = os.open(self._path, os.O_RDONLY)
-        except FileNotFoundError:
-            return None
-        try:
-            return _newest_whole_slot(file)
-        finally:
-            os.close(file)
-
-
-def offset_after(newest: _Slot | None, size_bytes: int = 0) -> int:
-    """The offset in bytes of the slot that the next save overwrites, if it is of this size."""
-    first, second = _SMALL if size_bytes <= SLOT_BYTES else _LARGE
-    return second if newest and newest.offset == first else first
-
-
-def _slot_bytes(number: int, data: bytes) -> bytes:
-    body = _HEADER.pack(number, len(data)) + data
-    return hashlib.sha256(body).digest() + body
-
-
-def _newest_whole_slot(file: int) -> _Slot | None:
-    """It reads every header, and then slots from the highest number down until a checksum is right."""
-    found = []
-    for offset in _SMALL + _LARGE:
-        if len(header := os.pread(file, _HEADER.size, offset + _CHECKSUM_BYTES)) < _HEADER.size:
-            break
-        number, length = _HEADER.unpack(header)
-        found.append((number, offset, min(length, LARGE_SLOT_BYTES)))
-    for number, offset, length in sorted(found, reverse=True):
-        slot = os.pread(file, _CHECKSUM_BYTES + _HEADER.size + length, offset)
-        if slot == _slot_bytes(number, data := slot[_CHECKSUM_BYTES + _HEADER.size :]):
-            return _Slot(number, offset, data)
-    return None

@@ -9,6 +9,7 @@ from msgspec import Struct
 from lowmere.core.grid.site import DAY
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.database import FarmDatabase, SentMessage, Total
+from lowmere.farm.pending import PendingFile
 from lowmere.farm.status import RunningStatus, ask, is_claimed
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -60,7 +61,8 @@ def summarise_farm(config: FarmConfig, now_s: float, messages: int | None) -> Fa
     shadow, troubles = (live.shadow, dict(live.troubles)) if live else (config.shadow, {})
     try:
         saving = Saving(*(logbook.saving(first, shadow) for first in (now - DAY + 1, now - 7 * DAY + 1, 0)))
-        totals, sent = logbook.totals(), logbook.messages(messages)
+        pending = left.messages if (left := PendingFile(folder).load()) else []
+        totals, sent = logbook.totals(pending), logbook.messages(messages, pending)
     except OSError as error:
         saving, totals, sent = None, [], []
         troubles.setdefault("logbook", str(error))

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Saved
-from lowmere.farm.state_file import SLOT_BYTES, StateFile, offset_after
+from lowmere.farm.slot_file import SLOT_BYTES, offset_after
+from lowmere.farm.state_file import StateFile
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
 
 SMALLEST_SAVE_BYTES = 64
