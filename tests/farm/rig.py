@@ -1,5 +1,6 @@
 """A farm's real program between a meter, a battery, a clock and a coordinator that the test plays."""
 
+import asyncio
 import math
 import time
 from pathlib import Path
@@ -67,6 +68,7 @@ class Rig:
         self.headroom = ALL_CLOSED  # that its outcomes say is for sale, which a day's plan counts on
         self.export_share: float | None = None  # in its outcomes
         self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
+        self.passed = None  # what its `farm check` has shown
 
     def now_s(self) -> float:
         return self.time_s
@@ -82,15 +84,17 @@ class Rig:
         self.battery_kw = battery_kw
 
     async def set_reserve(self, backup_kwh: float) -> float:
-        self.reserve_kwh = backup_kwh if self.has_reserve else 0.0
-        return self.reserve_kwh
+        self.reserve_kwh = backup_kwh if self.has_reserve else self.reserve_kwh
+        return self.reserve_kwh * self.has_reserve
 
     async def close(self) -> None:
         self.is_closed = True
 
     async def boot(self, has_climbed: bool = True) -> None:
         """Unless told, it skips the minutes in which a farm with no signal climbs to its allowance."""
-        self.program = FarmApp(self.config, lambda site: self, self)
+        self.program = FarmApp(self.config, lambda site: self, self, self.passed)
+        # No test cuts the real power, and hours of samples would each wait for a busy disk.
+        self.program._writer._pending._sync = lambda descriptor: None
         if has_climbed:
             long_lapsed(self.program.loop.battery.control_state)
         await self.program.loop.resume()
@@ -126,3 +130,4 @@ class Rig:
             self.draws_kw.append(self.load_kw + self.battery_kw)
             self.stored_kwh = stored_after(SITE.battery, self.stored_kwh, self.battery_kw * SAMPLE_S / 900)
             self.time_s += SAMPLE_S
+        await asyncio.gather(*self.program._writer._writes)  # as they would have ended by the next sample

@@ -3,6 +3,7 @@
 import math
 import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -11,22 +12,28 @@ from pytest import approx
 
 from lowmere.cli.farm_text import _now
 from lowmere.core.protocol.messages import SiteConfig
+from lowmere.farm.going_live import Pass
 from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
 
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
 RESTARTS = ["none", "stop", "crash", "lost disk"]
-either_inverter = pytest.mark.parametrize("has_reserve", [True, False], ids=["reserve", "no reserve"])
+either_inverter = pytest.mark.parametrize("has_reserve", [True, False], ids=["reserve", "by hand"])
 
 
 @pytest.fixture
 def farm(tmp_path, monkeypatch):
-    """Boots a farm with a live meter. It has no outcome, so it discharges towards its share."""
+    """Boots a farm with a live meter. It has no outcome, so it discharges towards its share.
 
-    async def boot(stored_kwh, has_reserve=True, load_kw=120.0):
+    Without `has_reserve` the driver can't reach the reserve, so the installer has set it during the check.
+    """
+
+    async def boot(stored_kwh, has_reserve=True, load_kw=120.0, is_checked=True):
         monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=BACKUP_KWH))
         rig = Rig(tmp_path)
         rig.load_kw, rig.stored_kwh, rig.has_reserve = load_kw, stored_kwh, has_reserve
+        if is_checked:
+            rig.passed, rig.reserve_kwh = Pass("", BACKUP_KWH / 200), BACKUP_KWH * (not has_reserve)
         show(rig)
         await rig.boot()
         return rig
@@ -110,7 +117,7 @@ async def test_a_late_or_coarse_gauge_does_not_spend_the_backup(farm, has_reserv
 
 
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 70.0, 200.0])
-async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(farm, stored_kwh):
+async def test_with_a_reserve_by_hand_a_stuck_gauge_stops_the_discharge_until_it_moves(farm, stored_kwh):
     rig = await farm(stored_kwh, has_reserve=False)
     show(rig, stored_kwh=stored_kwh)
     await rig.run(4 * 3600 if stored_kwh > 100 else 3600)
@@ -123,7 +130,7 @@ async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(
 
 
 @pytest.mark.parametrize("how", RESTARTS)
-async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
+async def test_with_a_reserve_by_hand_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     show(rig, stored_kwh=55.0)
     for _ in range(4):
@@ -133,7 +140,7 @@ async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(far
 
 
 @pytest.mark.parametrize("how", ["stop", "crash"])
-async def test_with_no_reserve_restarts_behind_a_flickering_gauge_keep_the_backup(farm, how):
+async def test_with_a_reserve_by_hand_restarts_behind_a_flickering_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(28):
         show(rig, stored_kwh=55.0 + 2 * (turn % 2))
@@ -142,7 +149,7 @@ async def test_with_no_reserve_restarts_behind_a_flickering_gauge_keep_the_backu
     assert rig.stored_kwh >= BACKUP_KWH
 
 
-async def test_with_no_reserve_a_dead_gauge_that_wanders_keeps_the_backup(farm):
+async def test_with_a_reserve_by_hand_a_dead_gauge_that_wanders_keeps_the_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(24):
         show(rig, stored_kwh=55.0 + 2 * (turn % 3))
@@ -151,7 +158,7 @@ async def test_with_no_reserve_a_dead_gauge_that_wanders_keeps_the_backup(farm):
 
 
 @pytest.mark.parametrize("flicker_kwh", [0.1, -0.1, 2.0])
-async def test_with_no_reserve_a_stuck_gauge_that_flickers_keeps_the_backup(farm, flicker_kwh):
+async def test_with_a_reserve_by_hand_a_stuck_gauge_that_flickers_keeps_the_backup(farm, flicker_kwh):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(24):
         show(rig, stored_kwh=55.0 + flicker_kwh * (turn % 2))
@@ -159,7 +166,7 @@ async def test_with_no_reserve_a_stuck_gauge_that_flickers_keeps_the_backup(farm
     assert rig.stored_kwh >= BACKUP_KWH and "its charge is stuck" in rig.program.loop.troubles["battery"]
 
 
-async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
+async def test_with_a_reserve_by_hand_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
     await rig.run(2700)
@@ -175,21 +182,20 @@ async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, st
     await rig.run(3600)
     await restart(rig, "lost disk")
     await rig.run(1800)
-    assert rig.stored_kwh >= BACKUP_KWH and rig.battery_kw == 0
-    assert "its charge is stuck" in rig.program.loop.troubles["battery"]
+    assert rig.stored_kwh >= BACKUP_KWH and rig.program.loop.troubles.keys() & {"battery", "setpoint"}
 
 
-async def test_many_crashes_behind_frozen_figures_share_one_trial(farm):
-    rig = await farm(70.0, has_reserve=False)
+async def test_many_crashes_behind_frozen_figures_spend_nothing_with_no_known_reserve(farm):
+    rig = await farm(70.0, has_reserve=False, is_checked=False)
     show(rig, battery_kw=0.0, stored_kwh=70.0)
     for _ in range(40):
         await rig.run(30)
         await restart(rig, "crash")
-    assert 66.5 < rig.stored_kwh < 69
+    assert rig.stored_kwh == 70
 
 
-async def test_commands_that_seem_to_fail_count_against_a_frozen_gauge(farm):
-    rig = await farm(55.0, has_reserve=False)
+async def test_commands_that_seem_to_fail_spend_nothing_with_no_known_reserve(farm):
+    rig = await farm(55.0, has_reserve=False, is_checked=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
 
     async def obey_in_silence(battery_kw, hold_s):
@@ -198,7 +204,24 @@ async def test_commands_that_seem_to_fail_count_against_a_frozen_gauge(farm):
 
     rig.command = obey_in_silence
     await rig.run(2700)
-    assert 50 < rig.stored_kwh < 55
+    assert rig.stored_kwh == 55
+
+
+async def test_a_backup_that_is_raised_past_a_reserve_set_by_hand_stops_the_discharge_and_says_why(farm):
+    rig = await farm(150.0, has_reserve=False)
+    await rig.run(30)
+    assert rig.battery_kw < -40
+    rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=60.0), 0, 1))
+    await rig.run(30)
+    assert rig.battery_kw == 0 and "only 40 kWh of a backup of 60" in rig.program.loop.troubles["battery"]
+
+
+async def test_a_reserve_that_the_inverter_reports_too_low_stops_the_discharge_until_it_is_raised(farm):
+    rig = await farm(150.0)
+    for reported_kwh in 10.0, BACKUP_KWH:
+        rig.set_reserve = AsyncMock(return_value=reported_kwh)
+        await rig.run(90)
+        assert (rig.battery_kw < 0) == (not rig.program.loop.troubles) == (reported_kwh == BACKUP_KWH)
 
 
 async def test_a_stall_that_ends_behind_frozen_figures_does_not_spend_the_backup(farm):
@@ -209,13 +232,12 @@ async def test_a_stall_that_ends_behind_frozen_figures_does_not_spend_the_backup
     assert 50 < rig.stored_kwh < 55
 
 
-async def test_a_full_battery_whose_stall_was_taken_for_a_frozen_gauge_runs_after_the_next_charge(farm):
+async def test_a_full_battery_whose_stall_looks_like_a_frozen_gauge_runs_after_the_next_charge(farm):
     rig = await farm(SITE.battery.kwh, has_reserve=False)
-    while not rig.program.loop.backup.lease.is_pausing(rig.time_s):
-        await stall(rig, 3)
+    await stall(rig, 1095)
     rig.load_kw += 40  # just as if the battery had stopped
     await stall(rig, 3600 - rig.time_s % 3600)
-    assert "its charge is stuck" in rig.program.loop.troubles["battery"]
+    assert set(rig.program.loop.troubles) == {"setpoint"}
     rig.load_kw = USUAL_KW
     rig.publish(2)
     await stall(rig, 3600)
@@ -318,4 +340,4 @@ async def test_a_backup_of_the_whole_battery_fills_it_and_is_released_afterwards
     await rig.run(3)
     rig.set_reserve = confirm
     await rig.run(63)
-    assert rig.reserve_kwh == 0
+    assert rig.reserve_kwh == (0 if has_reserve else 12)

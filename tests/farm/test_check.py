@@ -4,10 +4,11 @@ import itertools
 import math
 import os
 import random
+import re
 import shutil
 import time
 from collections import deque
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -25,7 +26,6 @@ from lowmere.farm.going_live import edit_config
 from lowmere.farm.status import claim
 from lowmere.runtime.config import BadConfig
 from tests.farm.rig import farm_toml
-from tests.open_bugs import still_open
 
 SITE = Site("dairy", 50.0, Battery(200.0, 50.0, 0.95, 0.03), import_kw=69.0, backup_kwh=40.0)
 
@@ -39,6 +39,7 @@ class Installation:
         self.delay_s = self.meter_lag_s = self.own_kw = 0.0
         self.timeout_s, self.reading_restarts_timer, self.is_behind_meter = None, False, True
         self.shows = float  # what the meter makes of its figure
+        self.reserve_kwh, self.holds_reserve = 0.0, True
         vars(self).update(changes)
         self.time_s, self.commands, self.is_closed = 0.0, deque(), False
 
@@ -66,7 +67,12 @@ class Installation:
         )
 
     async def command(self, battery_kw, hold_s):
-        self.commands.appendleft((self.time_s, self.setpoint * battery_kw, hold_s))
+        least_kw = 0.0 if self.holds_reserve and self.stored_kwh <= self.reserve_kwh else -math.inf
+        self.commands.appendleft((self.time_s, max(self.setpoint * battery_kw, least_kw), hold_s))
+
+    async def set_reserve(self, backup_kwh):
+        self.reserve_kwh = backup_kwh
+        return backup_kwh
 
     async def close(self):
         self.is_closed = True
@@ -183,8 +189,10 @@ async def test_it_never_charges_a_full_battery_or_beyond_the_share_or_connection
     assert not any(kw for _, kw, _ in installation.commands)
 
 
-@pytest.mark.parametrize(("jump_s", "charging"), [(6, 0), (10, 2)])
-async def test_it_backs_off_when_the_load_takes_the_farm_over_its_connection(jump_s, charging):
+@pytest.mark.parametrize(("after_s", "charging"), [(-2, 0), (2, 2)])
+async def test_it_backs_off_when_the_load_takes_the_farm_over_its_connection(after_s, charging):
+    await checked(steady := Installation())
+    jump_s = min(time_s for time_s, kw, _ in steady.commands if kw > 0) + after_s
     with pytest.raises(Undecided, match="over its connection"):
         await checked(installation := Installation(load_kw=lambda t: 20 if t < jump_s else 65))
     assert sum(kw > 0 for _, kw, _ in installation.commands) == charging
@@ -217,20 +225,43 @@ async def test_a_sound_installation_passes_with_any_lag_of_its_meter_and_any_loa
         await checked(Installation(delay_s=delay_s, meter_lag_s=lag_s, load_kw=lambda _, kw=load_kw: kw))
 
 
-@still_open("the controller, which would hear a grant, is stopped")
-async def test_it_charges_nothing_that_no_round_has_allowed():
-    await checked(installation := Installation())
-    assert max(kw for _, kw, _ in installation.commands) <= 0
+@pytest.mark.parametrize("seed", range(40))
+async def test_at_no_moment_has_it_added_to_a_quarter_hours_draw(seed):
+    draw = random.Random(seed)
+    load_kw, power_kw = draw.choice([1, 8, 20, 40]), draw.choice([None, None, 20])
+    installation = Installation(
+        delay_s=draw.choice([0, 2, 9, 30]), meter_lag_s=draw.randrange(11), load_kw=lambda _: load_kw
+    )
+    installation.time_s = began_s = draw.randrange(500, 900)
+    await checked(installation, power_kw=power_kw)
+    added_kws = 0.0
+    for second in range(began_s, int(installation.time_s) + 60):
+        added_kws = added_kws * bool(second % 900) + installation.true_kw(installation.time_s - second - 0.5)
+        assert added_kws <= 0
+    assert max(kw for _, kw, _ in installation.commands) > 0
 
 
-@still_open("a solar figure of 0 looks alike in any unit")
-async def test_a_solar_unit_that_is_too_small_does_not_pass_after_dark():
-    class WattsForKw(Installation):
-        async def read(self):
-            return (await super().read())._replace(solar_kw=self.solar_kw / 1000)
+async def test_a_battery_that_is_all_backup_is_charged_only_if_rounds_keep_room_for_it():
+    with pytest.raises(Undecided, match="shadow = true"):
+        await checked(installation := Installation(), site := replace(SITE, backup_kwh=200.0), has_room=False)
+    assert not any(kw for _, kw, _ in installation.commands)
+    await checked(installation := Installation(), site)
+    assert min(kw for _, kw, _ in installation.commands) == 0
 
-    with suppress(Failed, Undecided):
-        assert not await checked(WattsForKw(), display_percent=50)
+
+@pytest.mark.parametrize("holds", [True, False])
+async def test_a_reserve_that_the_driver_cannot_set_must_be_set_by_hand_and_seen_to_hold(holds):
+    with pytest.raises(Undecided, match="at a terminal"):
+        await checked(Installation(set_reserve=None))
+    installation = Installation(set_reserve=None, holds_reserve=holds)
+
+    def installer(question):
+        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
+        return True
+
+    with nullcontext() if holds else pytest.raises(Failed, match="keeps no reserve"):
+        await checked(installation, ask=installer)
+    assert installation.reserve_kwh == SITE.backup_kwh
 
 
 async def test_a_battery_that_is_nearly_all_backup_can_pass():
@@ -242,7 +273,7 @@ async def test_with_no_battery_a_grid_that_may_be_reversed_in_the_sun_needs_its_
         await checked(Installation(grid=-1, solar_kw=50), replace(SITE, battery=Battery(0, 0, 1, 0)))
 
 
-async def test_it_gives_back_what_it_has_charged():
+async def test_it_charges_no_more_than_it_discharges():
     await checked(installation := Installation())
     assert sum(installation.true_kw(ago_s + 0.5) for ago_s in range(int(installation.time_s))) <= 0
 
@@ -265,7 +296,7 @@ async def test_a_reserve_that_the_inverter_confirms_must_hold_under_remote_contr
             await super().command(max(battery_kw, 0.0) if is_held else battery_kw, hold_s)
 
     with nullcontext() if holds else pytest.raises(Failed, match="check the reserve's unit"):
-        await checked(installation := Reserving())
+        await checked(installation := Reserving(holds_reserve=holds))
     assert installation.reserve_kwh == SITE.backup_kwh
 
 

@@ -1,4 +1,4 @@
-"""The backup guard alone, over days of seeded use, with dead and sound gauges and no inverter reserve."""
+"""The backup guard alone, over days of seeded use, with dead and sound gauges and a reserve set by hand."""
 
 import math
 import random
@@ -7,38 +7,38 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.farm.backup import BackupGuard
-from lowmere.farm.gauge import margin_kwh
+from lowmere.farm.backup import BackupGuard, hidden_kwh
+from lowmere.farm.going_live import Pass
 from tests.farm import rig
-from tests.open_bugs import still_open
 
 SITE = replace(rig.SITE, backup_kwh=40.0)
-FLOOR_KWH = SITE.backup_kwh + margin_kwh(SITE)
+FLOOR_KWH = SITE.backup_kwh + hidden_kwh(SITE)
 TURN_S = 10
 
 
 class Farm:
     """A battery that is driven as far as the guard lets it go. `gauge` gives the figure."""
 
-    def __init__(self, folder, stored_kwh, efficiency=SITE.battery.efficiency):
-        self.folder, self.stored_kwh, self.efficiency = folder, stored_kwh, efficiency
+    def __init__(self, stored_kwh, efficiency=SITE.battery.efficiency, reserve_kwh=SITE.backup_kwh):
+        self.stored_kwh, self.efficiency, self.reserve_kwh = stored_kwh, efficiency, reserve_kwh
         self.time_s, self.battery_kw, self.least_kwh = 1e9, 0.0, stored_kwh
         self.given_kwh, self.withheld_kwh, self.troubles = 0.0, 0.0, set()
         self.gauge, self.offset_kw = lambda: self.stored_kwh, 0.0
         self.crash()
 
     def crash(self):
-        self.guard, self.battery_kw = BackupGuard(None, self.folder), 0.0
+        self.guard, self.battery_kw = BackupGuard(None, self.reserve_kwh / 200), 0.0
 
     async def run(self, wanted_kw, seconds):
         for _ in range(int(seconds / TURN_S)):
             figure_kwh = min(max(self.gauge(), 0.0), 200.0)
             sample = DeviceSample(60 + self.battery_kw, 0.0, self.battery_kw + self.offset_kw, figure_kwh)
-            is_empty = self.guard.cautious(self.time_s, self.time_s, sample, SITE).stored_kwh <= 40
+            is_empty = self.guard.cautious(self.time_s, sample, SITE).stored_kwh <= 40
             is_stopped = is_empty if wanted_kw < 0 else figure_kwh >= 200
-            told_kw = self.guard.allowed_kw(self.time_s, 0.0 if is_stopped else wanted_kw)
-            await self.guard.save(SITE)
+            told_kw = 0.0 if is_stopped else wanted_kw
             self.battery_kw = min(told_kw, 0.0) if self.stored_kwh >= 200 else told_kw
+            if self.stored_kwh + told_kw * TURN_S / 3600 / self.efficiency < self.reserve_kwh:
+                self.battery_kw = 0.0
             kwh = self.battery_kw * TURN_S / 3600
             self.stored_kwh += kwh * self.efficiency if kwh > 0 else kwh / self.efficiency
             self.given_kwh -= min(kwh, 0.0)
@@ -55,11 +55,6 @@ class Farm:
             await self.run(draw.choice([-50, -50, -20, -5, 0, 10, 50, 50]), 60 * 180 ** draw.random())
             if draw.random() < 0.3:
                 self.crash()
-
-
-@pytest.fixture(autouse=True)
-def no_fsync(monkeypatch):
-    monkeypatch.setattr("lowmere.farm.backup.write_atomically", lambda path, data: path.write_bytes(data))
 
 
 def held(farm, every_s, figure):
@@ -97,9 +92,10 @@ def dead_gauge(kind, farm, draw):
 @pytest.mark.parametrize(
     "kind", ["stuck", "flickering", "wandering", "swinging", "falling again and again", "anything"]
 )
-async def test_a_gauge_that_dies_never_spends_the_backup(tmp_path, kind, seed):
+@pytest.mark.parametrize("reserve_kwh", [0, 20, 40])
+async def test_a_gauge_that_dies_never_spends_the_backup(kind, seed, reserve_kwh):
     draw = random.Random(f"{kind} {seed}")
-    farm = Farm(tmp_path, draw.uniform(45, 200))
+    farm = Farm(draw.uniform(45, 200), reserve_kwh=reserve_kwh)
     await farm.use(draw, draw.choice([0.01, 3]))
     farm.gauge = dead_gauge(kind, farm, draw)
     await farm.use(draw, 12)
@@ -110,33 +106,30 @@ async def test_a_gauge_that_dies_never_spends_the_backup(tmp_path, kind, seed):
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("efficiency", [0.92, 0.95, 0.96])
 @pytest.mark.parametrize(("every_s", "step_kwh"), [(TURN_S, 0.01), (TURN_S, 2), (290, 0.01), (290, 2)])
-async def test_a_sound_gauge_keeps_its_discharge_and_raises_no_alarm(
-    tmp_path, every_s, step_kwh, efficiency, seed
-):
+async def test_a_sound_gauge_keeps_its_discharge_and_raises_no_alarm(every_s, step_kwh, efficiency, seed):
     draw = random.Random(f"{every_s} {step_kwh} {efficiency} {seed}")
-    farm = Farm(tmp_path, draw.uniform(48, 200), efficiency)
+    farm = Farm(draw.uniform(48, 200), efficiency)
     farm.gauge = held(farm, every_s, lambda: round(farm.stored_kwh / step_kwh) * step_kwh)
     await farm.use(draw, 24)
     assert farm.least_kwh >= SITE.backup_kwh and not farm.troubles
-    first_wait_kwh = 50 * every_s / 3600  # After its first trial, it waits for one report.
-    assert farm.withheld_kwh <= first_wait_kwh + 0.02 * farm.given_kwh
+    assert farm.withheld_kwh <= 50 * every_s / 3600 + 0.02 * farm.given_kwh  # It may wait for a report.
 
 
 @pytest.mark.parametrize("efficiency", [0.9, 0.98])
-async def test_the_count_does_not_drift_from_a_battery_that_is_not_as_listed(tmp_path, efficiency):
-    farm = Farm(tmp_path, 100.0, efficiency)
+async def test_nothing_is_withheld_from_a_battery_that_is_not_as_listed(efficiency):
+    farm = Farm(100.0, efficiency)
     for _ in range(10):
         await farm.run(50, 4 * 3600)
         await farm.run(-50, 4 * 3600)
     assert farm.withheld_kwh == 0
     farm.gauge = lambda: 100 + farm.time_s % 70
     await farm.run(-50, 3600)
-    assert farm.least_kwh >= SITE.backup_kwh and "its charge is stuck" in farm.guard.trouble
+    assert farm.least_kwh >= SITE.backup_kwh
 
 
 @pytest.mark.parametrize("starts_at_zero", [False, True])
-async def test_a_charge_taken_while_the_controller_was_off_is_used(tmp_path, starts_at_zero):
-    farm = Farm(tmp_path, 60.0)
+async def test_a_charge_taken_while_the_controller_was_off_is_used(starts_at_zero):
+    farm = Farm(60.0)
     await farm.run(-50, 3600)
     farm.time_s, farm.stored_kwh = farm.time_s + 4 * 3600, 200.0
     farm.crash()
@@ -147,8 +140,8 @@ async def test_a_charge_taken_while_the_controller_was_off_is_used(tmp_path, sta
 
 
 @pytest.mark.parametrize("crashes_again", [False, True])
-async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(tmp_path, crashes_again):
-    farm = Farm(tmp_path, 60.0)
+async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(crashes_again):
+    farm = Farm(60.0)
     await farm.run(-50, 3600)
     old_kwh, farm.time_s, farm.stored_kwh = farm.stored_kwh, farm.time_s + 4 * 3600, 200.0
     farm.crash()
@@ -161,17 +154,17 @@ async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(tm
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
 
 
-async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted(tmp_path):
-    farm = Farm(tmp_path, 60.0)
+async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted():
+    farm = Farm(60.0)
     farm.offset_kw = -0.3
     await farm.run(0, 86400)
     await farm.run(-50, 3600)
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
 
 
-@still_open("it looks like an inverter that charged by itself")
-async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(tmp_path):
-    farm = Farm(tmp_path, 60.0)
+@pytest.mark.parametrize("reserve_kwh", [0, 40])
+async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(reserve_kwh):
+    farm = Farm(60.0, reserve_kwh=reserve_kwh)
     await farm.run(-50, 60)
     farm.time_s += 3600
     farm.crash()
@@ -181,16 +174,11 @@ async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_ba
     assert farm.least_kwh >= SITE.backup_kwh
 
 
-async def test_a_lease_that_was_saved_with_no_count_still_holds(tmp_path):
-    (tmp_path / "discharge-lease").write_text("[55.0, 0.0]")
-    farm = Farm(tmp_path, 45.0)
-    farm.gauge = lambda: 55.0
-    await farm.run(-50, 600)
-    assert farm.stored_kwh == 45 and farm.troubles
-
-
-@still_open("a figure far above the count looks like a dead one")
-async def test_a_sound_battery_whose_count_is_far_too_low_discharges(tmp_path):
-    (tmp_path / "discharge-lease").write_text("[200.0, 20.0, 40.0]")
-    await (farm := Farm(tmp_path, 200.0)).run(-50, 3600)
-    assert farm.stored_kwh < 190
+async def test_a_sound_battery_discharges_whatever_count_an_earlier_release_left(tmp_path, monkeypatch):
+    monkeypatch.setattr(rig, "SITE", SITE)
+    farm = rig.Rig(tmp_path)
+    farm.stored_kwh, farm.has_reserve, farm.passed = 200.0, False, Pass("", 0.2)
+    farm.logbook.path.with_name("discharge-lease").write_text("[200.0, 20.0, 40.0]")
+    await farm.boot()
+    await farm.run(30, load_kw=120)
+    assert farm.battery_kw < -40

@@ -109,23 +109,26 @@ def check(
         float | None, typer.Option(min=0, help="The power on the solar inverter's display.")
     ] = None,
 ) -> None:
-    """Try the battery's signs, response and timeout, for a minute or two. Exits 1 unless it passes."""
+    """Try the battery's signs, response and timeout, for a few minutes. Exits 1 unless it passes."""
     import uvloop
+    from msgspec.structs import replace
 
     from lowmere.devices.batteries import DriverContext, open_driver
     from lowmere.farm.commissioning import check_installation
-    from lowmere.farm.commissioning_readings import Failed, Undecided
+    from lowmere.farm.commissioning_readings import Displays, Failed, Undecided, untried_scales
     from lowmere.farm.going_live import (
         FastClock,
         Installation,
-        fingerprint,
+        has_free_scales,
+        is_room_kept,
         least_load_kw,
         leave_shadow_mode,
         record_pass,
+        whole_pass,
         withdraw_pass,
     )
     from lowmere.farm.status import claim, is_claimed
-    from lowmere.runtime.clock import WallClock
+    from lowmere.runtime.clock import INTERVAL_S, WallClock
     from lowmere.runtime.config import naming, read_config
     from lowmere.runtime.files import writing
 
@@ -135,7 +138,7 @@ def check(
     with naming(config):
         its_clock = FastClock() if settings.driver.get("kind") == "mqtt" else clock
         driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, its_clock))
-        checked = fingerprint(config)
+        passed = whole_pass(config)
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):
             raise UserError(
@@ -150,8 +153,9 @@ def check(
             raise Undecided("with no terminal, give --percent: the charge on the battery's own display")
         if not read_only:
             withdraw_pass(config)
-        known = percent, grid_kw, solar_kw, least_load_kw(data_dir, clock.now_s())
-        uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, *known))
+        shown, ask = Displays(percent, grid_kw, solar_kw), typer.confirm if sys.stdin.isatty() else None
+        known = *shown, least_load_kw(data_dir, clock.now_s()), ask, is_room_kept(data_dir, clock.now_s())
+        idle = uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, *known))
         if read_only:
             return
         question = "Did the displays agree: the same percentage, grid and solar, and charging when told to?"
@@ -162,7 +166,16 @@ def check(
     except (Failed, Undecided) as fault:
         typer.echo(f"{'FAILED' if isinstance(fault, Failed) else 'NOT CHECKED'}: {fault}.")
         raise typer.Exit(1) from None
-    record_pass(config, checked)
+    untried = untried_scales(idle, settings.site, shown, has_free_scales(settings.driver), must_ask)
+    if settings.driver.get("solar") == "none" or settings.driver.get("kind") == "trace":
+        untried.pop("solar", None)
+    for name, plain_kw in untried.items():
+        unless = f"unless one is {plain_kw:g} kW or more, " if plain_kw else ""
+        typer.echo(
+            f"NOT TRIED: the {name} figure's scale. Check again{' by day' * (name == 'solar')}, with "
+            f"--{name}-kw. After two hours of readings over 0, {unless}the farm charges nothing until then."
+        )
+    record_pass(config, replace(passed, untried_kw=untried, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
         leave_shadow_mode(config)
     typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")

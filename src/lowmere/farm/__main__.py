@@ -17,13 +17,15 @@ async def _run(path: Path) -> None:
     from lowmere.compile_cache import survive_a_bad_cache
     from lowmere.farm.app import FarmApp
     from lowmere.farm.config import driver_of, read_farm_config
+    from lowmere.farm.going_live import read_pass
     from lowmere.runtime.clock import WallClock
     from lowmere.runtime.logs import log_to_stderr
 
     survive_a_bad_cache()
     config, clock = read_farm_config(path), WallClock()
     log_to_stderr(config.site.site_id)
-    running = asyncio.create_task(FarmApp(config, partial(driver_of, path, config, clock), clock).run())
+    app = FarmApp(config, partial(driver_of, path, config, clock), clock, read_pass(path))
+    running = asyncio.create_task(app.run())
     for number in (signal.SIGTERM, signal.SIGINT):
         # Only once, or a second signal would interrupt the stopping of the battery.
         asyncio.get_running_loop().add_signal_handler(

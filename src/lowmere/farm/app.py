@@ -1,6 +1,7 @@
 """A real farm's program: its round client, control loop, database and status, put together."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
 from importlib.metadata import version
@@ -23,6 +24,7 @@ from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
 from lowmere.farm.duplicate import DuplicateDetector
 from lowmere.farm.farmer_view import FarmerView, farmer_view
+from lowmere.farm.going_live import Pass
 from lowmere.farm.health import FaultFilter
 from lowmere.farm.home_assistant import keep_showing
 from lowmere.farm.keep_full import keep_full_until_s
@@ -43,9 +45,13 @@ class FarmApp:
     """All the tasks of one farm. `driver_for` opens the battery's driver for a site's figures."""
 
     def __init__(
-        self, config: FarmConfig, driver_for: Callable[[Site], ReservingDriver], clock: Clock
+        self,
+        config: FarmConfig,
+        driver_for: Callable[[Site], ReservingDriver],
+        clock: Clock,
+        passed: Pass | None = None,
     ) -> None:
-        self._config, self._clock = config, clock
+        self._config, self._clock, self._passed = config, clock, passed or Pass("")
         self._started_s = clock.uptime_s()
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
@@ -56,9 +62,10 @@ class FarmApp:
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         self.loop = ControlLoop(
-            self.round_client, driver, self._writer, clock, config.shadow, Path(config.data_dir)
+            self.round_client, driver, self._writer, clock, config.shadow, self._passed.reserve
         )
-        self.loop.battery.knows_solar = config.states_solar and driver.reads_solar
+        self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
+        self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
         self._viewing = asyncio.Lock()  # Visitors get one thread between them.
@@ -68,6 +75,7 @@ class FarmApp:
         try:
             await self.loop.resume()
             await self.follow_switch()
+            await self.judge_scales()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
                 link = self.round_client.link
                 tasks.create_task(link.run())
@@ -85,6 +93,7 @@ class FarmApp:
                 if weather := self._config.weather:
                     tasks.create_task(keep_forecasting(weather, self._plan_by))
                 tasks.create_task(self._keep_following_switch())
+                tasks.create_task(self._keep_judging_scales())
                 if self.page:
                     tasks.create_task(self.page.run())
                 if home := self._config.home_assistant:
@@ -126,6 +135,19 @@ class FarmApp:
         while True:
             await self.follow_switch()
             await asyncio.sleep(SAMPLE_S)
+
+    async def judge_scales(self) -> None:
+        """A figure whose scale may be too small may hide demand, just as panels that nobody has stated do."""
+        if self._passed.untried_kw:
+            logbook = FarmDatabase(Path(self._config.data_dir))
+            with contextlib.suppress(OSError):  # That is shown already.
+                self._untried = await asyncio.to_thread(self._passed.in_doubt, logbook)
+            self.loop.battery.knows_solar = self._states_solar and not self._untried
+
+    async def _keep_judging_scales(self) -> None:
+        while self._passed.untried_kw:
+            await asyncio.sleep(INTERVAL_S)
+            await self.judge_scales()
 
     async def view(self) -> FarmerView:
         """What the farmer is shown. To spare the disk it writes nothing, so money may be minutes old."""
@@ -184,8 +206,6 @@ class FarmApp:
             return "The battery has a fault, and may not be doing what it is told."
         if not command.bounds or ceiling_kw is None:
             return "Idle, until it has readings and a clock that it can trust."
-        if self.loop.backup.lease.is_spent and command.setpoint_kw == 0:
-            return "Waiting for the battery's gauge to move, to be sure of the backup."
         if battery.keeps_full != bool(
             battery.control_state["keeps_full"]
         ):  # No turn has seen the switch yet.
@@ -269,7 +289,12 @@ class FarmApp:
             troubles["link"] = expiry_trouble(self._config.tls) or link.trouble or "not connected yet"
         if self.page and self.page.trouble:
             troubles["page"] = self.page.trouble
-        if not self.loop.battery.knows_solar:
+        for name in self._untried:
+            troubles["config"] = (
+                f"the {name} figure's scale is untried, and may be too small, so it charges nothing, and "
+                f"counts at its connection: run `lowmere farm check` again by day, with --{name}-kw"
+            )
+        if not self._states_solar:
             troubles["config"] = (
                 "farm.toml does not say whether the farm has solar panels, so it charges nothing, and counts "
                 'at its connection: add a [driver.solar] table, or `solar = "none"` under [driver]'

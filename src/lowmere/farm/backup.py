@@ -1,46 +1,58 @@
-"""Keeping a farm's backup: by the inverter's own reserve where it has one, and by a margin where not.
+"""Keeping a farm's backup, which rests on the inverter's own reserve.
 
 The control step stops discharging at the backup, but only as far as the charge gauge can tell. The inverter
-knows the true charge, so its reserve holds whatever reaches the controller.
+knows the true charge, so its reserve holds whatever reaches the controller. With no known reserve, the
+battery does not discharge. See journal/a-reserve-that-was-only-read-back.md.
 """
 
-import asyncio
-import contextlib
 import logging
 import math
-from pathlib import Path
 
-import msgspec
 import numpy as np
 
-from lowmere.core.grid.site import Site
+from lowmere.core.control.battery_response import LEAST_KW
+from lowmere.core.control.meter_validator import LAG_S
+from lowmere.core.control.tracking import LONGEST_GAP_S
+from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
-from lowmere.farm import gauge
-from lowmere.farm.charge_count import GAUGE_REPORT_S
-from lowmere.runtime.files import write_atomically
 
 log = logging.getLogger(__name__)
 
 RESERVE_CHECK_S = 60.0  # An inverter's app, or a reset, may change its reserve at any time.
-SAVE_STEP = 0.0025  # of the battery: the count is written each time that it moves so far
-SAVE_WAIT_S = 0.5  # A slower write goes on by itself, as the battery can't wait.
+GAUGE_REPORT_S = 300.0  # the longest between a sound gauge's reports, while the battery runs
+GAUGE_STEP = 0.01  # of the battery
+SHOWN_WITHIN_S = GAUGE_REPORT_S + MAX_RESPONSE_S + LAG_S  # from a command until a sound gauge must show it
+STUCK_AFTER = 0.25  # of the charge above the backup. Some gauges stay at 100% for the first few percent.
+
+
+def drained_kwh(site: Site, discharge_kw: float, for_s: float) -> float:
+    """What a discharge takes out of the battery."""
+    return discharge_kw * for_s / 3600 / site.battery.efficiency
+
+
+def hidden_kwh(site: Site) -> float:
+    """All the discharge that a sound but late gauge and a slow battery can hide."""
+    return drained_kwh(site, site.battery.kw, SHOWN_WITHIN_S) + GAUGE_STEP * site.battery.kwh
+
+
+def covers_backup(reserve_kwh: float, site: Site) -> bool:
+    """Whether a reserve is at least the site's backup."""
+    return reserve_kwh >= min(site.backup_kwh, site.battery.kwh) * (1 - 1e-9)
 
 
 class BackupGuard:
     """Sets the inverter's reserve, watches the gauge, and says what charge the controller may steer by."""
 
-    def __init__(self, driver: ReservingDriver, data_dir: Path) -> None:
-        self.reserve_kwh = 0.0  # that the inverter last confirmed
-        self.trouble = ""  # with the gauge
-        self._driver, self._path = driver, data_dir / "discharge-lease"
+    def __init__(self, driver: ReservingDriver, checked_reserve: float) -> None:
+        """`checked_reserve` is the part of the battery at which `lowmere farm check` left the reserve."""
+        self.reserve_kwh = 0.0  # that the inverter confirmed, when last asked
+        self.trouble = ""  # with the reserve or the gauge
+        self._driver, self._checked_reserve = driver, checked_reserve
+        self._reported_kwh = 0.0  # the last reserve that it confirmed at all
         self._asked_kwh, self._asked_s = 0.0, -math.inf
         self._has_failed = False  # to set it, when last asked
-        self._told_kw = 0.0
-        self._saved: gauge.SavedLease | None = None
-        self._saving: asyncio.Task[None] | None = None
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._saved = msgspec.json.decode(self._path.read_bytes(), type=gauge.SavedLease)
-        self.lease = gauge.GaugeLease(self._saved)
+        self._figures_kwh = math.nan, math.nan  # the gauge's last two, since a stuck one may flicker
+        self._unshown_kwh, self._sampled_s = 0.0, math.inf  # the net discharge since the newer first came
 
     async def set_reserve(self, now_s: float, site: Site) -> None:
         """Have the inverter keep the backup. With no backup, its reserve is the farmer's own, and stays."""
@@ -50,66 +62,53 @@ class BackupGuard:
         self._asked_kwh, self._asked_s = site.backup_kwh, now_s
         try:
             self.reserve_kwh = await self._driver.set_reserve(site.backup_kwh)
-            self._has_failed = False
+            self._reported_kwh, self._has_failed = self.reserve_kwh or self._reported_kwh, False
         except Exception as error:  # A driver may be anyone's.
             if self.reserve_kwh:
                 log.warning("can't confirm the inverter's reserve, so a margin is kept: %s", error)
             self.reserve_kwh, self._has_failed = 0.0, True
+        self._reported_kwh = min(self._reported_kwh, site.backup_kwh)  # It may have been lowered unseen.
 
     def margin_kwh(self, site: Site) -> float:
-        """What is left unused above the backup: all that a late gauge and a slow battery can hide."""
-        if self.reserve_kwh >= site.backup_kwh * (1 - 1e-9):
-            return 0.0
-        return gauge.margin_kwh(site)
+        """What is left unused above the backup, while the inverter does not confirm its reserve."""
+        return 0.0 if covers_backup(self.reserve_kwh, site) else hidden_kwh(site)
 
-    def cautious(self, now_s: float, clock_s: float, sample: DeviceSample, site: Site) -> DeviceSample:
+    def cautious(self, now_s: float, sample: DeviceSample, site: Site) -> DeviceSample:
         """The sample, with the margin taken off its charge.
 
-        A charge within the margin reads as just the backup, so it is neither spent nor refilled at any price.
+        A charge that may not be spent reads as just the backup, so it is not refilled at any price either.
         The margin fades above that, so that a full battery still reads as full.
         """
         backup_kwh, margin_kwh = site.backup_kwh, self.margin_kwh(site)
-        self.lease.sampled(now_s, clock_s, sample, self._told_kw if margin_kwh else None, site)
-        self.trouble = self.lease.trouble(now_s)
+        self.trouble = self._gauge_trouble(now_s, sample, site) or self._reserve_trouble(site)
         if not (margin_kwh and sample.stored_kwh > backup_kwh):
             return sample
         floor_kwh = backup_kwh + margin_kwh
-        if self.lease.is_spent or sample.stored_kwh <= floor_kwh:
+        if self.trouble or sample.stored_kwh <= floor_kwh:
             return sample._replace(stored_kwh=backup_kwh)
         top_kwh = max(min(floor_kwh + margin_kwh, site.battery.kwh), sample.stored_kwh)
         stored_kwh = np.interp(sample.stored_kwh, [floor_kwh, top_kwh], [backup_kwh, top_kwh])
         return sample._replace(stored_kwh=float(stored_kwh))
 
-    def allowed_kw(self, now_s: float, setpoint_kw: float) -> float:
-        """What to send the battery for a setpoint. A command counts even if it seems to fail."""
-        self._told_kw = setpoint_kw
-        return max(setpoint_kw, 0.0) if self.lease.is_pausing(now_s) else setpoint_kw
+    def _reserve_trouble(self, site: Site) -> str:
+        known_kwh = self._reported_kwh or self._checked_reserve * site.battery.kwh
+        if covers_backup(known_kwh, site) or site.usable_kwh <= 0:
+            return ""
+        return (
+            f"its inverter is known to keep only {known_kwh:g} kWh of a backup of {site.backup_kwh:g}, so it "
+            "does not discharge: put that `backup_kwh` in farm.toml, and run `lowmere farm check`"
+        )
 
-    async def save(self, site: Site) -> None:
-        """Save the lease and the count, rounded down so that no crash adds to the count."""
-        lease, saved, wanted = self.lease, self._saved, None
-        if self.margin_kwh(site) and not math.isnan(lease.low_kwh):
-            step_kwh = SAVE_STEP * site.battery.kwh
-            is_short = lease.left_kwh < lease.trial_kwh(site)  # A trial has little to spare for rounding.
-            left_kwh = _round_down(lease.left_kwh, step_kwh / 5 if is_short else step_kwh)
-            counted_kwh = _round_down(lease.count.kwh, step_kwh)
-            clock_s = _round_down(lease.clock_s, GAUGE_REPORT_S)
-            wanted = gauge.SavedLease(
-                lease.low_kwh, left_kwh, counted_kwh, clock_s, lease.may_rise, lease.missed_kwh
-            )
-            # The figure, or a long lease, is not worth a write by itself.
-            if saved and wanted[2:] == saved[2:] and (left_kwh == saved.left_kwh or not is_short):
-                return
-        if wanted != saved and (self._saving is None or self._saving.done()):
-            self._saved, self._saving = wanted, asyncio.create_task(asyncio.to_thread(self._write, wanted))
-            await asyncio.wait([self._saving], timeout=SAVE_WAIT_S)
-
-    def _write(self, lease: gauge.SavedLease | None) -> None:
-        try:
-            write_atomically(self._path, msgspec.json.encode(lease, enc_hook=lambda number: number.item()))
-        except OSError as error:
-            log.warning("can't save the count of the battery's charge: %s", error)
-
-
-def _round_down(value: float, step: float) -> float:
-    return math.floor(value / step + 1e-9) * step
+    def _gauge_trouble(self, now_s: float, sample: DeviceSample, site: Site) -> str:
+        if math.isfinite(sample.stored_kwh + sample.battery_kw):
+            for_s = min(max(now_s - self._sampled_s, 0.0), LONGEST_GAP_S)
+            if sample.stored_kwh not in self._figures_kwh:
+                self._figures_kwh, self._unshown_kwh = (self._figures_kwh[1], sample.stored_kwh), 0.0
+            elif abs(sample.battery_kw) >= LEAST_KW:  # A sensor's offset would add up over idle weeks.
+                moved_kwh = drained_kwh(site, min(-sample.battery_kw, site.battery.kw), for_s)
+                self._unshown_kwh = max(self._unshown_kwh + moved_kwh, 0.0)
+            self._sampled_s = now_s
+        figure_kwh = self._figures_kwh[1]
+        if self._unshown_kwh <= max(hidden_kwh(site), STUCK_AFTER * (figure_kwh - site.backup_kwh)):
+            return ""
+        return f"its charge is stuck at {figure_kwh:g} kWh, though it has discharged enough to move that"

@@ -92,5 +92,19 @@ def rule_out_hidden_faults(idle: DeviceSample, site: Site, shown: Displays, tole
         )
 
 
+def untried_scales(
+    idle: DeviceSample, site: Site, shown: Displays, needs_display: bool, is_watched: bool
+) -> dict[str, float | None]:
+    """`Pass.untried_kw`. With `needs_display`, only a display shows a scale; if not, any plain power does."""
+    plain_kw = None if needs_display else _faint_kw(site)
+    is_unconfirmed, untried = needs_display and not is_watched, {}
+    expected_kw = (0.0 if is_unconfirmed else idle.solar_kw) if shown.solar_kw is None else shown.solar_kw
+    if not abs(idle.solar_kw - expected_kw) < POWER_TOLERANCE * expected_kw:  # 0 is alike in any unit.
+        untried["solar"] = plain_kw
+    if is_unconfirmed and shown.grid_kw is None and not (site.battery.kwh and site.battery.kw):
+        untried["grid"] = plain_kw
+    return untried
+
+
 def _faint_kw(site: Site) -> float:
     return FAINT * max(site.share_kw, site.battery.kw, 10.0)

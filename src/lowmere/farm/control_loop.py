@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 import secrets
-from pathlib import Path
 
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
@@ -38,7 +37,7 @@ class ControlLoop:
         writer: BufferedWriter,
         clock: Clock,
         shadow: bool,
-        data_dir: Path,
+        checked_reserve: float,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -46,7 +45,7 @@ class ControlLoop:
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
-        self.backup = BackupGuard(driver, data_dir)
+        self.backup = BackupGuard(driver, checked_reserve)
         self._cross_check = CrossCheck()
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)
@@ -114,9 +113,7 @@ class ControlLoop:
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else self._checked(sample)
         cautious = sample
         if self._is_commanding:
-            cautious = self.backup.cautious(
-                self._clock.uptime_s(), self._clock.now_s(), sample, self.battery.site
-            )
+            cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
         interval = self._clock.now_s() // INTERVAL_S
         self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
@@ -126,8 +123,6 @@ class ControlLoop:
             self._record(each, sample)
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
-        if self._is_commanding:
-            await self.backup.save(self.battery.site)
         troubles |= self._cross_check.troubles(self._clock.uptime_s())
         if self.backup.trouble:
             troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
@@ -209,7 +204,7 @@ class ControlLoop:
         if self._is_commanding:
             now_s = self._clock.uptime_s()
             hold_s = _hold_s(command, now_s + self._lateness_s)
-            setpoint_kw = self.backup.allowed_kw(now_s, command.setpoint_kw)
+            setpoint_kw = command.setpoint_kw
             try:
                 if self._cross_check.must_stop(now_s, setpoint_kw):
                     await self._driver.stop_battery()

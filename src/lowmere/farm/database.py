@@ -10,7 +10,7 @@ import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -181,6 +181,13 @@ class FarmDatabase:
             known = _imported(database, first - 7 * DAY, end) | _measured(database, first - 7 * DAY, end)
             measured = with_assumptions(database, _measured(database, first, end), known)
             return _imported(database, first, end) | measured
+
+    def positive(self, column: Literal["demand_kw", "solar_kw"], first: int) -> tuple[int, float]:
+        """In how many measured intervals from `first` on a power was over 0, and its highest mean."""
+        with self._open() as database:
+            query = f"SELECT count(*), max({column}) FROM measured WHERE interval >= ? AND {column} > 0"
+            count, highest_kw = database.execute(query, [first]).fetchone()
+            return count, float(highest_kw or 0.0)
 
     def mark_of_imports(self) -> bytes:
         """Bytes that change when the imported readings do."""

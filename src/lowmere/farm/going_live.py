@@ -15,11 +15,13 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from lowmere.core.grid.site import DAY, Site
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.farm.database import FarmDatabase
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, WallClock
 from lowmere.runtime.config import BadConfig, read_config
 from lowmere.runtime.files import sync_folder, write_atomically, writing
+
+DAWN = 8  # intervals, in which sound panels may give next to nothing
 
 
 class Installation(Struct, frozen=True):
@@ -28,6 +30,25 @@ class Installation(Struct, frozen=True):
     site: Site
     driver: dict[str, Any]
     data_dir: str = "data"
+
+
+class Pass(Struct, frozen=True):
+    """What a passed check has shown."""
+
+    fingerprint: str  # of the config, when the check began
+    reserve: float = 0.0  # the part of the battery at which the inverter's reserve was left
+    # The figures whose scale it could not try, each with the mean that would show it right; None if none can.
+    untried_kw: dict[str, float | None] = {}
+    interval: int = 0  # in which it ended
+
+    def in_doubt(self, logbook: FarmDatabase) -> list[str]:
+        """The untried figures that have given readings since, and not that mean. Raises OSError."""
+        names = []
+        for name, plain_kw in self.untried_kw.items():
+            count, kw = logbook.positive("solar_kw" if name == "solar" else "demand_kw", self.interval + 1)
+            if count > DAWN and (plain_kw is None or kw < plain_kw):
+                names.append(name)
+        return names
 
 
 class FastClock(WallClock):
@@ -50,10 +71,35 @@ def least_load_kw(data_dir: Path, now_s: float) -> float:
     return 0.0
 
 
-def record_pass(config: Path, checked: bytes | None = None) -> None:
-    """Let the farm with this config run live. `checked` is its `fingerprint` when the check began."""
+def is_room_kept(data_dir: Path, now_s: float) -> bool:
+    """Whether rounds count the battery at its full power: it was not live before its last draw, or since."""
+    logbook, now = FarmDatabase(data_dir), int(now_s // INTERVAL_S)
+    with suppress(OSError):
+        drawn_s = [each.time_s for each in logbook.messages(DAY) if each.kind == "MaskedShare"]
+        drawn = int(max(drawn_s, default=now_s) // INTERVAL_S)
+        rows = logbook.last_entries(now, max(now - drawn, 0) + INTERVALS_PER_HOUR)
+        return all(each.shadow for each in rows)
+    return False
+
+
+def whole_pass(config: Path) -> Pass:
+    """The pass of a check that tries all of this config."""
+    site = read_config(config, Installation).site
+    return Pass(fingerprint(config), site.backup_kwh / site.battery.kwh if site.usable_kwh else 0.0)
+
+
+def record_pass(config: Path, passed: Pass | None = None) -> None:
+    """Let the farm with this config run live."""
     with writing(path := _pass_path(config)):
-        write_atomically(path, checked or fingerprint(config), 0o644)
+        write_atomically(path, msgspec.json.encode(passed or whole_pass(config)), 0o644)
+
+
+def read_pass(config: Path) -> Pass | None:
+    """The pass of the config as it now is, if it has one."""
+    with suppress(OSError, msgspec.DecodeError):
+        passed = msgspec.json.decode(_pass_path(config).read_bytes(), type=Pass)
+        return passed if passed.fingerprint == fingerprint(config) else None
+    return None
 
 
 def withdraw_pass(config: Path) -> None:
@@ -65,12 +111,10 @@ def withdraw_pass(config: Path) -> None:
 
 def require_pass(config: Path) -> None:
     """Raise BadConfig unless the battery is simulated, or its driver has passed the check as it now is."""
-    if read_config(config, Installation).driver.get("kind") == "trace":
+    if read_config(config, Installation).driver.get("kind") == "trace" or read_pass(config):
         return
     found = "the farm has not passed `lowmere farm check`"
-    with suppress(OSError):
-        if _pass_path(config).read_bytes() == fingerprint(config):
-            return
+    if _pass_path(config).exists():
         found = "the driver has changed since it passed `lowmere farm check`"
     raise BadConfig(f"`shadow` is false, but {found}; run that check, or set `shadow = true`")
 
@@ -79,7 +123,7 @@ def _pass_path(config: Path) -> Path:
     return config.resolve().with_suffix(".passed")
 
 
-def fingerprint(config: Path) -> bytes:
+def fingerprint(config: Path) -> str:
     """A digest of what a check tries: the [driver] table, its Modbus profile, and whether it discharges."""
     settings, profile = read_config(config, Installation), {}
     if settings.driver.get("kind") == "modbus":
@@ -88,7 +132,14 @@ def fingerprint(config: Path) -> bytes:
         text = profile_path(settings.driver["profile"], config.resolve().parent).read_text("utf-8-sig")
         profile = tomllib.loads(text) | {"name": "", "tried_on_hardware": False}
     tried = settings.driver, profile, settings.site.battery.kwh > 0, settings.site.usable_kwh > 0
-    return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest().encode()
+    return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest()
+
+
+def has_free_scales(driver: dict[str, Any]) -> bool:
+    """Whether a [driver] table's figures can be out by any factor, and not only by W for kW."""
+    if driver.get("kind") == "modbus":
+        return str(driver["profile"]).endswith(".toml")
+    return driver.get("kind") not in ("sunspec", "mqtt", "home_assistant", "trace")
 
 
 def leave_shadow_mode(path: Path) -> None:

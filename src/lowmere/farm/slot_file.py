@@ -45,12 +45,12 @@ class SlotFile:
             if newest and not was_synced:
                 # Written again first, since after a failed sync the kernel takes those pages for clean.
                 os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
-                os.fdatasync(file.fileno())
+                self._sync(file.fileno())
             file.seek(offset)
             file.write(slot)
             file.flush()
             try:
-                os.fdatasync(file.fileno())
+                self._sync(file.fileno())
             except OSError:
                 # It would still read as the newest, and the next save would overwrite the only safe slot.
                 os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset)
@@ -58,6 +58,9 @@ class SlotFile:
         if not was_synced:
             sync_folder(self._path.parent)
         self._is_synced = True
+
+    def _sync(self, descriptor: int) -> None:
+        os.fdatasync(descriptor)
 
     def _newest(self) -> _Slot | None:
         try:

@@ -84,6 +84,7 @@ def simulated(loop: NetworkLoop, store: Store, start_s: float) -> Iterator[None]
         patch("lowmere.replica.coordinator.admission.accept_tls", accept_tls),
         patch("lowmere.farm.usual_boot.BOOT_ID", boot_id),
         patch.object(FarmDatabase, "write", write_and_date),
+        patch("lowmere.farm.pending.PendingFile._sync", lambda *_: None),  # The real power is never cut.
         patch.object(SupervisorClient, "survey", store.survey),
     ]
     with contextlib.ExitStack() as stack:

@@ -1,0 +1,192 @@
+"""The battery under `lowmere farm check`: commands and readings, and the limits that no step may pass.
+
+No round has allowed the check's charging. So it charges only what it has already discharged in the same
+quarter-hour, or spare solar, and never adds to that quarter-hour's mean draw.
+"""
+
+import math
+from collections.abc import Callable
+from statistics import median
+
+from lowmere.core.control.step import METER_NOISE
+from lowmere.core.grid.site import MAX_RESPONSE_S, Site
+from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.farm.backup import GAUGE_STEP, drained_kwh
+from lowmere.farm.commissioning_readings import IMPLAUSIBLE, Failed, Undecided
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.runtime.clock import INTERVAL_S, Clock
+
+SAMPLE_S = 1.0
+STEADY_SAMPLES = 3
+FIRST_READING_S = 60.0  # Some devices report only now and then.
+METER_LAG_S = 10.0  # by which the controller allows the meter's figure to trail the battery's
+# Parts of the battery's kW: the power that it is tried at, and the least that can be told from noise.
+TEST_POWER, LEAST_POWER = 0.25, 0.05
+TOLERANCE = 0.25  # of the power that it is tried at
+MOST_CHARGE = 2.0  # times the discharge that makes room for it, so that both fit in a quarter-hour
+
+
+class Bench:
+    """One battery, and what has been measured of it so far."""
+
+    def __init__(self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None]) -> None:
+        self.driver, self.site, self.clock, self.say = driver, site, clock, say
+        self.power_kw = self.response_s = 0.0  # of the present step, and the longest of any
+        self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show
+        self._interval, self._given_kws = -1.0, 0.0  # the net discharge in it, in kW times seconds
+        self._idle: DeviceSample | None = None  # the last readings with the battery idle
+        self._trouble = ""  # the last that was said
+
+    async def make_room(self, for_s: float, discharge_kw: float) -> None:
+        """Discharge as much as charging at `power_kw` for so long will take, in the same quarter-hour."""
+        charge_kw, sample = self.power_kw, await self.read(COMMAND_TIMEOUT_S)
+        drawn_kw = max(charge_kw - self._spare_kw, 0.0)
+        self._count(sample, 0.0)
+        if not drawn_kw or (self._given_kws >= drawn_kw * for_s and self._left_s >= for_s + self.response_s):
+            return
+        sample = await self.settle_at_zero()
+        self.power_kw = max(discharge_kw, drawn_kw / MOST_CHARGE)
+        giving_s = max(drawn_kw * for_s - self._given_kws, 0.0) / self.power_kw / (1 - TOLERANCE)
+        if self._left_s < giving_s + for_s + 3 * (self.response_s + METER_LAG_S):
+            self.say(f"           waiting {self._left_s:.0f} s for the next quarter-hour")
+            ending = self._interval
+            while self._interval == ending:
+                sample = await self.command(0.0)
+        self.say(f"           discharging at {self.power_kw:.1f} kW, to make room on the feeder for a charge")
+        while self._given_kws < drawn_kw * for_s:
+            self.keep_backup(sample)
+            if self._left_s < for_s:
+                raise Undecided("the battery discharged too little to make room for a charge: try again")
+            sample = await self.command(-self.power_kw)
+        await self.settle_at_zero()
+        self.power_kw = charge_kw
+
+    async def fall_silent(self, seconds: float, charging: DeviceSample) -> DeviceSample:
+        """The readings after so long with no request at all."""
+        await self._sleep(seconds)
+        self._count(charging, seconds)
+        self._ran_s = self.clock.uptime_s()
+        return await self.read(COMMAND_TIMEOUT_S)
+
+    async def settle_at_zero(self) -> DeviceSample:
+        """The readings once the battery is idle, and the meter has had time to show that."""
+        started_s = self.clock.uptime_s()
+        while abs((sample := await self.command(0.0)).battery_kw) > self.tolerance_kw:
+            if self.clock.uptime_s() - started_s > MAX_RESPONSE_S:
+                raise Failed(
+                    f"told to be idle, the battery still ran at {sample.battery_kw:.1f} kW after "
+                    f"{MAX_RESPONSE_S:g} s: switch on its remote control, and stop whatever else steers it"
+                )
+        until_s = self._ran_s + SAMPLE_S + METER_LAG_S
+        while self.clock.uptime_s() < until_s and not self._meter_is_back(sample):
+            sample = await self.command(0.0)
+        self._idle = await self.steady(0.0)
+        return self._idle
+
+    def _meter_is_back(self, sample: DeviceSample) -> bool:
+        return self._idle is not None and self.is_near(sample.demand_kw, self._idle.demand_kw)
+
+    async def await_move(self, setpoint_kw: float) -> DeviceSample:
+        """The readings once the battery has reached the setpoint's size, in either direction."""
+        started_s, size_kw = self.clock.uptime_s(), abs(setpoint_kw)
+        while abs((sample := await self.command(setpoint_kw)).battery_kw) < size_kw - self.tolerance_kw:
+            if self.clock.uptime_s() - started_s > MAX_RESPONSE_S:
+                raise Failed(
+                    f"told {setpoint_kw:.1f} kW, the battery read only {sample.battery_kw:z.2f} kW after "
+                    f"{MAX_RESPONSE_S:g} s: check that its remote control is on, that it may charge from the "
+                    "grid, and the units of the setpoint and of the battery's figure"
+                )
+        self.response_s = max(self.response_s, self.clock.uptime_s() - started_s)
+        return await self.steady(setpoint_kw)
+
+    async def steady(self, setpoint_kw: float) -> DeviceSample:
+        """The medians of a few readings at a setpoint."""
+        samples = [await self.command(setpoint_kw) for _ in range(STEADY_SAMPLES)]
+        grid_kw, solar_kw, battery_kw, stored_kwh = (
+            median(each) for each in list(zip(*samples, strict=True))[:4]
+        )
+        return DeviceSample(grid_kw, solar_kw, battery_kw, stored_kwh)
+
+    async def command(self, setpoint_kw: float, hold_s: float = COMMAND_TIMEOUT_S) -> DeviceSample:
+        """Send a command, and read a moment later."""
+        sent_s = self.clock.uptime_s()
+        try:
+            await self.driver.command(setpoint_kw, hold_s)
+        except OSError as error:
+            raise Undecided(f"the battery took no command: {error}") from None
+        await self._sleep(SAMPLE_S)
+        sample = await self.read(COMMAND_TIMEOUT_S / 2)
+        self._count(sample, self.clock.uptime_s() - sent_s)
+        if abs(sample.battery_kw) > self.tolerance_kw:
+            self._ran_s = self.clock.uptime_s()
+        if setpoint_kw and abs(sample.battery_kw) > IMPLAUSIBLE * self.power_kw:
+            raise Failed(
+                f"told {setpoint_kw:.1f} kW, the battery read {sample.battery_kw:,.1f} kW: "
+                "check the units of the setpoint and of the battery's figure"
+            )
+        if setpoint_kw:  # With a wrong sign, a discharge charges.
+            self.keep_within_connection(sample.grid_kw)
+        if setpoint_kw > 0 and self.site.usable_kwh and self._given_kws < -self.tolerance_kw * SAMPLE_S:
+            raise Undecided("the battery has charged all that it first discharged: try again")
+        return sample
+
+    def keep_within_connection(self, draw_kw: float) -> None:
+        """Raise Undecided if this draw is over it."""
+        if draw_kw > (1 + METER_NOISE) * self.site.import_kw:
+            raise Undecided(
+                "the farm's load rose, and charging takes it over its connection: try again later"
+            )
+
+    def keep_backup(self, sample: DeviceSample) -> None:
+        """Raise Undecided unless a step of discharge leaves the backup whole."""
+        site, step_s = self.site, 2 * (self.response_s + METER_LAG_S)
+        needed_kwh = GAUGE_STEP * site.battery.kwh + drained_kwh(site, self.power_kw, step_s)
+        if sample.stored_kwh < site.backup_kwh + needed_kwh:
+            raise Undecided("the battery has too little above its backup to try a discharge: charge it first")
+
+    async def read(self, patience_s: float) -> DeviceSample:
+        """A sample with all its figures. With no battery, only the meter's are needed."""
+        deadline_s = self.clock.uptime_s() + patience_s
+        while True:
+            try:
+                sample = await self.driver.read()
+                if not self.site.battery.kwh:
+                    sample = sample._replace(battery_kw=0.0, stored_kwh=0.0)
+                if all(map(math.isfinite, sample[:4])):
+                    return sample
+                trouble = sample.trouble
+            except OSError as error:
+                trouble = str(error)
+            if self.clock.uptime_s() >= deadline_s:
+                raise Undecided(trouble or "a figure is missing")
+            if trouble != self._trouble:
+                self.say(f"           waiting up to {deadline_s - self.clock.uptime_s():.0f} s: {trouble}")
+            self._trouble = trouble
+            await self._sleep(SAMPLE_S)
+
+    @property
+    def tolerance_kw(self) -> float:
+        """By how much two powers that should be equal may differ."""
+        return TOLERANCE * self.power_kw
+
+    def is_near(self, one_kw: float, other_kw: float) -> bool:
+        """Whether they are within the tolerance."""
+        return abs(one_kw - other_kw) <= self.tolerance_kw
+
+    async def _sleep(self, seconds: float) -> None:
+        await self.clock.sleep_until(self.clock.now_s() + seconds)
+
+    def _count(self, sample: DeviceSample, seconds: float) -> None:
+        if (interval := self.clock.now_s() // INTERVAL_S) != self._interval:
+            self._interval, self._given_kws = interval, 0.0
+            seconds = min(seconds, INTERVAL_S - self._left_s)
+        self._given_kws -= seconds * min(sample.battery_kw, max(sample.battery_kw - self._spare_kw, 0.0))
+
+    @property
+    def _spare_kw(self) -> float:
+        """What the farm exports with its battery idle."""
+        return max(-self._idle.grid_kw, 0.0) if self._idle else 0.0
+
+    @property
+    def _left_s(self) -> float:
+        return INTERVAL_S - self.clock.now_s() % INTERVAL_S

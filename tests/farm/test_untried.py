@@ -1,0 +1,84 @@
+"""A figure whose scale `lowmere farm check` could not try, from the command to the live farm."""
+
+import asyncio
+import math
+
+import pytest
+from typer.testing import CliRunner
+
+from lowmere.cli.farm import farm
+from lowmere.core.control.tracking import Flows, IntervalMean
+from lowmere.farm.database import SentMessage
+from lowmere.farm.going_live import DAWN, is_room_kept, read_pass
+from lowmere.farm.measured import IntervalRecord
+from tests.farm.rig import NOW, Rig
+from tests.farm.test_check import Installation
+
+
+def row(interval, solar_kw=0.0, shadow=False):
+    flows = Flows(20 + math.sin(interval), solar_kw, 0.0)
+    return IntervalRecord(IntervalMean(interval, 900.0 * interval, 900.0, flows), 20.0, shadow)
+
+
+@pytest.mark.parametrize(
+    ("kind", "checked_kw", "words", "live_kw", "is_trusted"),
+    [
+        ("sunspec", 0, [], 0.01, False),
+        ("sunspec", 0, ["--solar-kw", "0"], 0.01, False),
+        ("sunspec", 0, [], 10, True),
+        ("sunspec", 0, [], 0, True),
+        ("sunspec", 1, [], 0.01, True),
+        ("sunspec", 0.1, ["--solar-kw", "0.1"], 0.1, True),
+        ("own", 1, [], 1, False),
+        ("own", 1, ["--solar-kw", "1"], 1, True),
+    ],
+)
+async def test_a_solar_figure_counts_only_once_its_scale_has_been_shown(
+    tmp_path, monkeypatch, kind, checked_kw, words, live_kw, is_trusted
+):
+    rig, installation = Rig(tmp_path), Installation(solar_kw=checked_kw)
+    installation.time_s = (NOW - 20) * 900.0
+    rig.path.write_text(f'{rig.path.read_text()}[driver]\nkind = "{kind}"')
+    with monkeypatch.context() as patch:
+        patch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)
+        patch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
+        said = (
+            await asyncio.to_thread(
+                CliRunner().invoke, farm, ["check", str(rig.path), "--percent", "50", *words]
+            )
+        ).stdout
+    assert "Passed" in said and (is_trusted or "NOT TRIED: the solar" in said)
+    rig.passed = read_pass(rig.path)
+    rig.logbook.write([row(each, live_kw) for each in range(NOW - DAWN - 1, NOW)], [])
+    await rig.boot()
+    await rig.program.judge_scales()
+    rig.publish()
+    await rig.run(9)
+    troubles = (await rig.program.describe()).troubles
+    assert (rig.battery_kw > 0) == ("--solar-kw" not in troubles.get("config", "")) == is_trusted
+
+
+@pytest.mark.parametrize("words", [[], ["--grid-kw", "20"]])
+def test_with_no_battery_a_grid_figure_of_any_scale_needs_its_display(tmp_path, monkeypatch, words):
+    rig, installation = Rig(tmp_path), Installation()
+    (config := tmp_path / "bench.toml").write_text(
+        'driver = { kind = "own", solar = "none" }\n[site]\nsite_id = "a"\nshare_kw = 50\n'
+        "battery = { kwh = 0, kw = 0, efficiency = 1, wear_per_kwh = 0 }"
+    )
+    monkeypatch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)
+    monkeypatch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
+    assert CliRunner().invoke(farm, ["check", str(config), *words]).exit_code == 0
+    rig.logbook.write([row(each) for each in range(NOW - DAWN - 1, NOW)], [])
+    assert read_pass(config).in_doubt(rig.logbook) == ([] if words else ["grid"])
+
+
+def test_room_is_kept_for_a_battery_only_once_it_has_given_a_draw_in_shadow_mode(tmp_path):
+    logbook = Rig(tmp_path).logbook
+
+    def is_kept_after_a_draw(interval):
+        logbook.write([], [SentMessage(900.0 * interval, "host:1", "MaskedShare", 1, {})])
+        return is_room_kept(logbook.path.parent, 900.0 * NOW)
+
+    assert is_room_kept(logbook.path.parent, 900.0 * NOW), "a farm that never ran counts at its connection"
+    logbook.write([row(each, shadow=each > NOW - 20) for each in range(NOW - 40, NOW)], [])
+    assert not is_kept_after_a_draw(NOW - 22) and is_kept_after_a_draw(NOW - 2)
