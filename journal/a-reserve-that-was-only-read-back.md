@@ -1,14 +1,17 @@
-# The backup rests on a gauge where the inverter has no reserve
+# The backup rested on a gauge where the inverter had no reserve
 
-**How it showed.** A false charge figure can spend the backup, and a count that is too low idles a sound battery. Known from the project's own
+**How it showed.** A false charge figure could spend the backup, and a count that was too low idled a sound battery. Known from the project's own
 documents, and listed by an independent review.
 
-**Cause.** A dead figure and a sound one give the same first sample. A reserve was also believed from its register alone.
+**Cause.** A dead figure and a sound one give the same first sample, so [no rule for the count](counting-the-charge.md) can be right for both. A reserve was also believed from its register alone.
 
-**Fix, in part.** `farm check` raises a settable reserve above the charge, and must see the battery refuse to discharge. The count stays for the rest.
-Deleting it means refusing every farm with a backup and no settable reserve: SMA, and any driver written from the manual's example. So both faults are
-still open there.
+**Fix.** `farm check` raises the reserve above the charge, and must see the battery refuse to discharge. If the driver can't set it, the installer is
+asked to, and then to leave it at the backup. The pass records that level. A battery discharges only while the reserve that the inverter last reported,
+or else that of the pass, covers its backup. The lease, the count and their file are deleted. The margin stays, and so does a stop for a figure that sticks.
 
-**Test.** `tests/farm/test_check.py`. Both open cases are in `tests/farm/test_gauge.py`.
+A first fix kept the count for drivers that can't set a reserve, so as not to bar them, and left both faults there. Asking the installer bars only an inverter that keeps none.
 
-**Cost.** Two more writes of the reserve for each check.
+**Test.** `tests/farm/test_check.py`, `test_gauge.py` and `test_backup.py`.
+
+**Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. Nothing reads back a reserve that was set by hand.
+If someone lowers it later, only the gauge and the margin keep the backup.

@@ -130,8 +130,6 @@ class RateLimits(_Model):
             await self._confirm(timeout, "does not keep a timeout, so it is not run")
         percent = min(max(100 * charging_w / most_w, -100), 100) if left_s > 0 else 0.0
         limits = await self._limit(storage, percent)
-        if percent > 0 and models.CHARGES_FROM_GRID.value(storage) == 0:
-            await self._device.write(storage, {models.CHARGES_FROM_GRID: 1})
         await self._confirm(limits | timeout | _BOTH_LIMITS, "does not keep its setpoint")
 
     async def stop(self) -> None:
@@ -156,6 +154,11 @@ class RateLimits(_Model):
         await self._device.write(storage, limits)
         await self._confirm(limits, "does not keep its setpoint")
         await self._device.write(storage, _BOTH_LIMITS)
+        if percent > 0 and models.CHARGES_FROM_GRID.value(storage) == 0:
+            await self._device.write(storage, {models.CHARGES_FROM_GRID: 1})
+        elif percent <= 0 and models.CHARGES_FROM_GRID.value(storage) == 1:  # It outlasts the timeout.
+            with suppress(Refused):  # It may be read-only, and switched on by hand.
+                await self._device.write(storage, {models.CHARGES_FROM_GRID: 0})
         return limits
 
 
