@@ -26,7 +26,9 @@ async def test_model_124_leaves_the_batterys_own_programme_one_power_until_its_t
         assert farm.battery_kw == 0
 
 
-@pytest.mark.parametrize("last_kw", [0, -15, pytest.param(50, marks=still_open("`ChaGriSet` has no timeout"))])
+@pytest.mark.parametrize(
+    "last_kw", [0, -15, pytest.param(50, marks=still_open("`ChaGriSet` has no timeout"))]
+)
 async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_the_last_command(last_kw):
     with StorageFarm() as farm:
         farm.solar_kw = 0.0

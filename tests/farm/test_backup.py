@@ -175,14 +175,15 @@ async def test_with_a_reserve_by_hand_an_inverter_whose_figures_both_freeze_keep
 
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 200.0])
 @pytest.mark.parametrize("power", [{}, {"battery_kw": 0.0}], ids=["live power", "frozen power"])
-async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power):
+async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power, caplog):
     rig = await farm(stored_kwh, has_reserve=False)
     await rig.run(30)
     show(rig, stored_kwh=rig.stored_kwh, **power)
     await rig.run(3600)
+    assert "its charge is stuck" in caplog.text or (power and "its power is frozen" in caplog.text)
     await restart(rig, "lost disk")
     await rig.run(1800)
-    assert rig.stored_kwh >= BACKUP_KWH and rig.program.loop.troubles.keys() & {"battery", "setpoint"}
+    assert rig.stored_kwh >= BACKUP_KWH
 
 
 async def test_many_crashes_behind_frozen_figures_spend_nothing_with_no_known_reserve(farm):

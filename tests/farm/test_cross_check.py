@@ -11,7 +11,6 @@ from pytest import approx
 from tests.farm.rig import CHEAP_FIRST, NOW, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
-from tests.open_bugs import still_open
 
 
 def spoilt(rig, **changes):
@@ -111,9 +110,7 @@ async def test_a_late_battery_is_not_accused_of_what_it_was_told_as_its_meter_fe
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("noise_kw", [1.5, 4])
 @pytest.mark.parametrize("fault", ["reversed meter", "unsigned meter", "frozen battery", "battery at 0"])
-async def test_a_false_figure_is_found_under_a_load_that_wanders(rig, fault, noise_kw, seed, request):
-    if (fault, noise_kw) == ("battery at 0", 4) and seed != 1:
-        request.applymarker(still_open("the battery's steps are no larger than the load's own"))
+async def test_a_false_figure_is_found_under_a_load_that_wanders(rig, fault, noise_kw, seed):
     changes = {
         "reversed meter": {"grid_kw": lambda kw: -kw},
         "unsigned meter": {"grid_kw": abs},

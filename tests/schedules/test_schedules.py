@@ -74,6 +74,8 @@ def test_more_schedules_of_the_live_loop_keep_every_promise():
 def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
     plant, breach = (PLANTED | PLANTED_HOSTILE | PLANTED_LIVE)[bug]
     plant(monkeypatch)
+    if breach.startswith("RUNS_ACKNOWLEDGED"):  # The booted copy would find it before the checker could.
+        monkeypatch.setattr("tests.schedules.nodes.assert_a_boot_loosens_nothing", lambda *_: None)
     for seed in range(2000):
         failure, _ = attempt(seed, live=bug in PLANTED_LIVE, hostile=bug in PLANTED_HOSTILE)
         if failure and re.match(breach, failure):
@@ -81,6 +83,11 @@ def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
             print(f"caught at seed {seed}")
             return
     pytest.fail("no schedule caught it")
+
+
+def test_the_booted_copy_finds_a_farm_that_runs_what_is_on_its_disk(monkeypatch):
+    PLANTED["a_farm_runs_what_is_on_its_disk"][0](monkeypatch)
+    assert "forgets ['no charging'" in attempt(0)[0]
 
 
 def reboots_beside_a_replaced_owner() -> Schedule:

@@ -23,21 +23,23 @@ TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a 
 
 
 class _Stall:
-    """Finds a battery that has stopped charging on a full feeder.
+    """Finds a battery that has stopped charging, or discharging, or whose figure is stuck at 0.
 
-    Its grant builds on its measured power, so it is soon told only trickles, which alone would prove nothing.
-    So a plain command that it left unanswered counts against it until it moves.
+    Its setpoints build on its measured power, so it is soon told only trickles or pulses, which alone would
+    prove nothing. So a plain command that it left unanswered counts against it until it moves.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, verb: str) -> None:
+        self.verb = verb  # "charge" or "discharge"
         self.told_kw = 0.0  # the most that it has left unanswered
         self._since_s = self._asked_s = math.inf  # that first command, and the last of any size
         self._asked_for_s = 0.0
 
     def note(self, now_s: float, elapsed_s: float, told_kw: float, sample: DeviceSample, site: Site) -> None:
-        """Take a sample, and the lowest setpoint in the `elapsed_s` since the last."""
+        """Take a sample, and the least that it was told this way in the `elapsed_s` since the last."""
         is_idle = abs(sample.battery_kw) <= IDLE * site.battery.kw
-        if not is_idle or _is_full(sample, site) or now_s > self._asked_s + FORGET_S:
+        is_at_end = (_is_full if self.verb == "charge" else _is_empty)(sample, site)
+        if not is_idle or is_at_end or now_s > self._asked_s + FORGET_S:
             self.told_kw, self._since_s, self._asked_s, self._asked_for_s = 0.0, math.inf, math.inf, 0.0
         elif told_kw > (0.0 if self.told_kw else _tolerance_kw(site) / DERATED):
             self.told_kw, self._since_s = max(self.told_kw, told_kw), min(self._since_s, now_s)
@@ -76,7 +78,7 @@ class BatteryResponse:
         self._withheld_kw = 0.0  # from the next command
         self._command_ends_s = -math.inf
         self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
-        self._stall = _Stall()
+        self._stalls = _Stall("charge"), _Stall("discharge")
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -126,15 +128,17 @@ class BatteryResponse:
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
         self._time_still_figures(now_s, sample, site)
         if self._last:
-            told_kw = self._range_kw(self._last[0], now_s)[0]
-            self._stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
+            least_kw, most_kw = self._range_kw(self._last[0], now_s)
+            for stall, told_kw in zip(self._stalls, (least_kw, -most_kw), strict=True):
+                stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
-        if not self.trouble and self._stall.is_found(now_s):
-            self.trouble = (
-                "the battery ignores its commands: "
-                f"it has been idle since it was told to charge at {self._stall.told_kw:.1f} kW"
-            )
+        for stall in self._stalls:
+            if not self.trouble and stall.is_found(now_s):
+                self.trouble = (
+                    f"the battery ignores its commands: it has been idle since it was told to {stall.verb} "
+                    f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0"
+                )
 
     def _time_still_figures(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
@@ -186,11 +190,10 @@ class BatteryResponse:
 
     def _judge(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """It ignores its setpoints if none of the last minute explains its power, and it comes no nearer."""
-        battery, battery_kw = site.battery, sample.battery_kw
-        tolerance_kw, end_kwh = _tolerance_kw(site), NEAR_AN_END * battery.kwh
+        battery_kw, tolerance_kw = sample.battery_kw, _tolerance_kw(site)
         least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
         is_full = _is_full(sample, site)
-        is_empty = sample.stored_kwh < site.backup_kwh + end_kwh and not self._is_unseen(is_charging=False)
+        is_empty = _is_empty(sample, site) and not self._is_unseen(is_charging=False)
         self._was_asked |= (most_kw > tolerance_kw and not is_full) or (
             least_kw < -tolerance_kw and not is_empty
         )
@@ -214,6 +217,10 @@ class BatteryResponse:
 
 def _is_full(sample: DeviceSample, site: Site) -> bool:
     return sample.stored_kwh > (1 - NEAR_AN_END) * site.battery.kwh
+
+
+def _is_empty(sample: DeviceSample, site: Site) -> bool:
+    return sample.stored_kwh < site.backup_kwh + NEAR_AN_END * site.battery.kwh
 
 
 def _tolerance_kw(site: Site) -> float:

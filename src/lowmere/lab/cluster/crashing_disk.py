@@ -57,8 +57,10 @@ class CrashingDisk(StateFile):
         self._on_crash(left)
 
     def _is_only_news(self, saved: Saved) -> bool:
-        """Whether no answer rests on this save. A crash waits for one that the round depends on."""
+        """Whether it only notes a round's opening, or a pause. Those come first, so would take each crash."""
         was = self.load()
+        if saved.revised not in (None, was.revised):
+            return False
         news = "outlook", "revised", "revised_round", "pause_s"
         return replace(saved, **{name: getattr(was, name) for name in news}) == was
 
