@@ -25,3 +25,9 @@ It waits the measured response time and 3 s more, so it can miss a watchdog that
 |---|---|
 | `farm/test_check.py` | A timeout of 60 s passed, and now fails, as does one of 10 s. One of 5 s passes |
 | `drivers/test_modbus.py` | SMA's timeout is written as 5, not 15. The tests of Victron's and Huawei's registers lift the refusal, and assert what they did. A new test holds the refusal |
+
+## Victron and Huawei through Home Assistant
+
+That route was [closed later](no-watchdog-behind-home-assistant.md), and we looked for a safe way to open it again. If Home Assistant dies, such a battery
+keeps its setpoint for a minute. With no award that would meet SIG-1, but for that minute it could neither back off from the farm's connection (P8), nor stop
+within 15 s if both computers lose power (FRM-3). So they stay in shadow mode.

@@ -34,7 +34,6 @@ def test_a_farm_on_0_4_1_takes_part_during_the_upgrade():
     assert greeting
 
 
-@still_open("a release writes its own format at once")
 def test_a_farm_starts_after_a_rollback_across_a_change_of_format(tmp_path, monkeypatch):
     StateFile(tmp_path).save(Saved())
     with monkeypatch.context() as later_release:

@@ -81,3 +81,12 @@ async def test_a_battery_that_runs_on_and_takes_no_zero_is_sent_nothing_until_it
 async def test_figures_of_any_type_become_floats():
     sample = await Inverter().guarded.read()
     assert math.isnan(sample.grid_kw) and {type(each) for each in sample[:4]} == {float}
+
+
+async def test_a_reading_that_waited_while_the_controller_was_paused_is_refused():
+    class Paused(Inverter):
+        def uptime_s(self):
+            return 60.0 * len(self.calls)
+
+    with pytest.raises(TimeoutError, match="60 s"):
+        await Paused().guarded.read()

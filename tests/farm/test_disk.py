@@ -81,12 +81,25 @@ def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching
 
 def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
     StateFile(tmp_path).save(SAVED)
-    StateFile(tmp_path).check_format()
+    (file := StateFile(tmp_path)).check_format()
     with monkeypatch.context() as patch:
         patch.setattr(Saved, "FORMAT", 9, raising=False)
-        StateFile(tmp_path).save(SAVED)
+        file.save(SAVED)
     with pytest.raises(BadConfig, match=r"`data_dir`.*format 9.*upgrade"):
         StateFile(tmp_path).check_format()
+
+
+def test_a_farm_is_updated_and_rolled_back_across_a_change_of_format_with_no_old_state(tmp_path, monkeypatch):
+    StateFile(tmp_path).save(SAVED)
+    assert StateFile(tmp_path).load() == SAVED
+    for carried in SAVED, Saved(refitted_round=7):
+        with monkeypatch.context() as later_release:
+            later_release.setattr(Saved, "FORMAT", 9)
+            assert StateFile(tmp_path).load().refitted_round == carried.refitted_round
+            StateFile(tmp_path).save(Saved(refitted_round=5))
+        StateFile(tmp_path).check_format()
+        assert StateFile(tmp_path).load() == Saved()
+        StateFile(tmp_path).save(Saved(refitted_round=7))
 
 
 def test_a_commit_syncs_the_removal_of_its_journal(tmp_path):

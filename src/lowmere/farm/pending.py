@@ -34,7 +34,7 @@ class PendingFile(SlotFile):
     def load(self) -> Pending | None:
         """What was last saved, unless the file is missing or damaged."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            if newest := self._newest():
+            if newest := self.newest():
                 return msgspec.msgpack.decode(newest.data, type=Pending)
         return None
 

@@ -30,18 +30,18 @@ class SlotFile:
     """One such file."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
 
     def _write(self, data: bytes) -> None:
         """Write and sync new contents. Raises OSError, leaving the last ones in place."""
-        newest = self._newest()
+        newest = self.newest()
         slot = _slot_bytes(newest.number + 1 if newest else 0, data)
         if len(slot) > LARGE_SLOT_BYTES:
             raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
         offset = offset_after(newest, len(slot))
         was_synced, self._is_synced = self._is_synced and newest is not None, False
-        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        with os.fdopen(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             if newest and not was_synced:
                 # Written again first, since after a failed sync the kernel takes those pages for clean.
                 os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
@@ -56,15 +56,16 @@ class SlotFile:
                 os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset)
                 raise
         if not was_synced:
-            sync_folder(self._path.parent)
+            sync_folder(self.path.parent)
         self._is_synced = True
 
     def _sync(self, descriptor: int) -> None:
         os.fdatasync(descriptor)
 
-    def _newest(self) -> _Slot | None:
+    def newest(self) -> _Slot | None:
+        """The last contents that were written whole. Raises OSError."""
         try:
-            file = os.open(self._path, os.O_RDONLY)
+            file = os.open(self.path, os.O_RDONLY)
         except FileNotFoundError:
             return None
         try:

@@ -1,6 +1,11 @@
-"""The farm's saved state. A crash leaves the old state or the new one, never a mixture."""
+"""The farm's saved state. A crash leaves the old state or the new one, never a mixture.
+
+Each later format has a file of its own, whose first save removes those of earlier ones. So a release that is
+rolled back to finds an empty disk, and asks its owner, where it would refuse a later format.
+"""
 
 import logging
+import os
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,8 +15,11 @@ from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.farm.slot_file import SlotFile
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.files import sync_folder
 
 log = logging.getLogger(__name__)
+
+_LAST_UNNUMBERED = 2  # the last format whose file is called just `saved`
 
 
 class StateFile(SlotFile):
@@ -19,32 +27,39 @@ class StateFile(SlotFile):
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        super().__init__(folder / "saved")
+        later = (f"saved.{number + 1}" for number in range(_LAST_UNNUMBERED, Saved.FORMAT))
+        *self._earlier, own = (folder / name for name in ("saved", *later))
+        super().__init__(own)
 
     def check_format(self) -> None:
         """Raise BadConfig for a later Lowmere's file, which a controller would take for damage."""
         try:
-            if newest := self._newest():
+            if newest := self.newest():
                 decode(newest.data, Saved)
         except NewerFormat as error:
-            raise BadConfig(f"`data_dir`: {self._path} is {error}") from None
+            raise BadConfig(f"`data_dir`: {self.path} is {error}") from None
         except (OSError, Malformed):
             return
 
     def load(self) -> Saved:
         """The saved state. A damaged file counts as an empty disk: the owner sends all of it again."""
+        # An earlier format's file is there only if its release was the last to save.
+        file = SlotFile(next(filter(os.path.exists, self._earlier), self.path))
         try:
-            if newest := self._newest():
+            if newest := file.newest():
                 return decode(newest.data, Saved)
-            if self._path.exists():
+            if file.path.exists():
                 raise Malformed("no slot's checksum is right")
         except (OSError, Malformed) as error:
-            log.error("ignoring %s: %s", self._path, error)
+            log.error("ignoring %s: %s", file.path, error)
         return Saved()
 
     def save(self, saved: Saved) -> None:
         """Write and sync the state. Raises OSError, leaving the last one in place."""
         self._write(encode(saved))
+        for path in filter(os.path.exists, reversed(self._earlier)):
+            path.unlink()
+            sync_folder(path.parent)
 
     def save_first_listing(self, site: Site) -> None:
         """Save the figures that the farm joins with, so that a disk with none is known to have been lost."""

@@ -49,7 +49,8 @@ class GuardedDriver:
         """The devices' present readings, with NaN for any that is missing."""
         self._keep_silent()
         self._ran_in_doubt = not self._confirmed
-        given = await _in_time(self._driver.read())
+        asked_s, given = self._clock.uptime_s(), await _in_time(self._driver.read())
+        self._refuse_if_late(asked_s)  # No timeout fires for an answer that waited while we were paused.
         grid_kw, solar_kw, battery_kw, kwh = (math.nan if each is None else float(each) for each in given[:4])
         sample = DeviceSample(grid_kw, solar_kw, battery_kw, kwh, str(given.trouble or ""))
         self._ran_in_doubt &= not abs(battery_kw) < IDLE_KW
@@ -127,7 +128,7 @@ class GuardedDriver:
         if battery_kw:
             self._silence_s = max(self._silence_s, min(hold_s + SHORTEST_HOLD_S, ABANDON_S))
         await self._driver.command(battery_kw, left_s)
-        self._refuse_if_late()
+        self._refuse_if_late(self._sent_s)
 
     async def _stop(self) -> None:
         self._confirmed = None
@@ -137,15 +138,15 @@ class GuardedDriver:
             if self._any_request_renews and self._ran_in_doubt:
                 self._silent_until_s, self._silence_s = self._clock.uptime_s() + self._silence_s, 0.0
             raise
-        self._refuse_if_late()
+        self._refuse_if_late(self._sent_s)
         self._confirmed, self._silence_s, self._ran_in_doubt = (0.0, 0.0), 0.0, False
 
     def _keep_silent(self) -> None:
         if self._clock.uptime_s() < self._silent_until_s:
             raise OSError("the battery takes no zero, so it is sent nothing until its timer has run out")
 
-    def _refuse_if_late(self) -> None:
-        if (took_s := self._clock.uptime_s() - self._sent_s) > PATIENCE_S:
+    def _refuse_if_late(self, asked_s: float) -> None:
+        if (took_s := self._clock.uptime_s() - asked_s) > PATIENCE_S:
             raise TimeoutError(f"the device took {took_s:.0f} s to answer")
 
 

@@ -38,7 +38,7 @@ class CrashingDisk(StateFile):
         if not self._due or self._is_only_news(saved):
             return super().save(saved)
         # Half of the crashes tear the write. The others come after it, and before the farm answers.
-        end = offset_after(self._newest()) + self._draw.randrange(2 * len(encode(saved)))
+        end = offset_after(self.newest()) + self._draw.randrange(2 * len(encode(saved)))
         with contextlib.suppress(OSError), _files_end_at(end):
             super().save(saved)
         self.crash_if_due()
@@ -51,9 +51,9 @@ class CrashingDisk(StateFile):
             return
         contents = {"kept": self._contents(), "old": self._copy, "corrupt": self._spoilt()}.get(left)
         if contents is None:
-            self._path.unlink(missing_ok=True)
+            self.path.unlink(missing_ok=True)
         else:
-            self._path.write_bytes(contents)
+            self.path.write_bytes(contents)
         self._on_crash(left)
 
     def _is_only_news(self, saved: Saved) -> bool:
@@ -65,7 +65,7 @@ class CrashingDisk(StateFile):
         return replace(saved, **{name: getattr(was, name) for name in news}) == was
 
     def _contents(self) -> bytes | None:
-        return self._path.read_bytes() if self._path.exists() else None
+        return self.path.read_bytes() if self.path.exists() else None
 
     def _spoilt(self) -> bytes:
         data = bytearray(self._contents() or b"\0")
