@@ -125,6 +125,13 @@ async def test_a_false_figure_is_found_under_a_load_that_wanders(rig, fault, noi
     assert 3 * sum(kw < -8 for kw in rig.draws_kw[-100:]) <= 60 and named, np.round(rig.draws_kw[-100:])
 
 
+async def test_an_impossible_solar_figure_is_not_taken_for_a_reversed_sign(rig):
+    spoilt(rig, solar_kw=lambda _: -2e6)
+    await rig.run(6)
+    assert rig.battery_kw == 0 and "meter" in rig.program.loop.troubles
+    assert await runs_again(rig)
+
+
 async def test_a_meter_that_has_been_disproved_is_not_filed(rig):
     spoilt(rig, grid_kw=lambda kw: -kw)
     await rig.run(600, load_kw=5)

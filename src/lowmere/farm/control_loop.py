@@ -9,7 +9,7 @@ import secrets
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
-from lowmere.core.grid.site import RESPONSE_STEP_S, stored_after
+from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
@@ -176,7 +176,8 @@ class ControlLoop:
             sample = await self._driver.read()
         except Exception as error:  # A driver may be anyone's.
             sample = DeviceSample(math.nan, math.nan, math.nan, math.nan, str(error) or repr(error))
-        if sample.solar_kw < -NIGHT_DRAW_KW:  # A check after dark could not see this.
+        # A check after dark could not see this. What is impossible in either sign is the validator's.
+        if NIGHT_DRAW_KW < -sample.solar_kw <= MOST_CONNECTIONS * max(self.battery.site.connection_kw):
             trouble = sample.trouble or f"solar reads {sample.solar_kw:.1f} kW: reverse its sign"
             sample = SampleWithoutSolar(*sample._replace(solar_kw=0.0, trouble=trouble))
         return sample if self.battery.site.battery.kwh else sample._replace(battery_kw=0.0, stored_kwh=0.0)
