@@ -23,7 +23,7 @@ older ones describe designs and files that have since been replaced. [The manual
 | Learning cannot widen a limit | [limits control learning](limits-control-learning.md), [merge rules](merge-rules.md), [liars](liars.md) |
 | Plans carry leftover value, the price is learned, and a step weighs what it gains | [a better planner](a-better-planner.md), [learning the price](learning-the-price.md), [what it lacked](what-the-price-lacked.md), [the tests that this changed](replaced-tests-the-price.md), [its changed tests](replaced-tests-weights.md) |
 | The inverter enforces the hard limits | [the inverter keeps the backup](the-inverter-keeps-the-backup.md), [drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md) |
-| With no reserve, discharge is a lease | [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
+| With no known reserve, a battery does not discharge | [a reserve that is seen to hold](a-reserve-that-was-only-read-back.md), and before it, [discharge as a lease](discharge-as-a-lease.md), [its changed tests](replaced-tests-backup-lease.md) |
 | Devices are data, and the farmer has a page | [batteries that farms own](batteries-that-farms-own.md), [the farmer's page](the-farmers-page.md) |
 | Branches and export are constraints like the feeder's cap | [branches and export](branches-and-export.md), [exports in the live sum](exports-in-the-live-sum.md), [export shares and branches](export-shares-and-branches.md), [branch meters](branch-meters.md), [curtailing less](curtailing-less.md) |
 | The network operator sends caps, and gets a signed record | [OpenADR](openadr.md), [version 3](openadr-3.md), [the month's proof](the-months-proof.md) |
@@ -691,3 +691,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
 - [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
+- [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
+- [A battery's power figure stuck at 0, unnoticed](a-power-figure-stuck-at-zero.md)
+- [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
+- [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
+- [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
