@@ -38,6 +38,8 @@ def test_a_written_scenario_keeps_every_promise(name):
 def test_an_old_bug_is_found_when_it_is_planted_again(name, monkeypatch):
     bug = PLANTED[name]
     monkeypatch.setattr(*bug.patch)
+    if bug.breach == "RUNS_ACKNOWLEDGED":  # The booted copy would find it before the checker could.
+        monkeypatch.setattr("tests.schedules.whole.taps.assert_a_boot_loosens_nothing", lambda *_: None)
     assert World(SCENARIOS[bug.scenario]).run().breach.startswith(f"{bug.breach}:")
 
 
