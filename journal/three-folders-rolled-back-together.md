@@ -5,7 +5,7 @@
 **Cause.** Only a lone replica kept a copy of the store by default, and a quorum of old disks looks sound.
 
 **Fix.** Every replica keeps a copy. With no `outside_copy` it is in the user's state folder, which the systemd unit now provides. Nobody asked for that copy, so among several
-replicas it never fails a change or a start: a change waits up to 5 s for most copies, and a lost file is written again.
+replicas it never fails a change or a start: a change waits up to 5 s for most copies, and a lost file is written again. A record that a thief has spoilt fails the copy, and no longer ends the API that writes it.
 
 | option | verdict |
 |---|---|

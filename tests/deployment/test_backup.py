@@ -135,7 +135,8 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         assert (went_back, restored.endswith("done")) == ("sent feeder back to version 0", True)
 
 
-def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path):
+def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
         watch = Watch(farms)
         watch.all_pass(0)
@@ -145,6 +146,8 @@ def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path):
         held = watch.newest
         coop.replicas[1].wipe()
         coop.replicas[2].wipe()
+        for copy in tmp_path.glob("lowmere/*-replica-[12].backup"):  # They would bring the rounds back.
+            copy.unlink()
         for replica in coop.replicas[:2]:
             replica.start()
         eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)

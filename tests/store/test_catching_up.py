@@ -335,3 +335,11 @@ async def test_a_replica_that_answers_but_never_compares_is_passed_over(tmp_path
     monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr(start_gate, f"{doubt}_S", 0.2)
     await asyncio.wait_for(until_all_have_compared(configs_from_init(tmp_path, 3)[1].member), 30)
+
+
+@pytest.mark.parametrize("key", [KEYS.head, layout.FEEDERS, layout.GAP])
+async def test_a_record_that_a_thief_spoilt_only_fails_the_copy(tmp_path, key):
+    config, store = with_copies(tmp_path, 3)[0], (await founded()).client
+    store.put(key, b"\x01junk")
+    with pytest.raises(Unavailable, match="can't be read"):
+        await OutsideCopy(config, store, CLOCK).catch_up()

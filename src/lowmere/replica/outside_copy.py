@@ -71,7 +71,9 @@ class OutsideCopy:
                         await asyncio.sleep(RETRY_S)
         except OSError as error:
             reason = error.strerror or str(error) or reason
-            raise Unavailable(f"can't bring `outside_copy` ({self._path}) up to date: {reason}") from None
+        except Exception as error:  # Whatever a thief has stored, the API must go on.
+            reason = f"a record in the store can't be read ({error!r})"
+        raise Unavailable(f"can't bring `outside_copy` ({self._path}) up to date: {reason}") from None
 
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""

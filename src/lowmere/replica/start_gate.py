@@ -131,7 +131,7 @@ async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
         await catch_up(config, client, clock, voter.recovery_epoch)
     except (StoreUnavailable, Unavailable):
         return COMPARING
-    except (OSError, UserError, Malformed, ValueError) as error:
+    except Exception as error:  # of the storage, or of whatever a thief has stored
         doubt = f"{config.outside_copy} can't vouch for the store"
         if len(peers) == 1:
             return f"{doubt}, so this replica waits: {error}."
