@@ -31,7 +31,7 @@ async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
         farm = RoundClient(coop.join("new"), WallClock())
         link = asyncio.create_task(farm.link.run())
         stack.callback(link.cancel)
-        await until(lambda: "this farm is new" in farm.link.trouble)
+        await until(lambda: farm.link.owner and farm.machine.trust.saved.revised)
         assert prices(farm.machine.limits.active_limits(farm.moment()).outlook, now, 1) == (
             [0.25],
             [pytest.approx(0.05)],
