@@ -1,5 +1,7 @@
 """What a restore keeps of the times at which the live sum lacked a farm."""
 
+import pytest
+
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.store.backup import read_store
@@ -10,9 +12,12 @@ from tests.coordinator.test_monitor import ROSTER, Store, roster, scene  # noqa:
 from tests.open_bugs import still_open
 
 
-@still_open("a farm's absence from the live sum is not hidden if it spans a restore")
-async def test_an_absence_outlasts_the_loss_of_every_disk(scene):  # noqa: F811
+@pytest.mark.parametrize(
+    "is_backed_up", [True, pytest.param(False, marks=still_open("only the lost disks knew of that absence"))]
+)
+async def test_an_absence_outlasts_the_loss_of_every_disk(scene, is_backed_up):  # noqa: F811
     absences, restored = Absences(100.0, {"farm-0": 200.0}, summed_until_s=900.0), Store()
+    earlier = await read_store(scene.store)
     scene.store.put(FeederKeys(ROSTER.feeder_id).absences, encode(absences))
-    await restored.txn((), plan({}, await read_store(scene.store)))
+    await restored.txn((), plan({}, await read_store(scene.store) if is_backed_up else earlier))
     assert await FeederLog(restored, ROSTER.feeder_id, 0).absences() == absences

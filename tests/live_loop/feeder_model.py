@@ -5,7 +5,7 @@ and meters report every 5 s. A scenario changes the public attributes between ca
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 
 import numba
 import numpy as np
@@ -16,6 +16,7 @@ from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.scales import DAY_PARTS
@@ -23,6 +24,7 @@ from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.interface import CapsInForce, RoundChecked
+from lowmere.core.live.recall import PastReadings
 from lowmere.core.live.record import Handover
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
@@ -83,7 +85,7 @@ class FeederModel:
         )  # by second: the last command's kW, and its seconds left
         self._sampled = np.zeros((farms, 2))  # the draw and the battery's kW in each farm's last sample
         self._readings, self._signals, self.link_delay_s = deque(), deque(), 0
-        self.live = None
+        self.live, self._past = None, defaultdict(PastReadings)
         self.change_owner()
 
     def change_owner(self, inherits=True):
@@ -154,9 +156,12 @@ class FeederModel:
                 self._readings.append((name, now_s, float(kw)))
         has_reading = False
         while self._readings and self._readings[0][1] + self.meter_late_s <= now_s:
-            reading, has_reading = self._readings.popleft(), True
+            (name, *sample), has_reading = self._readings.popleft(), True
+            self._past[name].note(FeederSample(*sample))
             if self.has_owner:
-                self.live.read(now_s, *reading)
+                self.live.read(now_s, name, *sample)
+                if last_s := self.live.ask_for_mean(now_s, name):
+                    self.live.read_mean(now_s, name, *self._past[name].mean_since(now_s - last_s))
         if self.has_owner:
             if second % 10 == 0:
                 self._poll(second // 10)

@@ -11,6 +11,7 @@ from lowmere.core.limits.reserve import guard_for
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
+from tests.open_bugs import still_open
 
 GUARD = guard_for(FeederModel(meters=()).feeder) / CAP_KW
 
@@ -111,6 +112,14 @@ def test_absent_farms_at_their_bounds_with_one_at_its_connection_cause_no_overlo
     feeder.load_kw[0] = feeder.import_kw[0]
     assert longest_over_s(feeder.run(1500)) <= 30 and feeder.worst_mean < 1
     assert feeder.status.reserves_kw["absent_kw"] > feeder.load_kw[1:7].sum()
+
+
+@still_open("an absent farm's last report is counted while it is reserved for")
+def test_while_a_third_of_the_farms_restart_the_others_use_the_room_that_a_long_absence_would_leave():
+    feeder = unmetered(600, allowance_kw=0.0)
+    feeder.is_off[:7] = True
+    feeder.run(600)
+    assert np.mean(feeder.charged_kw[690:780]) > 0.9 * np.mean(feeder.charged_kw[-120:])
 
 
 def test_the_losses_on_absent_farms_load_are_reserved_for_too():

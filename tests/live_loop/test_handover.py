@@ -76,12 +76,47 @@ def test_a_new_owner_frees_no_guard_soon_after_a_meter_refused_to_vouch():
     assert {case.tick(np.full(12, 50.0), [600, 600]).reserved_kw for _ in range(9)} == {300}
 
 
-@still_open("a surge while the feeder has no owner is not made up for afterwards")
-def test_a_surge_that_no_owner_saw_causes_no_breach():
-    feeder = FeederModel(600.0, 0.0)
+def after_a_gap(surge_kw, meters=BOTH, owners=1):
+    """A quarter-hour of a full feeder, in which no owner heard anything for 100 s."""
+    feeder = FeederModel(600.0, 0.0, meters=meters)
     feeder.run(300)
-    feeder.has_owner, feeder.other_kw = False, 950.0
+    feeder.has_owner, feeder.other_kw = False, surge_kw
     feeder.run(100)
     feeder.has_owner, feeder.other_kw = True, 0.0
-    feeder.change_owner().run(500)
-    assert feeder.worst_mean < 1
+    for _ in range(owners):
+        feeder.change_owner().run(20)
+    feeder.run(500 - 20 * owners)
+    return feeder
+
+
+@pytest.mark.parametrize("owners", [0, 1, 2])
+def test_a_surge_that_no_owner_saw_causes_no_breach(owners):
+    assert 0.97 < after_a_gap(950.0, owners=owners).worst_mean < 1
+
+
+def test_a_gap_with_no_surge_holds_no_charging_back():
+    assert np.median(after_a_gap(0.0).draws_kw[460:]) > 980
+
+
+@still_open("with no meters, nothing has read a surge while the feeder had no owner")
+def test_a_surge_that_no_sum_saw_causes_no_breach():
+    assert after_a_gap(1800.0, meters=()).worst_mean < 1
+
+
+def test_one_meters_word_on_a_gap_asks_for_no_discharge():
+    feeder = FeederModel(600.0, 0.0)
+    feeder.run(300)
+    feeder.has_owner, feeder.meters["main"] = False, lambda kw: 9 * kw
+    feeder.run(100)
+    feeder.has_owner, feeder.meters["main"] = True, sound
+    assert feeder.change_owner().run(800)[-200:].mean() > 0.95 and min(feeder.charged_kw) >= 0
+
+
+def test_no_owner_asks_meters_about_a_time_at_which_draws_were_summed():
+    feeder = FeederModel(meters=BOTH, enrolled=BOTH[:1])
+    feeder.run(300)
+    feeder.enrolled = BOTH
+    feeder.change_owner().run(100)
+    live = feeder.change_owner().live
+    live.read(feeder.now_s, "main", feeder.now_s, 900.0)
+    assert [live.ask_for_mean(feeder.now_s, "main") for _ in range(2)] == [100, 0]

@@ -44,6 +44,11 @@ class Rig:
         self.loaded = asyncio.Event()
         self.loaded.set()
         self.machine, self.excesses = object(), []
+        self.gaps_s, self.means = [], []
+        self.feedback = SimpleNamespace(
+            ask_for_mean=lambda *_: self.gaps_s and self.gaps_s.pop(),
+            read_mean=lambda _, *answer: self.means.append(answer),
+        )
         self.live_sum = SimpleNamespace(
             wants_readings=True, read_excess=lambda each, _: not self.excesses.append(each)
         )
@@ -99,6 +104,21 @@ async def test_a_reading_keeps_its_age_whatever_the_meters_wall_clock_says(rig):
     rig.meter_clock.wall_s -= 86_400
     assert await rig.deliver(800, age_s=7)
     assert rig.read == [("main", 0, 1), ("main", 7, 800)]
+
+
+async def test_a_meter_gives_the_mean_of_readings_that_no_owner_took_and_of_none_before(rig):
+    rig.live_sum.wants_readings = False
+    rig.notice(2)
+    for kw in [5000] * 100 + [900] * 300 + [1300] * 100:
+        rig.advance(1)
+        rig.link.send(rig.meter_clock.now_s(), kw)
+    rig.advance(1)
+    rig.live_sum.wants_readings, rig.gaps_s = True, [400]
+    rig.notice(3)
+    assert await rig.deliver(600)
+    while not rig.means:
+        await asyncio.sleep(0.01)
+    assert rig.means == [("main", 400, 1000)]
 
 
 async def test_a_reading_that_waited_in_a_buffer_is_as_old_as_that(rig):

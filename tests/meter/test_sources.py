@@ -293,6 +293,17 @@ async def test_an_mqtt_payload_whose_time_is_an_hour_ahead_is_refused(opened, pu
             await asyncio.sleep(0.05)
 
 
+@pytest.mark.tools
+@pytest.mark.parametrize("ahead_s", [0, 60])
+async def test_the_check_refuses_stamps_from_the_future(opened, publisher, ahead_s):
+    source = opened(publisher.table | {"time_path": "at"})
+    await publisher.first_sample(source, kw=1, at=time.time() + ahead_s)
+    readings = [Observed(500.0 + second, 0.1, second, source.ahead_s) for second in range(30)]
+    assert ["can hide a delay" in each for each in findings(readings, "", 30, 1000.0, None)] == [True] * bool(
+        ahead_s
+    )
+
+
 @pytest.mark.parametrize(("held_s", "is_refused"), [(5, False), (14, True)])
 def test_the_check_refuses_a_value_that_holds_for_so_long_that_it_counts_as_stuck(held_s, is_refused):
     readings = [Observed(500.0 + second // held_s, 0.1, second) for second in range(30)]

@@ -292,6 +292,14 @@ def test_an_owner_that_polls_without_pause_gets_few_values_of_one_sample(asked):
     assert 0 < sum(bool(each.ciphers) for each in reports) <= 12
 
 
+def test_an_owner_that_polls_each_second_gets_little_more_than_one_value_a_tick(asked):
+    (feeder, farm, _, last), values = asked, 0
+    for ahead in range(1, 301):
+        feeder.now_s += 1
+        values += bool(farm.hear(Poll(last.entry.tick + ahead, (last.epoch,))).ciphers)
+    assert 30 <= values <= 12 + 1.15 * 30
+
+
 def test_keepers_open_no_sum_of_one_farm_among_ranges_of_no_width():
     feeder = Feeder(9)
     feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([0] * 9, [HIGH_KW] + [0] * 8)))

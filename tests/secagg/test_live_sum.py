@@ -21,6 +21,7 @@ from lowmere.core.secagg.live.values import (
     Ranges,
     SumReading,
 )
+from tests.open_bugs import still_open
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, Feeder
 
 
@@ -246,6 +247,16 @@ def test_two_keepers_of_a_group_that_restart_cost_no_more_than_a_tick():
     feeder.run(30)
     assert longest_gap_s(feeder) < 1.5 * TICK_S
     assert_exact(feeder)
+
+
+@still_open("a silent group of keepers is replaced only after it has missed a tick")
+def test_two_keepers_of_a_group_that_fall_silent_cost_no_more_than_if_they_had_restarted():
+    feeder = Feeder(24)
+    feeder.run(5.8)
+    for farm in feeder.keepers()[0][:2]:
+        farm.is_silent = True
+    feeder.run(30)
+    assert longest_gap_s(feeder) < 1.5 * TICK_S
 
 
 def test_two_keepers_of_a_group_that_fall_silent_are_replaced_before_grants_lapse():

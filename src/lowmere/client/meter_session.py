@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import math
 import ssl
-from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
@@ -19,8 +18,10 @@ import aiohttp
 
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.live.meter_monitor import IMPOSSIBLE, FeederMeterMonitor
+from lowmere.core.live.recall import PastReadings
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.meter_messages import (
+    AskMean,
     Compare,
     Directions,
     Excess,
@@ -29,6 +30,7 @@ from lowmere.core.protocol.meter_messages import (
     MeterReceipt,
     MeterRefused,
     MeterRenewed,
+    PastMean,
     RenewMeter,
     answer_to,
     reading_at,
@@ -59,6 +61,7 @@ class _Worker:
         self.websocket = websocket
         self.wants_readings = False
         self.compare: Compare | None = None  # until it is answered
+        self.mean: PastMean | None = None  # that it has asked for, until that is sent
         self.addresses: tuple[str, ...] = ()
         self.heard_s = self.uptime_s = math.nan  # our uptime at its last message, and its own in that
         self.receipt: MeterReceipt | None = None
@@ -81,7 +84,7 @@ class MeterSession:
         self.named: tuple[str, ...] = ()  # the workers in the latest directions
         self._replicas, self._tls, self._clock = tuple(replicas), tls, clock
         self._workers: dict[str, _Worker] = {}  # by address, once they have admitted us
-        self._recent: deque[FeederSample] = deque(maxlen=256)
+        self._past = PastReadings()
         self._monitor = FeederMeterMonitor()  # An owner that gets no readings can't judge them.
         self._offered_until_s = -math.inf  # our uptime
         self._given = self._taken = 0  # the numbers of the latest reading, and of the last that was taken
@@ -96,7 +99,7 @@ class MeterSession:
         """Send a reading, in place of any that still waits for an owner."""
         if not (math.isfinite(sample.taken_s) and math.isfinite(sample.kw)):
             raise ValueError(f"{sample} is not finite")
-        self._recent.append(sample)
+        self._past.note(sample)
         self._monitor.note(self._clock.uptime_s(), *sample, math.inf)
         self._given += 1
         self._offered_until_s = self._clock.uptime_s() + OFFER_S
@@ -175,6 +178,9 @@ class MeterSession:
                 self.named, self.refusal = message.workers, ""
             case Compare():
                 worker.compare = message
+            case AskMean():
+                since_s = worker.heard_s + (message.since_s - worker.uptime_s)
+                worker.mean = PastMean(*self._past.mean_since(since_s))
             case MeterReceipt():
                 worker.receipt = message
             case MeterRenewed():
@@ -197,18 +203,24 @@ class MeterSession:
             return worker.wants_readings and is_offered
 
         while True:
-            await self._wait_for(lambda: is_due() or bool(worker.compare), IDLE_PING_S)
+            await self._wait_for(lambda: is_due() or bool(worker.compare or worker.mean), IDLE_PING_S)
+            if mean := worker.mean:
+                worker.mean = None
+                await self._ask(worker, mean)
+                continue
             message: FromMeter = self._excess(worker.compare) if worker.compare else MeterPing()
             worker.compare = None
             if is_due():
-                sent, message = self._given, reading_at(*self._recent[-1], worker.heard_s, worker.uptime_s)
+                sent = self._given
+                message = reading_at(*self._past.samples[-1], worker.heard_s, worker.uptime_s)
             if await self._ask(worker, message):
                 self._taken, self.owner = max(self._taken, sent), address
                 self._notify()
 
     def _excess(self, compare: Compare) -> Excess | MeterPing:
         """With no recent reading, or one that is stuck or impossible, it has nothing to say."""
-        recent_kw = [each.kw for each in self._recent if each.taken_s >= self._clock.uptime_s() - COMPARED_S]
+        since_s = self._clock.uptime_s() - COMPARED_S
+        recent_kw = [each.kw for each in self._past.samples if each.taken_s >= since_s]
         is_possible = max(map(abs, recent_kw), default=math.inf) <= IMPOSSIBLE * compare.cap_kw
         is_usable = is_possible and self._monitor.is_fresh(self._clock.uptime_s())
         return answer_to(compare, min(recent_kw)) if is_usable else MeterPing()

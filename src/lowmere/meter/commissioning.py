@@ -24,6 +24,7 @@ class Observed(NamedTuple):
     kw: float
     age_s: float  # when it was read
     after_s: float  # from the start of the check
+    ahead_s: float = 0.0  # of our clock, by its stamp if it has one
 
 
 async def observe(
@@ -37,8 +38,8 @@ async def observe(
                 if isinstance(result, str):
                     trouble = result
                     continue
-                now_s = clock.uptime_s()
-                readings.append(Observed(result.kw, now_s - result.taken_s, now_s - start_s))
+                now_s, ahead_s = clock.uptime_s(), getattr(source, "ahead_s", 0.0)
+                readings.append(Observed(result.kw, now_s - result.taken_s, now_s - start_s, ahead_s))
                 on_reading(readings[-1])
     return readings, trouble
 
@@ -58,6 +59,11 @@ def findings(
         found.append(f"No reading came for {gap_s:.0f} s{why}; expected one at least every {MOST_GAP_S:g} s.")
     if (age_s := statistics.median(each.age_s for each in readings)) > MOST_AGE_S:
         found.append(f"Readings are {age_s:.0f} s old; expected under {MOST_AGE_S:g} s. Check both clocks.")
+    if (ahead_s := statistics.median(each.ahead_s for each in readings)) > MOST_AGE_S:
+        found.append(
+            f"Readings are stamped {ahead_s:.0f} s ahead, which can hide a delay; expected under "
+            f"{MOST_AGE_S:g} s. Check both clocks."
+        )
     runs = ([each.after_s for each in run] for _, run in groupby(readings, lambda each: each.kw))
     held_s = max(run[-1] - run[0] for run in runs)
     is_constant = seconds >= STUCK_S and len(readings) > 1 and len({each.kw for each in readings}) == 1

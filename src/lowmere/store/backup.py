@@ -27,7 +27,6 @@ from lowmere.store.votes import has_a_majority, votes_in
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
 # These describe the running processes, and would mislead any others.
 WORKING = (
-    layout.ROOT + "absences/",
     layout.NOTES,
     *(layout.ROOT + name for name in ("digest/", "gap", "log/", "members/", "notice", "owners/", "workers/")),
     *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),

@@ -29,6 +29,7 @@ from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import Flow, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterFindings, MeterReading
+from lowmere.core.live.recall import Recall
 from lowmere.core.live.record import Handover
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
 from lowmere.core.live.response_time import ResponseTimes
@@ -77,6 +78,7 @@ class FeederController:
         self._sum: SumReading | None = None  # the last, of either quantity
         self._summed_flows: tuple[Flow, Flow] | None = None  # the import and export by the last sum of draws
         self._checking, self._beyond = CheckingMeters(), FarmsBeyond()
+        self._recall = Recall()
         self._sent: _Sent | None = None
         self._has_new_reading = False
         self._began_s = math.inf
@@ -129,13 +131,28 @@ class FeederController:
         found = last.findings.get(self.log.name, MeterFindings())
         self._meters.inherit(now_s, last.status.meters, found)
         self._checking.objected_s = self._checking.objected_s or found.objected_s
+        self._recall.metered_since_s = found.metered_since_s
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
         if self._feeder and self.is_metered and meter_id in self._meters.enrolled:
             self._meters.read(now_s, meter_id, measured_s, kw, self._feeder.cap_kw)
             if reading := self._meters.reading:
+                self._recall.note_reading(now_s)
                 self._note(now_s, *self._meters.flows(reading, self._possible))
+
+    def ask_for_mean(self, now_s: float, meter_id: str) -> float:
+        """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""
+        is_sound = self.is_metered and self._meters.faults(now_s).get(meter_id, "silent") in (None, "lower")
+        return self._recall.ask(now_s, meter_id) if is_sound else 0.0
+
+    def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
+        """Take a meter's answer, and make up for any excess in it."""
+        kw = min(max(kw / self._meters.gain_check.sure_gain, self._possible.least), self._possible.most)
+        self._recall.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
+        so_far = self.intervals.get(int(now_s // INTERVAL_S))
+        cap_kw = so_far.cap_kw if so_far else self._cap_kw[slot_at(now_s)]
+        self._regulator.inherit(now_s, self._recall.intervals(cap_kw, 1))
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
@@ -143,6 +160,7 @@ class FeederController:
             return
         self._sum = reading
         if not self.is_metered:
+            self._recall.metered_since_s = None
             seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
             self._summed_flows = self._sums.flows(reading, seen, reserves_kw, self._cap_kw[slot_at(now_s)])
             self._note(now_s, *self._summed_flows)
@@ -316,7 +334,8 @@ class FeederController:
 
     def findings(self) -> dict[str, MeterFindings]:
         """What has been found against the meters, by the name of the constraint that they measure."""
-        return {self.log.name: replace(self._meters.findings, objected_s=self._checking.objected_s)}
+        objected_s, since_s = self._checking.objected_s, self._recall.metered_since_s
+        return {self.log.name: replace(self._meters.findings, objected_s=objected_s, metered_since_s=since_s)}
 
     def handover(self, now_s: float) -> Handover:
         """All that the operator is shown, and that the next owner must go on from."""

@@ -91,6 +91,12 @@ class FeederLoop(FeederController):
         elif own := self._branches.get(branch_id):
             own.read_excess(now_s, answer, meter_id)
 
+    def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
+        """Take a meter's mean, and make up for any excess in it, of import or of export."""
+        super().read_mean(now_s, meter_id, covered_s, kw)
+        if self._export:
+            self._export.inherit(now_s, self._recall.intervals(self._export.cap_kw, -1))
+
     def _follow_export(self, feeder: Feeder) -> None:
         self._export = None if feeder.export_cap_kw is None else self._export or ExportController()
         if self._export:

@@ -56,6 +56,7 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     hidden_s: float = 0.0
     about: frozenset[str] = frozenset()  # the meters of which those two were found
     objected_s: float | None = None  # when one that checks the live sum last refused to vouch for it
+    metered_since_s: float | None = None  # since when they have steered, with no sum of draws
 
 
 class FeederMeters:

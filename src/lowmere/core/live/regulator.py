@@ -72,13 +72,13 @@ class Regulator:
         self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
 
     def inherit(self, now_s: float, intervals: Intervals) -> None:
-        """Take over by how much this interval's flow had passed the aim under the last owner."""
+        """Take over by how much this interval's flow had passed the aim by another's measure, if more."""
         if (interval := int(now_s // INTERVAL_S)) > self._interval:
             self._interval, self._ahead, self._surely_ahead = interval, 0.0, 0.0
         if interval == self._interval and (so_far := intervals.get(interval)):
             aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
-            self._ahead += max(so_far.most_kw - aimed_kw, 0.0) * so_far.covered_s
-            self._surely_ahead += max(so_far.mean_kw - aimed_kw, 0.0) * so_far.covered_s
+            self._ahead = max(self._ahead, (so_far.most_kw - aimed_kw) * so_far.covered_s)
+            self._surely_ahead = max(self._surely_ahead, (so_far.mean_kw - aimed_kw) * so_far.covered_s)
 
     def make_up(self, now_s: float, missed_kw: float) -> None:
         """Allow for this interval's readings having been too low by so much. It asks for no discharge."""

@@ -10,7 +10,7 @@ from typing import Annotated, ClassVar, cast
 
 from msgspec import Meta
 
-from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.protocol.codec import Message, decode
 from lowmere.core.protocol.messages import Address
@@ -38,6 +38,17 @@ class Excess(Message, frozen=True):
     steps: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)]
     vouches: bool | None = None  # whether it reads at most `unguarded_kw`; None if that was not asked
     over_cap: Annotated[int, Meta(ge=-1, le=1)] = 0  # 1 if it reads over the import cap; -1, the export cap
+
+
+class PastMean(Message, frozen=True):
+    """A meter's answer to `AskMean`."""
+
+    covered_s: Annotated[float, Meta(ge=0, le=2 * INTERVAL_S)]  # by its readings
+    kw: float
+
+    def __post_init__(self) -> None:
+        if math.isnan(self.kw):
+            raise ValueError("`kw` is nan, but must be a number")
 
 
 class MeterPing(Message, frozen=True):
@@ -83,6 +94,12 @@ class Compare(Message, frozen=True):
         return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap, cap_kw or 0.0)
 
 
+class AskMean(Message, frozen=True):
+    """Asks a meter that steers its feeder for the mean of its readings, after some reached no owner."""
+
+    since_s: float  # on the worker's uptime
+
+
 class MeterReceipt(Message, frozen=True):
     """The answer to each reading and ping."""
 
@@ -102,8 +119,8 @@ class MeterRefused(Message, frozen=True):
     reason: str
 
 
-FromMeter = FeederReading | Excess | MeterPing | RenewMeter
-ToMeter = Directions | Compare | MeterReceipt | MeterRenewed | MeterRefused
+FromMeter = FeederReading | Excess | PastMean | MeterPing | RenewMeter
+ToMeter = Directions | Compare | AskMean | MeterReceipt | MeterRenewed | MeterRefused
 
 
 def excess_steps(meter_kw: float, compare: Compare) -> int:

@@ -58,6 +58,7 @@ class MqttSource:
         self._connection = BrokerConnection(config.connector("source", folder), self._listen, self._on_error)
         self._power = Power(config.unit, config.sign, topic=config.topic, path=config.path)
         self._ages = PostedAges()
+        self.ahead_s = 0.0  # of our clock, by the last reading's stamp
         self._unread: FeederSample | None = None
         self._has_had_power = False
         self._trouble, self._heard_s = "", clock.uptime_s()
@@ -107,10 +108,10 @@ class MqttSource:
             return
         if config.time_path:
             age_s = self._ages.age_s(self._heard_s, self._clock.now_s(), stamp_s)
+            self.ahead_s = stamp_s - self._clock.now_s()
             if age_s is None:
-                ahead_s = stamp_s - self._clock.now_s()
                 self._trouble = (
-                    f"its time is {ahead_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most"
+                    f"its time is {self.ahead_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most"
                 )
                 return
             taken_s = min(taken_s, self._heard_s - age_s)

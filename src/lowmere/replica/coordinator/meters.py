@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.meter_messages import (
+    AskMean,
     Compare,
     Directions,
     Excess,
@@ -16,6 +17,7 @@ from lowmere.core.protocol.meter_messages import (
     MeterReceipt,
     MeterRefused,
     MeterRenewed,
+    PastMean,
     RenewMeter,
     from_meter,
 )
@@ -121,6 +123,10 @@ class MeterServer:
                 certificate = authority.renew(connection.site_id, connection.key, meter_of=meter.feeder_id)
                 connection.write(frame(MeterRenewed(certificate)))
             else:
+                if owner and isinstance(message, PastMean):
+                    owner.feedback.read_mean(
+                        self._clock.now_s(), connection.site_id, message.covered_s, message.kw
+                    )
                 is_taken = isinstance(message, FeederReading | Excess) and self._take(meter, message)
                 connection.write(frame(MeterReceipt(self._clock.uptime_s(), is_taken)))
 
@@ -133,6 +139,8 @@ class MeterServer:
         if not owner.live_sum.wants_readings or age_s < -MAX_LEAD_S:
             return False
         owner.read_meter(meter.connection.site_id, self._clock.now_s() - max(age_s, 0.0), reading.kw)
+        if last_s := owner.feedback.ask_for_mean(self._clock.now_s(), meter.connection.site_id):
+            meter.connection.write(frame(AskMean(self._clock.uptime_s() - last_s)))
         return True
 
     async def _admits(self, meter: _Meter, *, read_again: bool) -> bool:

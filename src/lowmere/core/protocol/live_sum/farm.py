@@ -51,8 +51,9 @@ from lowmere.core.secagg.ranges import Integers
 
 # Reports that a farm may send unasked after a poll. With their acks, polls at every tick cost 38 MB a month.
 MOST_REPEATS = 30
-# It earns two values a tick, and can save up so many. More would let an owner average the noise away.
-MOST_SAVED_VALUES = 12
+# It earns one value a tick, a little early so as to recover from early ticks, and can save up so many. More
+# would let an owner average the noise away.
+VALUE_EVERY_S, MOST_SAVED_VALUES = 0.9 * TICK_S, 12
 _MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
 
 T = TypeVar("T")
@@ -142,8 +143,8 @@ class FarmLiveSum:
         repeats = self._repeats < MOST_REPEATS and self.can_repeat(uptime_s)
         self.repeat_due_s = self.repeat_due_s + TICK_S if repeats else math.inf
         sample, ciphers, newest = self.read_kw(uptime_s), {}, None
-        spent_until_s = max(self._spent_until_s, uptime_s) + TICK_S / 2
-        if not sample or spent_until_s > uptime_s + MOST_SAVED_VALUES * TICK_S / 2:
+        spent_until_s = max(self._spent_until_s, uptime_s) + VALUE_EVERY_S
+        if not sample or spent_until_s > uptime_s + MOST_SAVED_VALUES * VALUE_EVERY_S:
             return Report(tick, {}, 0, repeats)
         self._spent_until_s = spent_until_s
         for name, pads, import_kw in self._stocks.values():
