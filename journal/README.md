@@ -347,8 +347,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
 - [Farms with no readings count towards the eight of a sum (open)](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
-- [A surge that no owner saw is not made up for](a-surge-that-no-owner-saw.md)
 - [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
+- [A surge that no owner saw was not made up for](a-surge-that-no-owner-saw.md)
 - [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
 - [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
 - ["Why this allowance?" had a table that disagreed with its sentence](a-table-that-disagreed-with-its-sentence.md)
@@ -385,6 +385,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A meter took addresses that can never be dialled](addresses-that-can-not-be-dialled.md)
 - [Alarms and notices](alarms-and-notices.md)
 - [The allowance and the check](allowance-and-check.md)
+- [An absence was forgotten in a restore](an-absence-across-a-restore.md)
 - [A version was published over the cap, since the load was one absent farm's](an-absent-farms-load-refuses-the-round.md)
 - [An allowance that rises](an-allowance-that-rises.md)
 - [A firm cap that nobody had stated](an-assumed-firm-cap.md)
@@ -597,6 +598,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Export shares went to farms with no sun](shares-for-farms-with-no-sun.md)
 - [Shares were scaled by the cap that a branch had in the last outcome](shares-scaled-by-an-old-branch-cap.md)
 - [Going to the shares ended a required discharge](shares-that-ended-a-discharge.md)
+- [Export shares yield to the export cap](shares-that-yield-to-the-export-cap.md)
 - [The sum skipped some shifts of a wide design event](shifts-that-the-sum-skipped.md)
 - [Short peaks were left out of the week's mean](short-peaks-in-the-mean.md)
 - [Showing the real draw](showing-the-real-draw.md)
@@ -619,6 +621,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [In fallback, every short spike of load was answered with an export](spikes-answered-with-exports.md)
 - [Farms that were first summed hid spikes that left with others](spikes-that-newcomers-hid.md)
 - [A fleet with spiky, changeable loads](spiky-fleet.md)
+- [`meter check` passed stamps from the future](stamps-from-the-future.md)
 - [Going back to shadow mode hid the live statements and the off switch](statements-lost-in-shadow-mode.md)
 - [`status` went back, and lacked confirmed orders](status-is-current.md)
 - [`farm status` did not name a read-only disk](status-on-a-read-only-disk.md)
@@ -666,6 +669,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Two rejoins ended each other for ever](two-rejoins.md)
 - [Honest farms were named during an upgrade](two-releases-in-one-sum.md)
 - [A cut-off farm stayed above its share for three and a half rounds](two-rounds-of-silence.md)
+- [Charging that rose with no owner, and slow batteries that swung](two-sightings-on-a-busy-machine.md)
 - [`verify` called P8 broken after a sound failover](two-signals-at-one-simulated-time.md)
 - [Two voters that differ, and pass their checks](two-voters-that-differ.md)
 - [Two writers of the member list](two-writers-of-the-member-list.md)

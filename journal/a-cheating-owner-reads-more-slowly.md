@@ -4,7 +4,7 @@
 
 **Cause.** Farms answered at any rate, and keepers counted any range.
 
-**Fix, in part.** A farm gives twelve values at once, and then one in five seconds by its own clock. Keepers don't count a draw whose range has no width.
+**Fix, in part.** A farm gives twelve values at once, and then one in nine seconds by its own clock. One in ten would never earn back the early ticks after a failure. Keepers don't count a draw whose range has no width.
 
 It can't be ended. The owner also tells farms their listings, so it can deal ranges that are narrow, or that lie above every draw. Keepers that refused narrow ranges would refuse honest homes beside a factory. A cheat now needs an hour for what took seconds, and gets a mean.
 

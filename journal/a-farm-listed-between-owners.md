@@ -6,7 +6,7 @@
 
 **Fix.** The stored record of absences holds a checksum of each farm's id, so any owner can tell.
 
-An absence that spans a restore is still not hidden. Putting the record in backups was considered and not tried: it would cover only the time up to the backup, and nothing that survives says whether sums ran after that.
+An absence that spans a restore has [its own entry](an-absence-across-a-restore.md).
 
 **Test.** `test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_lacked_it` in `tests/meter/test_never_both.py`. `tests/coordinator/test_absences_restored.py` shows the rest.
 
