@@ -122,6 +122,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A crash while catching up left the old state in service](a-crash-while-catching-up.md)
 - [The discharge under a cut left out uninstalled sites](a-cut-during-a-roll-out.md)
 - [Farms whose lines were cut were not called silent](a-cut-line-closes-no-socket.md)
+- [`simulate` lost what a cut-off owner had done](a-cut-off-owner-was-not-waited-for.md)
 - [A damaged cache of compiled code crashed the controller at every start](a-damaged-cache-of-compiled-code.md)
 - [A damaged voter stopped during an election, and the store needed a recovery](a-damaged-voter-that-stopped-in-an-election.md)
 - [Home Assistant's total for a day was taken for an hour's](a-days-total-in-an-hours-column.md)
@@ -243,6 +244,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A paused worker's simulated clock stopped](a-paused-workers-clock.md)
 - [A planted bug that guessed peaks could hide](a-planted-bug-behind-guessed-peaks.md)
 - [A power cut released what the signal had withheld](a-power-cut-under-a-signal.md)
+- [A battery's power figure stuck at 0, unnoticed](a-power-figure-stuck-at-zero.md)
 - [A power figure that thawed before the gauge let the backup be spent](a-power-figure-that-thawed-first.md)
 - [A battery in shadow mode began a programme that no history showed](a-programme-that-no-history-shows.md)
 - [`check-proof` passed a table that one replica of three had signed](a-proof-on-one-key.md)
@@ -503,6 +505,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A lapsed signal held nothing back at a battery that was idle](idle-when-the-signal-lapsed.md)
 - [Inputs in a wrong unit, and a rerun in the same folder](implausible-inputs.md)
 - [With no signal, curtailment overloaded a branch that needed its sun](import-caps-that-need-the-sun.md)
+- [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
+- [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
 - [A replica with a wrong clock judged tokens, and dated certificates](joining-by-a-wrong-clock.md)
 - [Joining through a revoked replica](joining-through-a-revoked-replica.md)
 - [Keep full gave its charge back in fallback](keep-full-gave-its-charge-back.md)
@@ -587,6 +591,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A revoked key still counted towards a majority](revoked-keys-in-a-majority.md)
 - [Rivals used batteries that Lowmere can't steer](rivals-and-uninstalled-batteries.md)
 - [The report counted no breach of a branch for the rivals](rivals-breaches-of-a-branch.md)
+- [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
 - [Bids made no room for load newly reported beyond a listing](room-for-a-new-excess.md)
 - [Rotating farms' keys, and what one replica can leave at a farm](rotating-farm-keys.md)
 - [A farm's own key rotations used up the operator's](rotations-that-nobody-asked-for.md)
@@ -634,6 +639,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Synthetic fleets, and reading fleet folders](synthetic-fleet.md)
 - [The tests' farms compiled their planner in mid-round](test-farms-that-compiled-in-mid-round.md)
 - [A quick tier of tests, and the full suite](test-tiers.md)
+- [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
 - [A restarted farm left its battery out of the last hour's draw](the-battery-after-a-restart.md)
 - [`farm check` charges with no grant](the-check-charges-unasked.md)
 - [The design event was not laid on a weekly peak](the-design-event-on-a-weekly-peak.md)
@@ -695,8 +701,3 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
 - [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
-- [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
-- [A battery's power figure stuck at 0, unnoticed](a-power-figure-stuck-at-zero.md)
-- [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
-- [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
-- [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)

@@ -183,18 +183,18 @@ class Lockstep:
         workers = self._set_time(now_s)
         metered = [feeder for feeder in feeders if feeder.sessions]
         battery_kw = await self._step_farms(now_s)
-        await self._server.await_workers(self._wait_s)
+        await self._server.await_workers(self._answer_s)
         sending = (self._send_readings(each, now_s, battery_kw[each.feeder_id], patience) for each in metered)
         is_taken = dict(zip(metered, await asyncio.gather(*sending), strict=True))
         await self._exchange(now_s, workers, mid_step)
         while now_s < (timer_s := _next_timer_s(workers)) < start_s + STEP_S:
             self._tell_time(workers, now_s := timer_s)
-            await self._server.await_workers(self._wait_s)
+            await self._server.await_workers(self._answer_s)
             await self._exchange(now_s, workers, mid_step)
         await mid_step()
         for worker in workers:
             self._server.tell_worker(worker, control.AskStatus(now_s))
-        await self._server.await_workers(self._wait_s)
+        await self._server.await_workers(self._answer_s)
         for feeder in feeders:
             self._file(feeder, start_s)
             if feeder.has_sound_owner and feeder.ownership.has_lease and is_taken.get(feeder, True):
@@ -264,7 +264,7 @@ class Lockstep:
         for worker in workers:
             exchange = control.Exchange(now_s, sent_by_worker[worker], self._wait_s(worker) / 2)
             self._server.tell_worker(worker, exchange)
-        await self._server.await_workers(self._wait_s)
+        await self._server.await_workers(self._answer_s)
         self._find_owners(workers)
         sent_by_host: defaultdict[int, dict[str, int]] = defaultdict(dict)
         for worker in workers:
@@ -343,8 +343,13 @@ class Lockstep:
         """Whether time is slowed for it. An owner that is cut off still signals, until its lease ends."""
         return (patience.is_worthwhile() or feeder.ownership.has_lease) and not _is_overdue(feeder, patience)
 
+    def _answer_s(self, worker: WorkerProcess) -> float:
+        """For a worker's answer. One that is cut off gives it too, once its own waits have run out."""
+        is_paused = "pause" in self._cluster.replicas[worker.replica].faults
+        return self._timings.beat_s if is_paused else self._timings.grace_s
+
     def _wait_s(self, worker: WorkerProcess) -> float:
-        """For a worker that should answer at once: long, unless a fault may be the reason."""
+        """For messages between a worker and its farms: long, unless a fault may have lost them."""
         return (
             self._timings.beat_s if self._cluster.replicas[worker.replica].faults else self._timings.grace_s
         )
