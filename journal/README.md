@@ -55,6 +55,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The final check, on one machine](final-check.md)
 - [Flower beside Lowmere, and what a farm and a fleet cost](flower.md)
 - [What grows in a year](long-life.md)
+- [A farm on an old disk filled its lost days with its old load](lost-days-filled-with-old-load.md)
 - [An independent check of operating, enrolment and restores](operations-check.md)
 - [Performance before the closed loop](performance-before-the-closed-loop.md)
 - [The round at 900 farms, with relays](performance-with-relays.md)
@@ -141,6 +142,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A failover forgot that the meters read low](a-failover-forgot-low-meters.md)
 - [A farm that was listed between two owners did not hide its past](a-farm-listed-between-owners.md)
 - [A farm that boots with the time of a power cut](a-farm-that-boots-with-an-old-time.md)
+- [A liar counted at twice its connection](a-farm-that-counted-twice.md)
 - [One farm that hid its draw breached the cap](a-farm-that-hides-its-draw.md)
 - [A farm that had lost its readings was counted at its share](a-farm-that-lost-its-readings.md)
 - [A farm's start](a-farms-start.md)
@@ -151,6 +153,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
 - [A filled gap can ask for discharge (open)](a-filled-gap-asks-for-discharge.md)
 - [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
+- [A filled gap asked for discharge](a-filled-gap-asks-for-discharge.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
 - [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
@@ -347,7 +350,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A stuck meter in an imported file passed for hourly rows](a-stuck-meter-that-passed-for-hourly-rows.md)
 - [A full disk gave tracebacks, and spoilt a study's folder](a-study-on-a-full-disk.md)
 - [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
-- [Farms with no readings count towards the eight of a sum (open)](a-sum-of-one-farm.md)
+- [Farms with no readings counted towards the eight of a sum](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
 - [A surge that no owner saw was not made up for](a-surge-that-no-owner-saw.md)
@@ -553,7 +556,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A branch or the export could be overloaded in silence](one-record-for-every-cap.md)
 - [One runner, and how far farms and meters can share a client](one-runner-one-client.md)
 - [A weekly peak that chance makes higher than it was a week ago (open)](one-sample-of-a-weekly-peak.md)
-- [One silent farm on a branch of eight can stop its feeder's rounds (open)](one-silent-farm-on-a-branch-of-eight.md)
+- [One silent farm on a branch of eight stopped its feeder's rounds](one-silent-farm-on-a-branch-of-eight.md)
 - [Two kinds of sound OpenADR envelope were dropped whole](openadr-envelopes-dropped-whole.md)
 - [Targeted OpenADR 3.1 events were never seen](openadr-events-listed-only-by-target.md)
 - [Past OpenADR events stopped every poll](openadr-events-long-past.md)
@@ -671,6 +674,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Cancelling one of two caps that were alike cancelled both](two-caps-with-one-id.md)
 - [Two survivors whose clocks differ](two-clocks-that-differ.md)
 - [A farm that restarted in a check gave a second, different draw](two-draws-for-one-attempt.md)
+- [Two keepers of one group can move a sum (open)](two-keepers-that-lie-together.md)
 - [Two meters that read low together](two-meters-that-read-low.md)
 - [Two rejoins ended each other for ever](two-rejoins.md)
 - [Honest farms were named during an upgrade](two-releases-in-one-sum.md)

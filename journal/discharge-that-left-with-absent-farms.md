@@ -7,6 +7,6 @@
 **Fix.** One rule, which does not ask what kind of cap it is: load that was over the cap that it was checked against stands, as far as the new sum and the absent farms' peaks allow.
 Keeping every earlier load was weighed and not built, since a farm that is away for good would then have its reserve ask for discharge under any new cut.
 
-**Tests.** The last three in `tests/limits/test_no_sum.py`.
+**Tests.** Those on discharge in `tests/limits/test_no_sum.py`.
 
 **Cost.** If the load falls while those farms are away, discharge goes on until their peaks fit or they are back.

@@ -70,11 +70,11 @@ class Coop:
             ]
             ids = [self.farms[row].site.site_id for row in self.checked]
             summed_kw = spoil(self._summed(ids, each_kw)) if ids else None
-            withheld = {
-                farm.site.site_id: local.withheld(farm, self.now, away)
+            gaps = {
+                farm.site.site_id: local.gaps(farm, self.now, away)
                 for farm, away in zip(self.farms, self.absences, strict=True)
             }
-            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw, withheld=withheld)
+            decision = merge.decide(proposal, self.policy, outlook, ids, summed_kw, gaps=gaps)
             self.published, self.limit, self.result = decision.policy, decision.limit, decision.verdict
             self.state, self.policy = decision.state, decision.policy or self.policy
             self.held |= dict.fromkeys(rows, (self.policy, self.limit))
@@ -91,7 +91,9 @@ class Coop:
     def update(self, farm):
         declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
         curtails = farm.site.site_id not in self.not_curtailing
-        return LocalUpdate(INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails)
+        return LocalUpdate(
+            INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails, is_partial=declared.is_partial
+        )
 
     def _bids(self, row, candidate):
         farm, active = self.farms[row], self.active(row)

@@ -8,14 +8,16 @@ from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY, Battery, Branch
+from lowmere.core.limits.gaps import FINEST_KW
 from lowmere.core.limits.inequality import Terms
-from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.protocol.farm.local import check_vector, gaps
 from lowmere.core.protocol.messages import Update
 from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed, steady_kw
 from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, World
 
 LARGE = changed([0], import_kw=3500)
+BRANCH = range(8)
 
 
 @pytest.mark.parametrize("kept", [0, 1, DAY // 2, DAY - 8])
@@ -25,6 +27,26 @@ def test_an_overload_stays_refused_when_the_farm_behind_it_loses_its_readings(ke
     assert not coop.run().published
     coop.demand_kw[0, : coop.column + 4 - kept] = np.nan
     assert not coop.run().published and 0 in coop.checked
+
+
+@pytest.mark.parametrize("is_kept", [True, False], ids=["an old disk", "an empty one"])
+def test_an_overload_stays_refused_when_the_farm_behind_it_keeps_only_its_light_days(is_kept):
+    coop = Coop(changed([0], import_kw=4500))
+    coop.demand_kw[0, 2 * DAY : WEEK] *= 140
+    assert not coop.run().published
+    coop.demand_kw[0, is_kept * 2 * DAY : WEEK] = np.nan
+    for hours in 1, 12, 13, 12:
+        coop.now += 4 * (hours - 1)
+        assert not coop.run().published and unpack(coop.limit.required_discharge).all()
+    assert not coop.run(away=[0]).published
+
+
+def test_peaks_that_were_held_for_lost_days_fall_once_the_farm_has_a_week_again():
+    coop = Coop(LARGE)
+    coop.demand_kw[0, :WEEK] *= 100
+    coop.run().demand_kw[0, :WEEK] = np.nan
+    coop.now += WEEK
+    assert coop.run().run(away=[0]).published
 
 
 @pytest.mark.parametrize("kept", [0, DAY // 2])
@@ -97,11 +119,35 @@ def test_time_away_from_the_live_sum_is_reserved_for_and_asks_for_no_discharge()
     assert (terms.summed_kw + terms.absent_load_kw >= true_kw).all()
 
 
-@still_open("a gap or a zero is filled with the week's highest reading, which can ask for discharge")
 def test_a_site_that_is_idle_on_most_days_asks_for_no_discharge():
     coop = Coop(LARGE)
     coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
     assert not unpack(coop.run().limit.required_discharge).any()
+    assert AlarmKind.OVERLOAD_FORECAST not in coop.kinds
+    assert not coop.published  # A meter that has been dead for six days reads the same.
+
+
+@pytest.mark.parametrize("days", [1, 6])
+def test_an_overload_that_was_read_asks_for_discharge_though_other_days_have_gaps(days):
+    coop = Coop(demand_kw=steady_kw(120.0))
+    for day in range(days):
+        coop.demand_kw[:, day * DAY : day * DAY + 80] = np.nan
+    assert unpack(coop.run().limit.required_discharge) == pytest.approx(1 / 3, abs=0.03)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_farms_mean_less_its_guess_is_never_above_the_mean_of_its_readings(seed):
+    rng, farm, now = np.random.default_rng(seed), Coop().farms[0], START + 19 * seed
+    read_kw = rng.uniform(20, 50, WEEK)
+    for first in rng.integers(WEEK, size=12):
+        read_kw[first : first + rng.integers(1, 60)] = rng.choice([np.nan, 0.0, read_kw[first]])
+    farm.history.record(now - WEEK, read_kw, np.zeros(WEEK))
+    most_kw, mean_kw = (
+        check_vector(farm, now)[:DAY],
+        np.roll(np.nanmean(read_kw.reshape(7, DAY), 0), now % DAY),
+    )
+    assert (most_kw - gaps(farm, now).guessed_kw <= mean_kw + FINEST_KW).all()
+    assert (np.roll(np.nansum(read_kw.reshape(7, DAY), 0) / 7, now % DAY) <= most_kw + FINEST_KW).all()
 
 
 def run_with_clipped_values(coop):
@@ -118,22 +164,58 @@ def test_load_just_over_a_listing_counts():
     assert not run_with_clipped_values(coop).published and not coop.result.over_listing
 
 
-def with_a_branch_that_has_no_sum():
+def with_a_branch():
     """Its eight farms peak one after another, well within its cap."""
-    coop = Coop(changed(range(8), replace(FEEDER, branches=(Branch("mill", 800.0),)), branch_id="mill"))
-    for row in range(8):
+    coop = Coop(changed(BRANCH, replace(FEEDER, branches=(Branch("mill", 800.0),)), branch_id="mill"))
+    for row in BRANCH:
         coop.demand_kw[row, row::DAY] = 130
-    assert coop.run().published
-    return coop.run(left_out=range(8))
+    return coop
 
 
 def test_a_round_that_a_branch_refuses_says_so_first():
-    assert with_a_branch_that_has_no_sum().result.reason.startswith("a branch does not fit")
+    assert with_a_branch().run(left_out=BRANCH).result.reason.startswith("a branch does not fit")
 
 
-@still_open("one silent farm on a branch of eight can have its feeder's rounds refused")
 def test_one_silent_farm_on_a_branch_of_eight_stops_no_round():
-    assert with_a_branch_that_has_no_sum().published
+    coop = with_a_branch()
+    assert coop.run().published and coop.run(left_out=BRANCH).published and coop.charging_kw(1) == (0, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_branch_that_has_no_sum_is_never_counted_below_its_true_mean(seed):
+    """Its load moves to its declared peaks, with one farm at its connection, until rounds are refused."""
+    coop, rng = with_a_branch(), np.random.default_rng(seed)
+    coop.solar_kw[: 2 * seed, :WEEK] = rng.uniform(0, 100, (2 * seed, WEEK))
+    later_kw = coop.run().demand_kw[:8, WEEK:]
+    later_kw[:] = rng.uniform(120, 130, later_kw.shape)
+    later_kw[seed] *= 3
+    for _ in range(8):
+        coop.now += 4 * int(rng.integers(4, 20))
+        terms = Terms.from_stored(coop.run(away=BRANCH).result.branches["mill"].award_terms)
+        week = slice(coop.column - WEEK, coop.column)
+        true_kw = (coop.demand_kw - coop.solar_kw)[:8, week].sum(0).reshape(7, DAY).mean(0)
+        short_kw = np.roll(true_kw, coop.slot) - terms.absent_load_kw
+        assert not coop.published or short_kw[:16].max() < 1e-3  # the four hours of their usual peaks
+    assert not coop.published
+
+
+def test_a_branchs_last_sum_says_nothing_once_it_has_other_farms():
+    coop = with_a_branch().run()
+    swapped = changed([8], changed([0], coop.feeder, branch_id=""), branch_id="mill")
+    assert not coop.run(swapped, left_out=range(1, 9)).published
+
+
+def test_nor_does_it_hide_a_heavier_week_that_a_farm_has_since_imported():
+    coop = with_a_branch().run()
+    coop.demand_kw[:2, :WEEK] += 250
+    assert not coop.run(left_out=BRANCH).published
+
+
+@still_open("a farm that is silent for days on a branch of eight can have its feeder's rounds refused")
+def test_a_farm_that_is_silent_for_a_week_on_a_branch_of_eight_stops_no_round():
+    coop = with_a_branch().run()
+    coop.now += WEEK
+    assert coop.run(left_out=BRANCH).published
 
 
 def test_load_beyond_a_listing_counts_though_another_time_of_day_has_no_reading():
@@ -163,9 +245,28 @@ def test_time_away_is_covered_where_todays_load_is_above_a_declared_peak(earlier
     assert terms.summed_kw[4] + terms.absent_load_kw[4] >= true_kw
 
 
-@still_open("farms with no readings count towards the eight of a sum")
 def test_no_sum_is_opened_that_holds_the_load_of_only_one_farm():
     world = World()
     for site_id in list(world.sites)[1:]:
         world.farms[site_id].battery.history = MeterHistory.of(world.sites[site_id])
     assert "farm-00" not in world.play(1).checked
+
+
+@pytest.mark.parametrize(
+    ("hours_read", "checked"),
+    [
+        ([168] * 8 + [0] * 4, 12),
+        ([168] * 7 + [0] * 5, 0),
+        ([168] + [2] * 11, 11),
+        ([2] * 12, 12),
+        (range(12, 0, -1), 0),
+    ],
+    ids=["eight have a week", "seven do", "one does", "all began together", "one began each hour"],
+)
+def test_each_value_of_a_sum_holds_the_readings_of_eight_farms_or_of_none(hours_read, checked):
+    world = World()
+    for farm, hours in zip(world.farms.values(), hours_read, strict=True):
+        farm.battery.history.record(FIRST - WEEK, *np.full((2, WEEK - 4 * hours), np.nan))
+    evidence = world.play(1)
+    assert evidence.checked == tuple(world.sites)[12 - checked :] and not evidence.named
+    assert evidence.version or "8 farms with readings" in evidence.verdict.reason

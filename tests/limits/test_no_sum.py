@@ -147,3 +147,7 @@ def test_discharge_that_is_held_for_absent_farms_ends_once_their_peaks_fit(is_re
     else:
         coop.demand_kw[:28] /= 2
     assert coop.run(away=range(28, 40)).published and not unpack(coop.limit.required_discharge).any()
+
+
+def test_a_sum_that_holds_no_reading_does_not_end_the_shares():
+    assert keeps_its_share(cut(Coop(demand_kw=np.nan * steady_kw()), 1000.0).run(), 0)

@@ -10,8 +10,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.bids import STEPS
 from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
-from lowmere.core.limits.summed import unpack_withheld
-from lowmere.core.protocol.farm.local import ActiveLimits, bids_for, withheld
+from lowmere.core.protocol.farm.local import ActiveLimits, bids_for, gaps
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from tests.one_farm import Farm, checked, flat_policy
@@ -162,7 +161,7 @@ def test_a_gap_is_never_zero_load():
     demand_kw[2:, 5], demand_kw[:, 6], demand_kw[3, 7] = np.nan, np.nan, np.inf
     for farm in (metered(demand_kw.ravel()), Farm.of(SITE)):
         load_kw, days_kw, bid_kw, *_ = checked(farm, NOW)
-        is_told = unpack_withheld(withheld(farm, NOW)) == 1  # The check counts it as an absent farm there.
+        is_told = gaps(farm, NOW).withheld_part == 1  # The check counts it as an absent farm there.
         assert days_kw.min() >= 20 - 1e-9 and (is_told == (load_kw < 20 - 1e-9)).all() and is_told[6]
         assert (is_told[: bid_kw.shape[1]] | (bid_kw >= 20 - 1e-9)).all()
 

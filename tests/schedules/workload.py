@@ -11,6 +11,7 @@ from lowmere.core.grid.arrays import Floats, pack
 from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.time import Timetable
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.summed import farms_values
 from lowmere.core.protocol.farm.machine import FarmMachine
@@ -102,6 +103,6 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     site_id = machine.site.site_id
     machine.round._local_update = lambda *_: contribution(rng)
     machine.round._check_vector = lambda *_: values_kw(site_id)
-    machine.round._withheld = lambda *_: b""
+    machine.round._gaps = lambda *_: Gaps()
     machine.round._bids_in = lambda *_: None
     machine.battery._step_inputs = lambda *_: IDLE

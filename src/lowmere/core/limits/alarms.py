@@ -33,6 +33,21 @@ def overloads(load_kw: Floats, load_alone: Terms, cap_kw: Floats, noise_kw: floa
     return tuple(raised)
 
 
+def withheld_overload(
+    farms: FarmBounds, withheld_kw: Floats, load_alone: Terms, cap_kw: Floats
+) -> tuple[Alarm, ...]:
+    """A notice if the load would fit but for what one checked farm has withheld, given as farm x slot."""
+    over_kw = load_alone.total_kw - cap_kw
+    spare_kw = (withheld_kw - over_kw).min(1)
+    if over_kw.max() <= 0 or spare_kw.max() < 0:
+        return ()
+    text = (
+        f"the load would fit but for the time that {farms.site_ids[spare_kw.argmax()]} left out of its "
+        "readings: import its history, or if it can't be trusted, overrule it"
+    )
+    return (Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text),)
+
+
 def overstated_peaks(summed: Summed, farms: FarmBounds, checked: Bools) -> tuple[Alarm, ...]:
     """A notice if a checked farm declares a usual peak that all of them together have never reached."""
     declared_kw = farms.usual_kw.max(1) * (checked & ~farms.is_unheard)

@@ -40,11 +40,13 @@ from lowmere.core.limits.export import (
     with_export_shares,
     with_issued_shares,
 )
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.sections import Sections
 from lowmere.core.limits.state import CheckState, LastSum
-from lowmere.core.limits.summed import LAYOUT, Summed, unpack_withheld
+from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 # Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
@@ -97,6 +99,7 @@ class _Part(NamedTuple):
     summed: Summed
     check: ConstraintCheck
     last_sum: LastSum | None  # before this round
+    guessed_kw: Floats  # the most of its summed load that no meter has read
 
 
 class _Sale(NamedTuple):
@@ -113,12 +116,9 @@ def check_round(
     checked: Sequence[str],
     summed_kw: Floats | None,
     noise_kw: float,
-    withheld: Mapping[str, bytes] | None = None,
+    gaps: Mapping[str, Gaps] | None = None,
 ) -> CheckDecision:
-    """The check, given the `checked` farms' sums by section, or None if there are none.
-
-    `withheld` has, by farm, any `withheld_part` of its mean load.
-    """
+    """The check, given the `checked` farms' `gaps` and their sums by section, or None if there are none."""
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
     inside = np.isin(farms.site_ids, checked)
@@ -130,7 +130,8 @@ def check_round(
         sums_kw = sums_kw if doubt or not inside.any() else given_kw
     inside &= summed_kw is not None and not doubt
 
-    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, withheld or {})
+    sections = Sections(feeder, state, farms, inside, outlook.now)
+    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, gaps or {}, sections)
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
     fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
@@ -168,9 +169,11 @@ def check_round(
     state, short = with_export_shares(state, feeder, farms, inside, needed_kw), tuple[Alarm, ...]()
     if feeder.export_cap_kw is not None:
         limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state)
+    loads_kw = np.array([LAYOUT.unpack(kw)["load_kw"] for kw in sums_kw])
     state = replace(
         state.issuing(outlook.now, allowance),
         last_sums={each: own.last_sum for each, own in ({"": whole} | branches).items()},
+        section_sums=sections.sums(loads_kw, parts[0].check.unsummed_kw),
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
@@ -206,27 +209,29 @@ def _parts(
     farms: FarmBounds,
     inside: Bools,
     sums_kw: Floats,
-    withheld: Mapping[str, bytes],
+    gaps: Mapping[str, Gaps],
+    sections: Sections,
 ) -> list[_Part]:
     """The whole feeder, and then each branch."""
-    held, sections = state.held_allowance(), np.array(feeder.sections, int)
+    held, (withheld, guessed_kw) = state.held_allowance(), np.zeros((2, len(inside), DAY))
+    for row in np.flatnonzero(inside):
+        if (told := gaps.get(farms.site_ids[row], Gaps())) != Gaps():
+            withheld[row], guessed_kw[row] = told.withheld_part, told.guessed_kw
+    guessed_kw = np.minimum(guessed_kw, (farms.import_kw + farms.export_kw)[:, None])
 
     def part(
-        own: Feeder, caps: RoundInputs, bounds: FarmBounds, is_in: Bools, kw: Floats, meters: int, name: str
+        own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
     ) -> _Part:
-        summed = Summed(**LAYOUT.unpack(kw))
-        lacking = np.zeros((len(is_in), DAY))
-        for row, site_id in enumerate(bounds.site_ids):
-            if site_id in withheld:
-                lacking[row] = unpack_withheld(withheld[site_id])
-        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, lacking)
-        return _Part(own, caps, bounds, is_in, summed, check, state.last_sums.get(name))
+        members, last_sum = np.isin(sections.numbers, numbers), state.last_sums.get(name)
+        summed, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
+        unsummed = withheld[members], sections.overstated_kw(members, bounds)
+        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, *unsummed)
+        return _Part(own, caps, bounds, is_in, summed, check, last_sum, guessed_kw[members].sum(0))
 
-    parts = [part(feeder, outlook, farms, inside, sums_kw.sum(0), feeder.metered * feeder.meters, "")]
+    parts = [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", *range(feeder.section_count))]
     for section, branch in enumerate(feeder.branches, 1):
         caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
-        own, is_in = feeder.on_branch(branch), inside[sections == section]
-        parts.append(part(own, caps, bounds, is_in, sums_kw[section], branch.meters, branch.branch_id))
+        parts.append(part(feeder.on_branch(branch), caps, bounds, branch.meters, branch.branch_id, section))
     return parts
 
 
@@ -270,14 +275,15 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, summed, check, last_sum = part
+    feeder, outlook, farms, inside, summed, check, last_sum, guessed_kw = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
-    load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
-    absent_kw = check.load_alone.absent_load_kw
-    last_sum = standing_sum(last_sum, outlook, load_kw if totals else None, absent_kw, len(inside))
+    load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw - guessed_kw
+    unread_kw = check.load_alone.absent_load_kw + guessed_kw
+    read_kw = load_kw if check.has_readings else None
+    last_sum = standing_sum(last_sum, outlook, read_kw, unread_kw, len(inside))
     limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
@@ -296,6 +302,9 @@ def _settled(
     result = _result(terms, sale.terms if sale else award_terms, cap_kw)
     if inside.any():
         raised = alarms.overloads(load_kw, check.load_alone, cap_kw, math.sqrt(totals) * noise_kw)
+        raised += alarms.withheld_overload(
+            farms, check.unsummed_kw * inside[:, None], check.load_alone, cap_kw
+        )
         raised += alarms.overstated_peaks(summed, farms, inside)
         if not check.has_readings:
             result = replace(result, reason="no farm in the sum has a reading of the last week")

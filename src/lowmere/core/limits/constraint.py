@@ -47,10 +47,12 @@ class ConstraintCheck:
         summed: Summed,
         held: Floats,
         withheld: Floats,
+        overstated_kw: Floats,
     ) -> None:
         """`held` is the highest fallback allowance that an absent farm may still have.
 
         `withheld` (farm x slot) is the part of its week that a checked farm left out of its mean load.
+        Absent farms' usual peaks are known to be `overstated_kw` above their load.
         """
         self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
         self._checked, self._missing = limit.members & checked, limit.members & ~checked
@@ -61,7 +63,7 @@ class ConstraintCheck:
         )
         self.has_readings = bool((withheld[self._checked] < 1).any())
         part = self._missing[:, None] + self._checked[:, None] * withheld
-        unsummed_kw = np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
+        self.unsummed_kw = unsummed_kw = np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
         self._unheard_kw = unsummed_kw[farms.is_unheard].sum(0)
         self.load_alone = Terms(
             summed.load_kw,
@@ -69,6 +71,8 @@ class ConstraintCheck:
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
+        absent_kw = (self.load_alone.absent_load_kw - overstated_kw).clip(0)
+        self._closed = self.load_alone._replace(absent_load_kw=absent_kw)  # a slot with no charging
 
     def fallback(self, has_grown: bool, at_most: Floats | float = OPEN) -> tuple[Floats, Floats, Terms]:
         """The fallback allowance, its slope and its terms. It fits each of the last seven days.
@@ -90,7 +94,7 @@ class ConstraintCheck:
         return (
             allowance,
             slope.clip(0),
-            terms.where(allowance > 0, surplus.where(allowance == 0, self.load_alone)),
+            terms.where(allowance > 0, surplus.where(allowance == 0, self._closed)),
         )
 
     def headroom(self, allowance: Floats) -> tuple[Floats, Terms]:
@@ -100,7 +104,7 @@ class ConstraintCheck:
         if self._limit.is_guarded:  # Plans go by this, and must not count on the live loop's guard.
             unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
         headroom = self._per_kwh(unsold, losses, held)
-        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self.load_alone)
+        return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self._closed)
 
     def sale(
         self, allowance: Floats, now: int, bid_kw: Floats, given_step: Floats | None = None
@@ -123,7 +127,7 @@ class ConstraintCheck:
         step = unpack(pack(step))
         draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
         sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
-        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self.load_alone)
+        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
 
     def idle_terms(self) -> Terms:
         """What must fit under the cap before any fallback allowance does. It explains a closed slot."""

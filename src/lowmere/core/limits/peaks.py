@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.arrays import Bools, Floats, pack
 from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.scales import DAY_PARTS
@@ -24,6 +24,7 @@ class Declaration(NamedTuple):
     peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
     has_sun: bool = True  # whether it generated anything in that week. If not, it has nothing to export.
+    is_partial: bool = False  # It has `lost_days`, so its peaks can only raise earlier ones.
 
 
 def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
@@ -48,7 +49,16 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
             highest_kw = highest_kw.clip(max=CONNECTION_SLACK * import_kw)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
-    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun)
+    is_partial = bool(lost_days(week).any() or lost_days(latest).any())
+    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun, is_partial)
+
+
+def lost_days(week: Week) -> Bools:
+    """Day x column: each gap of a day or more, as on an old disk. The other days can't stand in for it."""
+    is_missing = np.isnan(week.read_load_kw).ravel()
+    gap = np.cumsum(~is_missing)
+    is_lost: Bools = is_missing & (np.bincount(gap, is_missing)[gap] >= DAY)
+    return is_lost.reshape(-1, DAY)
 
 
 def possible_demand_kw(site: Site, week: Week) -> Floats:

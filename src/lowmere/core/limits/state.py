@@ -1,6 +1,7 @@
 """What the cap check remembers from one outcome to the next."""
 
 from collections.abc import Container, Mapping
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -18,6 +19,15 @@ class LastSum(msgspec.Struct, frozen=True):
 
     load_kw: bytes
     checked_cap_kw: bytes  # Under a lower cap, farms keep to their shares.
+
+
+class SectionSum(msgspec.Struct, frozen=True):
+    """The last sum of a branch's farms, or of those on no branch. Arrays are packed, by slot."""
+
+    taken: int  # interval
+    farms_crc: int  # of their ids, and what each could export
+    most_kw: bytes  # their mean load, with the reserve for all that the sum lacked
+    usual_kw: bytes  # their usual peaks
 
 
 class CheckState(msgspec.Struct, frozen=True):
@@ -41,6 +51,8 @@ class CheckState(msgspec.Struct, frozen=True):
     issued_export_shares: dict[str, float] = {}  # by farm, in the last `SafetyLimits`; 1 if it is left out
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
     last_sums: dict[str, LastSum] = {}  # the feeder's under "", and each branch's under its id
+    section_sums: dict[str, SectionSum] = {}  # with branches, each one's, and the other farms' under ""
+    disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
     # The merge's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}
@@ -58,9 +70,11 @@ class CheckState(msgspec.Struct, frozen=True):
         is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
         has_sun = dict.fromkeys(self.sunless, False)
-        for site_id, is_taken in zip(new, np.ravel(is_possible), strict=True):
-            if is_taken:
-                peaks[site_id], highest_kw[site_id], has_sun[site_id] = new[site_id]
+        for site_id, each in compress(new.items(), np.ravel(is_possible)):
+            peaks[site_id], highest_kw[site_id], has_sun[site_id], is_partial = each
+            if is_partial and site_id in self.peaks:
+                peaks[site_id] = pack(np.maximum(unpack(each.peaks), unpack(self.peaks[site_id])))
+                highest_kw[site_id] = max(each.highest_kw, self.highest_kw.get(site_id, 0.0))
         ids = [site.site_id for site in feeder.installed_sites]
         return replace(
             self,

@@ -1,6 +1,6 @@
 """One round's merge: a strategy aggregates the parameters, and the cap check settles what is allowed."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.limits.check import CheckResult, after_gap, check_round
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
@@ -72,7 +73,7 @@ class CheckedMerge:
             self._rule.strategy, active.parameters, in_order, known.rule_state
         )
         declared = {
-            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun)
+            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.is_partial is True)
             for site_id, each in updates.items()
         }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
@@ -91,13 +92,14 @@ class CheckedMerge:
         checked: Sequence[str],
         summed_kw: Floats | None,
         noise_factor: float = 1.0,
-        withheld: Mapping[str, bytes] | None = None,
+        gaps: Mapping[str, Gaps] | None = None,
+        disproved: Iterable[str] = (),
     ) -> Decision:
         """What to publish, given the sum of the `checked` farms' values, or None if there is none."""
         noise_kw = noise_factor * self._noise_kw
         known, candidate = load_state(proposal.state), proposal.candidates[0]
         passes, limit, known, result = check_round(
-            self._feeder, known, outlook, checked, summed_kw, noise_kw, withheld
+            self._feeder, known, outlook, checked, summed_kw, noise_kw, gaps
         )
         price = self._next_price(
             known.learned_price, limit, checked, summed_kw if result.summed_kw else None, noise_kw
@@ -106,6 +108,7 @@ class CheckedMerge:
         if not saving and summed_kw is not None and result.summed_kw:
             saving = summed_saving(summed_kw, checked, outlook, noise_kw)
         known = replace(known, learned_price=price, saving=encode(saving) if saving else b"")
+        known = replace(known, disproved=tuple(sorted(disproved)))
         limit = replace(limit, learned_price=price, penalty=min(max(float(self._rule.penalty), 0.0), 1.0))
         state, safe = dump_state(known), unpack(limit.fallback_allowance)
         if not self._is_checked:

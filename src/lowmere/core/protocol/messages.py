@@ -8,8 +8,9 @@ from typing import Annotated, ClassVar, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-from lowmere.core.grid.site import DAY, MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
+from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.protocol.codec import Message, Number, decode, encode
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.policy import Policy
@@ -253,7 +254,7 @@ class MaskedShare(Message, frozen=True):
     seeds: bytes
     connection: GridConnection  # that the values are proved to fit
     sum_format: Number
-    withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # from its mean load: see `withheld_part`
+    gaps: Gaps = Gaps()
 
 
 class Query(Message, frozen=True):

@@ -68,6 +68,9 @@ class SiteTraces:
         )
         week, is_today = self._week_before(now), intervals >= now - now % DAY
         demand_kw, away = week.is_sound.any(0) * self._with_spikes_kw(week), away + np.zeros((7, DAY))
+        if week.is_sound.any(0).all():  # It also leaves out every gap of a day or more.
+            starts = np.convolve(np.isnan(week.read_load_kw).ravel(), np.ones(DAY), "valid") == DAY
+            away = np.maximum(away, np.convolve(starts, np.ones(DAY)).reshape(7, DAY) > 0)
         reserves_kw = []
         for kw in ~is_today * demand_kw, demand_kw:  # as it was declared, and with today
             highest_kw = 1.25 ** np.ceil(np.log(max(kw.max(), 1.0)) / np.log(1.25))

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lowmere.core.control.demand_curve import DemandCurve
@@ -40,9 +41,10 @@ from lowmere.core.limits.envelope import (
     expected_price,
     planned_limit_kw,
 )
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.peaks import Declaration, declaration, possible_demand_kw
 from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
-from lowmere.core.limits.summed import farms_values, withheld_part
+from lowmere.core.limits.summed import farms_gaps, farms_values
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
@@ -144,7 +146,8 @@ def local_update(
         import_kw = site.connection_kw[0]
         declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
     tariff = prices(outlook, now - DAY, 2 * DAY)
-    no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, *declared)
+    figures = declared._asdict() | {"is_partial": declared.is_partial or UNSET}
+    no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step
     demand_kw, solar_kw = (np.append(old, new[-1]) for old, new in zip(before[:2], week[:2], strict=True))
@@ -173,7 +176,7 @@ def local_update(
         heeds_penalty=not farm.planning.is_greedy,
     )
     update = farm.model.train(parameters, yesterday, rng)
-    return no_step if flaw(update) else replace(update, **declared._asdict())  # A flaw is held as a fault.
+    return no_step if flaw(update) else replace(update, **figures)  # A flaw is held as a fault.
 
 
 def _twice(day: Floats) -> Floats:
@@ -233,9 +236,9 @@ def _checked_week(farm: LocalFarm, now: int) -> Week:
     return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
 
 
-def withheld(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> bytes:
-    """The `withheld_part` of the mean in its `check_vector`."""
-    return withheld_part(farm.history.week_before(now), now, absences)
+def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
+    """Those of the mean in its `check_vector`."""
+    return farms_gaps(farm.site, _checked_week(farm, now), now, absences)
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:

@@ -56,7 +56,7 @@ class FarmRound:
     _local_update = staticmethod(local.local_update)
     _bids_for = staticmethod(local.bids_for)
     _check_vector = staticmethod(local.check_vector)
-    _withheld = staticmethod(local.withheld)
+    _gaps = staticmethod(local.gaps)
 
     def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
         self._trust, self._limits, self._battery = trust, limits, battery
@@ -181,5 +181,5 @@ class FarmRound:
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
         masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms, check.keeper_nonces)
-        withheld = self._withheld(battery, outlook.now, trust.saved.absences)
-        return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT, withheld)
+        gaps = self._gaps(battery, outlook.now, trust.saved.absences)
+        return MaskedShare(check.round, check.attempt, masked, seeds, connection, SUM_FORMAT, gaps)

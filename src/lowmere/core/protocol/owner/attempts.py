@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, unpack
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Check,
@@ -54,7 +55,7 @@ class CheckEnded(NamedTuple):
     cause: str
     checked: tuple[str, ...] = ()
     summed_kw: Floats | None = None
-    withheld: Mapping[str, bytes] | None = None  # as in their `MaskedShare`s
+    gaps: Mapping[str, Gaps] | None = None  # as in their `MaskedShare`s
 
 
 Step = Attempted | Summed | Verified | CheckEnded | None
@@ -235,11 +236,13 @@ class Attempts:
     def _finish_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Unmask the sum once every group of keepers agrees on its total, and decide the round with it."""
         if len(session.passed) < MIN_SUM:
+            if session.exposed:
+                return CheckEnded(f"it needs {MIN_SUM} farms with readings for the same times of day")
             return CheckEnded(_too_few(len(session.passed), "proved their values"))
         if session.partial.awaited():
             return self._await_relays(now, session)
         if not (undecided := session.undecided()):
-            return CheckEnded("", session.passed, session.reveal(), session.withheld())
+            return CheckEnded("", session.passed, session.reveal(), session.gaps(session.passed))
         silent = [keeper for group in undecided for keeper in group if keeper in session.silent()]
         if silent and not self._reached(now, session.ends_s):
             return None

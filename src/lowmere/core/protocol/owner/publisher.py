@@ -140,7 +140,7 @@ class Publisher:
     ) -> Decided:
         """The round's outcome and evidence, from the sum that its check `ended` with, or from none."""
         assert log.sealed and log.proposal
-        cause, checked, summed_kw, withheld = ended
+        cause, checked, summed_kw, gaps = ended
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if (
             self.lost
@@ -149,9 +149,8 @@ class Publisher:
             or self._may_be_a_thiefs()
         ):
             proposal = config.merge.after_gap(proposal, opened.outlook)
-        decision = config.merge.decide(
-            proposal, self._policy, opened.outlook, checked, summed_kw, noise_factor(log.attempts), withheld
-        )
+        summed = checked, summed_kw, noise_factor(log.attempts), gaps
+        decision = config.merge.decide(proposal, self._policy, opened.outlook, *summed, log.named)
         if cause:
             reason = f"{decision.verdict.reason}: {cause}"
             decision = replace(decision, verdict=replace(decision.verdict, reason=reason))

@@ -9,6 +9,7 @@ The masked values stay at the relays, which sketch and add them while the keeper
 
 import secrets
 from collections import Counter
+from collections.abc import Iterable
 from itertools import filterfalse
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.limits.gaps import Gaps, exposed_farms
 from lowmere.core.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
 from lowmere.core.protocol.owner.partial_sums import PartialSums
 from lowmere.core.protocol.owner.round_config import RoundConfig
@@ -59,6 +61,7 @@ class SecAggSession:
         self.groups = [[card.site_id for card in group] for group in check.keepers]
         self.left_out: tuple[str, ...] | None = None  # once the proofs are judged, and that is stored
         self.passed: tuple[str, ...] = ()  # the rest: those in the sum
+        self.exposed: set[str] = set()  # those that are left out since too few others have readings
         self._keepers = [keeper for group in self.groups for keeper in group]
         self._context = sum_context(config.feeder.feeder_id, check)
         self._challenge: int | None = None
@@ -123,12 +126,17 @@ class SecAggSession:
         self.partial.ask(sites, self._challenge)
 
     def unsummable(self, failed: frozenset[str]) -> tuple[str, ...]:
-        """These farms, and on a feeder with branches those of any section that is left with too few."""
-        if not self._config.feeder.branches:
-            return tuple(sorted(failed))
-        sections = self._config.sections
-        sizes = Counter(sections[each] for each in self.sites if each not in failed)
-        return tuple(each for each in self.sites if each in failed or sizes[sections[each]] < MIN_SUM)
+        """These farms, those that too few others' readings would hide, and any section left too small."""
+        sections, has_branches = self._config.sections, bool(self._config.feeder.branches)
+        # Nothing proves that a draw lacks what its farm says it withheld, so a liar could count twice (P7).
+        overruled = self.gaps(self.draws.keys() & self._config.feeder.overruled)
+        left_out = {*failed, *(site_id for site_id, gaps in overruled.items() if gaps.lacks_days)}
+        for section in range(self._config.feeder.section_count):
+            proved = [each for each in self.sites if sections[each] == section and each not in left_out]
+            exposed = exposed_farms(self.gaps(proved)) if len(proved) >= MIN_SUM else set()
+            left_out.update(proved if has_branches and len(proved) - len(exposed) < MIN_SUM else exposed)
+            self.exposed |= exposed
+        return tuple(sorted(left_out))
 
     def leave_out(self, left_out: tuple[str, ...]) -> None:
         """Settle which farms are in the sum."""
@@ -137,9 +145,9 @@ class SecAggSession:
             self._sections = bytes(self._config.sections[each] for each in self.passed)
         self.partial.ask(self.passed)
 
-    def withheld(self) -> dict[str, bytes]:
-        """By farm in the sum, any part of its week that it has withheld."""
-        return {site_id: part for site_id in self.passed if (part := self.draws[site_id][1].withheld)}
+    def gaps(self, site_ids: Iterable[str]) -> dict[str, Gaps]:
+        """What these farms have said beside their draws."""
+        return {site_id: self.draws[site_id][1].gaps for site_id in site_ids}
 
     def questions(self, keeper: str) -> list[Query | Unmask]:
         """What this farm has been asked as a keeper and has yet to answer."""

@@ -1,0 +1,24 @@
+"""A farm that adds its whole connection to the sum, and says that it has withheld its whole week."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY
+from lowmere.core.limits.gaps import Gaps
+from lowmere.core.protocol.owner.round_config import RoundConfig
+from tests.protocol.world import FIRST, SETTINGS, World
+
+LIAR = "farm-03"
+
+
+def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overruled():
+    world = World(import_kw=200, export_kw=0)
+    liar = world.farms[LIAR]
+    liar.battery.history.record(FIRST - WEEK, np.full(WEEK, 200.0), np.zeros(WEEK))
+    assert world.play(1).version
+    liar.round._gaps = lambda *_: Gaps(bytes([255] * DAY))
+    refused = world.play(2)
+    assert not refused.version and any(LIAR in alarm.text for alarm in refused.verdict.alarms)
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, overruled=(LIAR,)))
+    assert world.play(3).version
