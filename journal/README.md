@@ -55,7 +55,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The final check, on one machine](final-check.md)
 - [Flower beside Lowmere, and what a farm and a fleet cost](flower.md)
 - [What grows in a year](long-life.md)
-- [A farm on an old disk filled its lost days with its old load](lost-days-filled-with-old-load.md)
 - [An independent check of operating, enrolment and restores](operations-check.md)
 - [Performance before the closed loop](performance-before-the-closed-loop.md)
 - [The round at 900 farms, with relays](performance-with-relays.md)
@@ -151,7 +150,6 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
-- [A filled gap can ask for discharge (open)](a-filled-gap-asks-for-discharge.md)
 - [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
 - [A filled gap asked for discharge](a-filled-gap-asks-for-discharge.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
@@ -524,10 +522,12 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Holding the allowance against a live meter](live-meter.md)
 - [Sending the live signal](live-signal.md)
 - [A farm could go live with no check](live-with-no-check.md)
+- [Load beyond a listing did not count until midnight](load-beyond-a-listing-since-midnight.md)
 - [A load that jumps, and a cap that falls](load-jumps.md)
 - [Load just over a listing was in no sum and no reserve](load-just-over-a-listing.md)
 - [A replica judged tokens by an old copy of the logins](logins-need-a-quorum.md)
 - [Logins at replicas of one host overwrote each other, and the page left a live replica](logins-that-overwrote-each-other.md)
+- [A farm on an old disk filled its lost days with its old load](lost-days-filled-with-old-load.md)
 - [Farms that came back late with no readings were counted at their guess](lost-readings-and-no-update.md)
 - [A jump of every clock lost a measured breach](means-through-a-clock-jump.md)
 - [Messages left the farm with no note on its disk](messages-that-left-unnoted.md)

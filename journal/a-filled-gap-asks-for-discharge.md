@@ -7,6 +7,8 @@
 **Fix.** Beside its values, a farm says by how much its mean may be above the mean of what it read: one power of two for each four hours (`core/limits/gaps.py`). The sum is the most that the load can be, and the sum less those figures is the least.
 Charging and publishing go by the most, as before. Discharge and the page go by the least. So such a site can still refuse a round, which is right: a meter that has been dead for six days reads the same.
 
+The same figure holds the cover for time away on the day of a new peak. An independent check had shown that asking for discharge too.
+
 These were argued, and not built:
 
 | option | why not |

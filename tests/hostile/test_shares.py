@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.reserve import live_limits
+from lowmere.core.live.beyond_listings import most_beyond_kw
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import MAX_FARM_MESSAGE_BYTES, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.core.protocol.owner.secagg_session import FARMS_PER_QUERY
@@ -248,3 +250,15 @@ def test_two_keepers_of_a_group_get_no_other_farm_named(farms, record_property):
         if rng.random() < 0.5:
             world.echo(cheats[0], Sketch, cheats[1])
         assert all(set(world.play(round).named) <= set(cheats) for round in (1, 2))
+
+
+def test_a_farm_that_was_caught_cheating_takes_no_room_by_telling_of_load_beyond_its_connection():
+    def reserved_kw():
+        bounds = live_limits(world.terms.feeder, world.owner.news()[-1].merge_state).bounds
+        return most_beyond_kw(bounds, ()).max(0)
+
+    world = Attacked()
+    world.change("farm-00", MaskedShare, garbage)
+    assert world.play(1).named and reserved_kw().tolist() == [0] + [900] * 11
+    world.behave()
+    assert not world.play(2).named and reserved_kw().tolist() == [900] * 12

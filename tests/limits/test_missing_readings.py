@@ -224,6 +224,21 @@ def test_load_beyond_a_listing_counts_though_another_time_of_day_has_no_reading(
     assert not run_with_clipped_values(coop).published
 
 
+def test_load_beyond_a_listing_counts_from_the_round_after_it_is_drawn():
+    coop = Coop(changed([0], import_kw=150), steady_kw(96))
+    coop.demand_kw[0, WEEK : WEEK + 8] *= 16
+    assert not run_with_clipped_values(coop.run(hours=2)).published
+
+
+def test_the_cover_for_time_away_after_a_new_peak_asks_for_no_discharge():
+    coop = Coop(changed(range(3), import_kw=1000), steady_kw(96))
+    coop.demand_kw[:3, WEEK] = 950
+    coop.demand_kw[3:, ::DAY] /= 2
+    coop.absences[:3] = [[(START + 4, START + 5)]] * 3
+    assert coop.run(hours=3).award_terms.summed_kw[4] > CAP_KW
+    assert not unpack(coop.limit.required_discharge).any()
+
+
 def test_short_peaks_beyond_a_listing_count_once_they_have_come_twice():
     assert not with_short_peaks(900, days=2).run().published
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
+from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.limits.peaks import CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
@@ -45,11 +46,12 @@ class FarmBounds(NamedTuple):
     peak_kw: Floats  # the same with the design rise
     bound_kw: Floats  # farm x slot: the most that it draws while absent, with `beyond_kw`
     beyond_kw: Floats  # how far its declared peak is beyond its connection
-    usual_beyond_kw: Floats  # farm x part of the day: how far its usual peaks are
+    usual_beyond_kw: Floats  # farm x part of the day: how far its mean can be
     guard_kw: float
     losses: float
     uninstalled_kw: float
     lifted_kw: Floats  # the most that its floor adds to a live sum, with the export that it hides
+    is_disproved: Bools  # The last round caught it cheating in the secure sum.
 
     @property
     def is_over_listing(self) -> Bools:
@@ -81,7 +83,9 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     highest_kw = np.maximum(highest_kw, usual_kw.max(1))
     is_believed = ~np.isin(ids, feeder.overruled)
     beyond_kw = is_believed * (highest_kw - import_kw).clip(0)
-    usual_beyond_kw = is_believed[:, None] * (usual_kw - import_kw[:, None]).clip(0)
+    # Usual peaks end at midnight. Today may have added a reading at the declared peak, which the sum clips.
+    today_kw = usual_kw + highest_kw[:, None] / WEEK_DAYS
+    usual_beyond_kw = (today_kw - import_kw[:, None]).clip(0, beyond_kw[:, None])
     usual_kw = np.minimum(usual_kw, import_kw[:, None]).repeat(DAY // DAY_PARTS, 1)
 
     peak_kw = np.minimum(rise * highest_kw, import_kw)
@@ -111,6 +115,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         feeder.losses,
         feeder.uninstalled_kw,
         (floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0),
+        np.isin(ids, state.disproved),
     )
 
 

@@ -21,9 +21,12 @@ MOST_NAMED = 5
 
 
 def most_beyond_kw(bounds: FarmBounds, overruled: Collection[str]) -> Floats:
-    """By farm, the load beyond its connection that is reserved for: if it is just beyond, and if far."""
+    """By farm, the load beyond its connection that is reserved for: if it is just beyond, and if far.
+
+    A farm that was caught cheating could as well hide any load, so its word adds nothing to what it declared.
+    """
     far_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
-    most_kw = (FAR_BEYOND - 1) * bounds.import_kw, far_kw
+    most_kw = np.where(bounds.is_disproved, bounds.beyond_kw, ((FAR_BEYOND - 1) * bounds.import_kw, far_kw))
     return np.where([each in overruled for each in bounds.site_ids], 0.0, most_kw)
 
 
