@@ -705,3 +705,13 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`why` failed on evidence from before the terms were stored](why-on-old-evidence.md)
 - [Farms were sent to workers that a replacement had lost](workers-that-a-replacement-lost.md)
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
+- [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
+- [A battery's power figure stuck at 0, unnoticed](a-power-figure-stuck-at-zero.md)
+- [A takeover dropped a silent meter's alarm](a-silent-meters-alarm-at-a-takeover.md)
+- [The proof cleared load that absent farms drew](absent-farms-in-the-proof.md)
+- [A meter's excess was granted again](an-excess-that-was-granted-again.md)
+- [Two meters saw an overload, and batteries stayed idle](an-overload-inside-the-reserves.md)
+- [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
+- [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
+- [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
+- [With no sum, four sound meters raised no alarm](meters-with-no-sum-to-check.md)

@@ -1,5 +1,6 @@
 """Replicas never hold a sum of draws and a meter's readings together, however the meters change (P5)."""
 
+import asyncio
 import itertools
 from types import SimpleNamespace
 
@@ -93,7 +94,7 @@ def test_a_lone_meter_is_asked_about_the_sum_with_its_reserves_and_its_excess_is
         rig.live_sum.on_reading(summing.tick(tick, NOW_S, kw, np.zeros(12)))
         status = rig.feedback.status(NOW_S)
         excess_kw = status.reserves_kw.pop("meter_excess_kw")
-        assert excess_kw == pytest.approx(60 * (tick == 1), abs=1e-6)
+        assert excess_kw == pytest.approx(60 * (tick >= 1), abs=1e-6)
         assert rig.told[-1].allowed_kw == pytest.approx(status.draw_kw + sum(status.reserves_kw.values()))
         assert rig.told[-1].allowed_kw > 660 + 100, "the absent farm is hidden under its reserve"
         assert rig.live_sum.read_excess(Excess(steps))
@@ -118,6 +119,18 @@ def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum
     assert rig.live_sum.read_excess(Excess(0, True), "b") and reserved_kw() < guarded_kw - 150
     assert rig.live_sum.read_excess(Excess(0, False), "a") and reserved_kw() == guarded_kw
     assert rig.told[-1].unguarded_kw is None, "more answers would trace the hidden load"
+
+
+async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap():
+    rig = Rig()
+    rig.set(("joined", "none"), True)
+    rig.feedback.begin(NOW_S - 20)
+    running = asyncio.create_task(rig.live_sum.run())
+    await asyncio.sleep(0)
+    running.cancel()
+    answers = {answer_to(rig.told[-1], kw) for kw in (0, 500, 999, 1001, 5000)}
+    assert answers == {Excess(0), Excess(0, None, 1)}
+    assert rig.live_sum.read_excess(Excess(0, None, 1), "0") and rig.feedback.log.is_over
 
 
 def test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_lacked_it():

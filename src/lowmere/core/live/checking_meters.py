@@ -2,7 +2,8 @@
 
 A reading less the sum would show a farm that is missing from it, so they keep their readings (P5). Each says
 only by how much it reads more than the sum with all its reserves. That excess is reserved too. It also says
-whether it reads over a cap, which a sum can miss while the load is in its reserves.
+whether it reads over a cap, which a sum can miss while the load is in its reserves. If two keep saying so,
+the reserves count as load for a while. Steering by that bit itself would trace a missing farm's draw.
 
 Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
 objects, no farm is hiding load, and most of the guard is freed. journal/branch-meters.md has the trials.
@@ -16,10 +17,13 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
+# A meter answers by its lowest recent reading, so it tells too little while batteries step up.
+EXCESS_HELD_S = 120.0  # of its lower answers, before an excess ends
+CONFIRMED_AFTER = 3  # sums in a row that miss what two meters read
 JUST_OVER_KW = 1.0  # by which a flow is taken to pass its cap, when a meter says only that it does
 DOUBTED_S = 900.0  # after an objection, nobody is asked to vouch: more answers would trace the hidden load
 TOLERANCE, TOLERATED_NOISE = 0.02, 3.0  # of the cap, and times the sum's noise: a sound meter's difference
@@ -42,6 +46,7 @@ class Answer(NamedTuple):
     vouches: bool | None = None  # None if that was not asked
     over_cap: int = 0  # 1 if it reads over the import cap, and -1 if over the export cap
     cap_kw: float = 0.0  # that cap, when it was asked
+    is_about_a_sum: bool = True  # or else there was none, and only `over_cap` counts
 
 
 class CheckingMeters:
@@ -49,20 +54,41 @@ class CheckingMeters:
 
     def __init__(self) -> None:
         self._answers: dict[str, tuple[float, Answer]] = {}  # with its time
-        self._excess_since_s: dict[str, float] = {}  # by meter, without a break
+        self._excesses: dict[str, list[tuple[float, float]]] = {}  # by meter: the time and kW of those held
+        self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
+        self._missed = 0  # sums in a row
         self.objected_s: float | None = None
+        self.confirmed_s: float | None = None  # when two last showed an overload that the sum does not
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
         """Forget what any other meter said."""
         self._answers = {each: answer for each, answer in self._answers.items() if each in meter_ids}
+        self._excesses = {each: told for each, told in self._excesses.items() if each in meter_ids}
+
+    @property
+    def excesses(self) -> dict[str, tuple[float, float]]:
+        """By meter, the time and kW of the highest excess that is held."""
+        return {name: max(told, key=lambda each: each[::-1]) for name, told in self._excesses.items() if told}
+
+    def inherit(self, now_s: float, found: MeterFindings, meter_ids: Collection[str]) -> None:
+        """Take over what these meters told the last owner. An excess is held anew."""
+        self.objected_s, self.confirmed_s = self.objected_s or found.objected_s, found.confirmed_s
+        for meter_id, (at_s, kw) in found.excesses.items():
+            if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
+                self._excesses.setdefault(meter_id, []).append((now_s, kw))
 
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
         self._answers[meter_id] = now_s, answer
-        if answer.over_sum_kw:
-            self._excess_since_s.setdefault(meter_id, now_s)
-        else:
-            self._excess_since_s.pop(meter_id, None)
+        if not answer.is_about_a_sum:
+            return
+        held = [each for each in self._excesses.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
+        self._excesses[meter_id] = held + [(now_s, float(answer.over_sum_kw))] * bool(answer.over_sum_kw)
+        first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
+        if abs(now_s - last_s) <= ANSWER_LIFE_S:
+            self._excess_spells_s[meter_id] = first_s, now_s if answer.over_sum_kw else last_s
+        elif answer.over_sum_kw:
+            self._excess_spells_s[meter_id] = now_s, now_s
         if answer.vouches is False:
             self.objected_s = now_s
 
@@ -70,11 +96,12 @@ class CheckingMeters:
         """For each meter that has not answered since `due_s`, or that has long told of an excess."""
         for meter_id in sorted(meter_ids):
             answered_s = self._answers[meter_id][0] if meter_id in self._answers else -math.inf
+            first_s, last_s = self._excess_spells_s.get(meter_id, (0.0, 0.0))
             if answered_s <= due_s > -math.inf:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
-            elif answered_s - self._excess_since_s.get(meter_id, math.inf) >= ALARM_AFTER_S:
+            elif last_s - first_s >= ALARM_AFTER_S:
                 text = f"meter {meter_id} reads more than the farms' sum and its reserves"
-                yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some load is not listed")
+                yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some load is not summed")
 
     def over_cap(self, now_s: float, cap_kw: float, side: int) -> list[str]:
         """The meters that read over this cap: on import if `side` is 1, and on export if it is -1."""
@@ -91,11 +118,25 @@ class CheckingMeters:
         over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
         kw, most_kw = max(summed.kw, over_kw), max(most_kw, over_kw)
         bounds = Bounded(max(least_kw, over_kw) if len(meters) >= METERS_NEEDED else least_kw, most_kw)
-        return Flow(kw, bounds, f"only the meter {meters[0]} shows it", untold_kw=most_kw - kw)
+        return Flow(
+            kw,
+            bounds,
+            f"only the meter {meters[0]} shows it",
+            untold_kw=max(most_kw - summed.unreserved_kw - kw, 0.0),
+            unreserved_kw=summed.unreserved_kw,
+        )
 
     def over_sum_kw(self, now_s: float) -> float:
-        """The most by which a meter reads more than the sum, if that is beyond the reserves; or 0."""
-        return max((each.over_sum_kw for each in self._fresh(now_s)), default=0.0) if self._answers else 0.0
+        """The most by which a meter has lately read more than the sum, if beyond the reserves; or 0."""
+        return max((kw for at_s, kw in self.excesses.values() if abs(now_s - at_s) < DOUBTED_S), default=0.0)
+
+    def confirms_reserves(self, now_s: float, cap_kw: float, is_shown: bool) -> bool:
+        """Whether the reserves count as load. Call it for each sum, with whether that shows an overload."""
+        is_missed = not is_shown and len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
+        self._missed = (self._missed + 1) * is_missed
+        if self._missed >= CONFIRMED_AFTER:
+            self.confirmed_s = now_s
+        return self.confirmed_s is not None and 0 <= now_s - self.confirmed_s < DOUBTED_S
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""

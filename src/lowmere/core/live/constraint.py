@@ -29,7 +29,7 @@ class ConstraintLog:
         self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
         self.name = ConstraintStatus(kind, branch_id, 0.0).name
         self._over_since_s, self._read_s = math.inf, -math.inf
-        self._latest = LatestSums()
+        self._latest, self._has_no_sum = LatestSums(), False
         self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
@@ -41,7 +41,15 @@ class ConstraintLog:
         is_alarm = self.over_cap_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
         is_over = flow.kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw
         self._over_since_s = now_s - self.over_cap_s(now_s) if is_over else math.inf
-        self._read_s = now_s
+        self._read_s, self._has_no_sum = now_s, False
+
+    def note_with_no_sum(self, now_s: float, told: Flow, cap_kw: float, possible: Bounded) -> None:
+        """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""
+        if told.kw > cap_kw:
+            self.note(now_s, told, cap_kw, possible)
+            self._has_no_sum = True
+        elif self._has_no_sum:
+            self._over_since_s = math.inf
 
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over what the last owner measured."""

@@ -27,7 +27,7 @@ from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import Flow, Intervals
-from lowmere.core.live.meter_monitor import METER_ERROR
+from lowmere.core.live.meter_monitor import IMPOSSIBLE, METER_ERROR
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterFindings, MeterReading
 from lowmere.core.live.recall import Recall
 from lowmere.core.live.record import Handover
@@ -81,7 +81,7 @@ class FeederController:
         self._recall = Recall()
         self._sent: _Sent | None = None
         self._has_new_reading = False
-        self._began_s = math.inf
+        self._began_s = self._first_sum_s = math.inf
         self._known_s = -math.inf  # at the last tick
 
     # What it is told.
@@ -130,7 +130,7 @@ class FeederController:
         self._regulator.inherit(now_s, last.intervals.get(self.log.name, {}))
         found = last.findings.get(self.log.name, MeterFindings())
         self._meters.inherit(now_s, last.status.meters, found)
-        self._checking.objected_s = self._checking.objected_s or found.objected_s
+        self._checking.inherit(now_s, found, self._meters.enrolled)
         self._recall.metered_since_s = found.metered_since_s
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
@@ -160,7 +160,7 @@ class FeederController:
             return
         self._sum = reading
         if not self.is_metered:
-            self._recall.metered_since_s = None
+            self._recall.metered_since_s, self._first_sum_s = None, min(self._first_sum_s, reading.taken_s)
             seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
             self._summed_flows = self._sums.flows(reading, seen, reserves_kw, self._cap_kw[slot_at(now_s)])
             self._note(now_s, *self._summed_flows)
@@ -177,6 +177,15 @@ class FeederController:
     def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
         """Take what a meter, by default the only one, says of the last sum."""
         self._checking.read(now_s, meter_id or min(self._meters.enrolled, default=""), answer)
+        if not (answer.is_about_a_sum or self._fresh_flows(now_s)):
+            for log, cap_kw, side in self._caps_at(now_s):
+                possible = self._possible if side > 0 else self._possible.mirrored()
+                told = self._checking.checked(now_s, Flow(0.0, possible), cap_kw, side)
+                log.note_with_no_sum(now_s, told, cap_kw, possible)
+
+    def _caps_at(self, now_s: float) -> list[tuple[ConstraintLog, float, int]]:
+        """The log, the figure and the side of each cap that its own meters measure."""
+        return [(self.log, self._cap_kw[slot_at(now_s)], 1)]
 
     def _note(self, now_s: float, draw: Flow, export: Flow) -> None:
         cap_kw, self._has_new_reading = self._cap_kw[slot_at(now_s)], True
@@ -260,6 +269,9 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
+            is_shown = seen.draw_kw - seen.unsure_kw > self._cap_kw[slot] + 2 * seen.noise_kw
+            if self._checking.confirms_reserves(now_s, self._cap_kw[slot], is_shown):
+                seen = seen._replace(unsure_kw=-seen.reserve_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
@@ -334,8 +346,14 @@ class FeederController:
 
     def findings(self) -> dict[str, MeterFindings]:
         """What has been found against the meters, by the name of the constraint that they measure."""
-        objected_s, since_s = self._checking.objected_s, self._recall.metered_since_s
-        return {self.log.name: replace(self._meters.findings, objected_s=objected_s, metered_since_s=since_s)}
+        found = replace(
+            self._meters.findings,
+            objected_s=self._checking.objected_s,
+            excesses=self._checking.excesses,
+            confirmed_s=self._checking.confirmed_s,
+            metered_since_s=self._recall.metered_since_s,
+        )
+        return {self.log.name: found}
 
     def handover(self, now_s: float) -> Handover:
         """All that the operator is shown, and that the next owner must go on from."""
@@ -416,6 +434,15 @@ class FeederController:
         caps = self._cap_kw[slot_at(now_s)], export_kw
         return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw, branch_id, caps)
 
+    def question_with_no_sum(self, now_s: float) -> Question | None:
+        """Asks those meters only whether they read over a cap; None unless its sums have stopped."""
+        own, summed_s = self.branch or self._feeder, self._sum.taken_s if self._sum else self._began_s
+        if self.is_metered or not (self._is_checked and own and own.cap_kw) or now_s - summed_s < 2 * TICK_S:
+            return None
+        branch_id, export_kw = (own.branch_id, None) if isinstance(own, Branch) else ("", own.export_cap_kw)
+        caps = self._cap_kw[slot_at(now_s)], export_kw
+        return Question(float(IMPOSSIBLE * own.cap_kw), float(own.cap_kw), None, branch_id, caps)
+
     @property
     def _is_checked(self) -> bool:
         return bool(self._meters.enrolled and (self.branch or (self._feeder and self._feeder.metered)))
@@ -428,7 +455,7 @@ class FeederController:
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
         summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
-        due_s = summed_s - ALARM_AFTER_S if summed_s - self._began_s >= NO_SUM_AFTER_S else -math.inf
+        due_s = summed_s - ALARM_AFTER_S if summed_s - self._first_sum_s >= ALARM_AFTER_S else -math.inf
         return *found, *self._checking.alarms(self._meters.enrolled, due_s)
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:

@@ -19,6 +19,7 @@ from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
 _ABSENT = "some farms are absent from the sum"
 _LIFTED = "a large farm may draw less than it can report"
+_FOR_ABSENT_FARMS = "absent_kw", "one_absent_kw", "unheard_kw", "live_grants_kw"
 _DOUBTS = {  # by reserve
     "guard_kw": "one farm's figure may be wrong",
     "uninstalled_kw": "sites with no controller are not in the sum",
@@ -41,6 +42,7 @@ class FarmsSum:
         )
         self._carried_kw = np.minimum(bounds.peak_kw + bounds.battery_kw, bounds.import_kw)
         self._beyond_kw = most_beyond_kw(bounds, feeder.overruled)
+        self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
 
@@ -50,7 +52,8 @@ class FarmsSum:
         """The import and the export that a sum stands for, given what `measure` made of it.
 
         The least counts no losses, since those are assumed. Each farm may export all that its range can't
-        show. One report may be false, and any that is carried for an absent farm says nothing.
+        show. One report may be false, and any that is carried for an absent farm says nothing. The most
+        has every absent farm at its connection, though the loop reserves for less.
         """
         is_counted, absent = reading.age != NOT_COUNTED, reading.absent
         import_kw, low_kw = self._bounds.import_kw, reading.least_kw
@@ -61,12 +64,18 @@ class FarmsSum:
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
         if 0 < seen.draw_kw - cap_kw <= lifted_kw @ ~absent:
             doubt = _LIFTED
+        reserved_kw = sum(reserves_kw[each] for each in _FOR_ABSENT_FARMS)
+        all_kw = (1 + self._bounds.losses) * (self._most_absent_kw - low_kw) @ absent
+        unreserved_kw = max(float(all_kw) - reserved_kw, 0.0)
+        if seen.draw_kw + seen.reserve_kw <= cap_kw and unreserved_kw:
+            doubt = _ABSENT
         draw = Flow(
             seen.draw_kw,
-            Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw)),
+            Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw + unreserved_kw)),
             doubt,
             seen.noise_kw,
             seen.unsure_kw,
+            unreserved_kw=unreserved_kw,
         )
         return draw, draw.as_export(-reading.total_kw)
 

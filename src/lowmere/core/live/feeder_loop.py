@@ -84,6 +84,16 @@ class FeederLoop(FeederController):
             if question := own.question(now_s):
                 yield question, reading.sections_kw[section][0] if section else reading.total_kw
 
+    def questions_with_no_sum(self, now_s: float) -> list[Question]:
+        """For the head and each branch with meters, if its sums have stopped."""
+        return [
+            asked for own in (self, *self._branches.values()) if (asked := own.question_with_no_sum(now_s))
+        ]
+
+    def _caps_at(self, now_s: float) -> list[tuple[ConstraintLog, float, int]]:
+        export = [(self._export_log, self._export.cap_kw, -1)] if self._export else []
+        return super()._caps_at(now_s) + export
+
     def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
         """Give a meter's answer to the controller of what it measures."""
         if not (branch_id := self.meters_branch.get(meter_id)):

@@ -25,6 +25,7 @@ class Flow(NamedTuple):
     noise_kw: float = 0.0  # its standard deviation
     carried_kw: float = 0.0  # the most of `kw` that may be absent farms' last reports
     untold_kw: float = 0.0  # the most that a meter read beyond `kw`, if it told only that it was over the cap
+    unreserved_kw: float = 0.0  # of the most: what absent farms can draw beyond the reserves
 
     @property
     def bounds_alone(self) -> Bounded:
@@ -48,6 +49,7 @@ class MeasuredInterval(NamedTuple):
     lowest_kw: float
     highest_kw: float
     untold_kw: float = 0.0
+    unreserved_kw: float = 0.0
 
     @classmethod
     def of_earlier_release(
@@ -116,11 +118,17 @@ class IntervalMeans:
         """Take a reading. `possible` is what the flow can be at all."""
         from_s, last = self._last_s, self._last
         if 0 < now_s - from_s <= LONGEST_STEP_S:
-            between = _between(last, flow)
+            between, unreserved_kw = _between(last, flow), (last.unreserved_kw + flow.unreserved_kw) / 2
             interval = int(from_s // INTERVAL_S)
             turn_s = min((interval + 1) * INTERVAL_S, now_s)
             first = MeasuredInterval(
-                turn_s - from_s, last.kw, self._last_cap_kw, *between, *possible, last.untold_kw
+                turn_s - from_s,
+                last.kw,
+                self._last_cap_kw,
+                *between,
+                *possible,
+                last.untold_kw,
+                unreserved_kw,
             )
             self.add(interval, first)
             if turn_s < now_s:

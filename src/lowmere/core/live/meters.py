@@ -56,6 +56,8 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     hidden_s: float = 0.0
     about: frozenset[str] = frozenset()  # the meters of which those two were found
     objected_s: float | None = None  # when one that checks the live sum last refused to vouch for it
+    excesses: dict[str, tuple[float, float]] = {}  # by meter: when it read beyond the sum, and by how much
+    confirmed_s: float | None = None  # when two last showed an overload that the sum did not
     metered_since_s: float | None = None  # since when they have steered, with no sum of draws
 
 

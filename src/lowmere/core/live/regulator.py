@@ -77,7 +77,8 @@ class Regulator:
             self._interval, self._ahead, self._surely_ahead = interval, 0.0, 0.0
         if interval == self._interval and (so_far := intervals.get(interval)):
             aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
-            self._ahead = max(self._ahead, (so_far.most_kw - aimed_kw) * so_far.covered_s)
+            reserved_kw = so_far.most_kw - so_far.unreserved_kw
+            self._ahead = max(self._ahead, (reserved_kw - aimed_kw) * so_far.covered_s)
             self._surely_ahead = max(self._surely_ahead, (so_far.mean_kw - aimed_kw) * so_far.covered_s)
 
     def make_up(self, now_s: float, missed_kw: float) -> None:

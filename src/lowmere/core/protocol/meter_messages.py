@@ -87,10 +87,12 @@ class Compare(Message, frozen=True):
                 f"`allowed_kw` is {self.allowed_kw} and `cap_kw` is {self.cap_kw}; both must be finite"
             )
 
-    def meaning_of(self, excess: Excess, sum_kw: float) -> Answer:
-        """What a meter's answer says, given the sum that this question followed."""
-        over_sum_kw = self.allowed_kw + excess.steps * EXCESS_STEP * self.cap_kw - sum_kw
+    def meaning_of(self, excess: Excess, sum_kw: float | None) -> Answer:
+        """What a meter's answer says, given any sum that this question followed."""
         cap_kw = self.caps_kw[excess.over_cap < 0] if self.caps_kw else None
+        if sum_kw is None:
+            return Answer(0.0, None, excess.over_cap, cap_kw or 0.0, is_about_a_sum=False)
+        over_sum_kw = self.allowed_kw + excess.steps * EXCESS_STEP * self.cap_kw - sum_kw
         return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap, cap_kw or 0.0)
 
 

@@ -52,7 +52,8 @@ class LiveSum:
         self.noise_kw, self.has_posted_meter = 0.0, False
         self.absences, self._has_summed = Absences(), asyncio.Event()
         self._feedback, self._tell_meters = feedback, tell_meters
-        self._compared: dict[str, tuple[Compare, float]] = {}  # by branch: the last question, and its sum
+        self._compared: dict[str, tuple[Compare, float | None]] = {}  # by branch: a question, and its sum
+        self._asked_s = -math.inf  # when it last looked for meters that have no sum to check
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
         self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
         self._fence = fence
@@ -65,7 +66,9 @@ class LiveSum:
             now_s = self._clock.now_s()
             self.machine.advance(now_s)
             self._flush()
-            self._wake_s = min(self.machine.wake_s, now_s + 6 * TICK_S)
+            self._ask_with_no_sum(now_s)
+            asks_s = self._asked_s + TICK_S if self._feedback.meters_branch else now_s + 6 * TICK_S
+            self._wake_s = min(self.machine.wake_s, asks_s)
             self._sleep = asyncio.create_task(self._clock.sleep_until(self._wake_s))
             try:
                 await asyncio.wait([self._sleep])
@@ -177,6 +180,14 @@ class LiveSum:
             for question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
                 self._compared[question.branch_id] = (compare := Compare(*question)), total_kw
                 self._tell_meters(compare)
+
+    def _ask_with_no_sum(self, now_s: float) -> None:
+        if self._asked_s <= now_s < self._asked_s + TICK_S:
+            return
+        self._asked_s = now_s
+        for question in self._feedback.questions_with_no_sum(now_s) if self.signals else ():
+            self._compared[question.branch_id] = (compare := Compare(*question)), None
+            self._tell_meters(compare)
 
     def _flush(self) -> None:
         machine = self.machine

@@ -1,0 +1,9 @@
+# A takeover dropped a silent meter's alarm
+
+**How it showed.** Found by an independent check of failovers, on the real programs. `meter_fault` vanished for 35 s.
+
+**Cause.** The last owner's alarms are kept for 84 s, but a new one waited 120 s to name a meter that only checks the sum.
+
+**Fix.** It waits a minute from its first sum. A short gap remains if that sum takes over 24 s.
+
+**Test.** `test_a_new_owner_names_a_silent_meter_before_the_last_owners_alarm_ends` in `tests/live_loop/test_checking_meters.py`.

@@ -1,0 +1,118 @@
+"""The loop with two meters that only check the live sum, and that answer as their programs do."""
+
+import numpy as np
+import pytest
+
+from lowmere.alarms import AlarmKind
+from lowmere.core.live.constraint import overload_alarm
+from lowmere.core.live.controller import FeederController
+from lowmere.core.live.meters import RELEARN_S
+from lowmere.core.protocol.meter_messages import Compare, answer_to
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
+from tests.live_loop.test_what_is_said import Overload
+
+
+@pytest.fixture(autouse=True)
+def _as_on_a_feeder_with_branches(monkeypatch):
+    monkeypatch.setattr(FeederController, "is_metered", False)
+
+
+class Checked(FeederModel):
+    """Each meter answers by its lowest reading of 10 s, times its gain."""
+
+    def __init__(self, load_kw=250.0, **options):
+        self.gains = dict.fromkeys(BOTH, 1.0)
+        super().__init__(load_kw, 0.0, 900.0, meters=(), enrolled=BOTH, **options)
+        self.sum_noise = 0.015
+
+    def _poll(self, tick):
+        super()._poll(tick)
+        live, now_s = self.live, self.now_s
+        total_kw = live._sum.total_kw if (question := live.question(now_s)) else None
+        if question := question or live.question_with_no_sum(now_s):
+            for meter_id, gain in self.gains.items():
+                told = answer_to(compare := Compare(*question), gain * min(self.draws_kw[-11:]))
+                live.read_excess(now_s, compare.meaning_of(told, total_kw), meter_id)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("delay_s", [1, 30])
+@pytest.mark.parametrize("unlisted_kw", [150.0, 400.0])
+def test_steady_load_that_only_meters_see_is_never_granted_to_batteries(unlisted_kw, delay_s, seed):
+    feeder = Checked(delay_s=delay_s, response_s=delay_s + 4, seed=seed)
+    feeder.other_kw = unlisted_kw
+    for turn in range(12):
+        feeder.want[:] = turn % 4 > 0
+        (feeder.change_owner() if turn in (5, 10) else feeder).run(150)
+    assert max(feeder.draws_kw) < 1.06 * CAP_KW and feeder.worst_mean < 1
+    assert np.mean(feeder.draws_kw[-150:]) > 0.9 * CAP_KW and min(feeder.charged_kw) >= 0
+
+
+def test_an_excess_ends_once_the_meters_have_denied_it_for_two_minutes_and_not_by_their_silence():
+    feeder = Checked()
+    feeder.other_kw = 400.0
+    feeder.run(300)
+    feeder.gains = {}
+    assert feeder.run(600).mean() < 1
+    feeder.gains, feeder.other_kw = dict.fromkeys(BOTH, 1.0), 0.0
+    feeder.run(200)
+    assert feeder.charged_kw[-1] > 550 and AlarmKind.METERS_DIFFER not in {
+        i.kind for i in feeder.status.alarms
+    }
+
+
+@pytest.mark.parametrize("absent_kw", [60.0, 110.0])
+@pytest.mark.parametrize("seed", range(3))
+def test_batteries_discharge_for_absent_farms_load_that_two_meters_see(absent_kw, seed):
+    feeder = Checked(500.0, seed=seed)
+    feeder.want[:] = 0
+    feeder.run(860)
+    feeder.is_off[:8] = True
+    feeder.run(40)
+    feeder.load_kw[:8], feeder.load_kw[8:] = absent_kw, (1250 - 8 * absent_kw) / 12
+    assert longest_over_s(feeder.run(2700), 1.03) <= 60 and feeder.worst_mean < 1
+
+
+def test_one_meter_that_reads_over_the_cap_asks_for_no_discharge():
+    feeder = Checked(900.0)
+    feeder.gains["main"] = 2.0
+    feeder.run(600)
+    assert min(feeder.charged_kw) >= 0
+
+
+@pytest.mark.parametrize("kind", ["branch", "import", "export"])
+def test_with_no_sum_meters_still_raise_and_end_the_alarm(kind):
+    case, alarms = Overload(kind, BOTH), []
+    case.loop.begin(case.now_s)
+    for kw in [900] * 5 + [1200] * 70 + [900] * 17:
+        for question in case.loop.questions_with_no_sum(case.now_s):
+            told = answer_to(compare := Compare(*question), case.sign * kw)
+            for meter_id in BOTH:
+                case.loop.read_excess(case.now_s, compare.meaning_of(told, None), meter_id)
+        status = case.tick(np.full(12, np.nan))
+        alarms.append(bool(overload_alarm(status)))
+    assert np.flatnonzero(alarms).tolist() == list(range(8, 75))
+    assert case.quarter_hour(status.name)[0] == "may_be_over"
+
+
+def test_a_new_owner_names_a_silent_meter_before_the_last_owners_alarm_ends():
+    feeder = Checked()
+    del feeder.gains["main"]
+    feeder.run(int(RELEARN_S) - 10)
+    assert "meter main has no reading" in feeder.alarm_text
+
+
+def test_no_quarter_hour_is_cleared_that_absent_farms_could_have_breached():
+    feeder = FeederModel(400.0, 0.0, 0.0, meters=())
+    feeder.is_off[:6], feeder.load_kw[:6] = True, feeder.import_kw[:6]
+    feeder.run(920)
+    measured = feeder.live.intervals[FIRST]
+    assert CAP_KW < np.mean(feeder.draws_kw[:900]) <= measured.bounds.most
+    assert measured.verdict == "may_be_over" and "absent" in feeder.status.constraints[0].doubt
+
+
+def test_a_new_owner_holds_no_charging_back_for_what_absent_farms_could_have_drawn():
+    feeder = FeederModel(400.0, 0.0, meters=())
+    feeder.is_off[:6] = True
+    before = feeder.run(600)[-200:].mean()
+    assert feeder.change_owner().run(280)[-200:].mean() == pytest.approx(before, abs=0.02)
