@@ -266,7 +266,7 @@ BUGS = {
     "draws are summed beside two meters": Bug(
         "shock",
         CONTROLLER,
-        "ranges = self._ranges.get(self.quantity)",
+        "return self._ranges.get(self.quantity)",
         "return self._ranges.get(Quantity.DRAW)",
         {Invariant.NO_DRAWS},
     ),
