@@ -299,10 +299,8 @@ def the_months_proof_is_true(run: Timeline) -> Cases:
         for quarter, row in zip(listed, rows, strict=True):
             if row["over_cap"] == "no":
                 draws_kw = sum(true_draws_kw(run).values())[quarters == quarter]
-                yield (
-                    quarter >= run.setup.first_interval and draws_kw.sum() / 900 <= float(row["cap_kw"]),
-                    row,
-                )
+                holds = quarter >= run.setup.first_interval and draws_kw.sum() / 900 <= float(row["cap_kw"])
+                yield from [(holds, row)] * (len(draws_kw) == 900 or not holds)  # A part can't clear it.
 
 
 @rule("MON-7")

@@ -7,6 +7,7 @@ import sys
 import time
 
 from tests.schedules.sweep import describe
+from tests.schedules.whole.harsh import drawn_harsh
 from tests.schedules.whole.scenario import Scenario, drawn
 from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.world import World
@@ -20,11 +21,10 @@ def attempt(scenario: Scenario) -> tuple[bool, str]:
     """Whether the seed failed, and a line about it."""
     started_s = time.process_time()
     world = played(scenario)
-    means = ", ".join(f"{name} at {part:.0%} of its cap" for name, part in world.checker.highest.items())
+    means = ", ".join(f"{name} at {part:.0%} of its cap" for name, part in world.checker.caps.highest.items())
     took = f"{world.loop.time():.0f} s in {time.process_time() - started_s:.1f}"
-    return bool(
-        world.breach
-    ), f"seed {scenario.seed} ({scenario.kind}, {took}): {world.breach or means or 'kept; no cap was judged'}"
+    said = world.breach or means or "kept; no mean was judged"
+    return bool(world.breach), f"seed {scenario.seed} ({scenario.kind}, {took}): {said}"
 
 
 def main() -> int:
@@ -38,8 +38,10 @@ def main() -> int:
     # Off by default, since no quarter-hour's mean is then judged. Use it to hunt for races: a seed takes a
     # third of the time (journal/whole-nodes.md).
     parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
+    parser.add_argument("--harsh", action="store_true", help="overloads, poor devices and every cap")
     options = parser.parse_args()
-    scenarios = [drawn(options.first + n, options.short) for n in range(options.count)]
+    draw = drawn_harsh if options.harsh else drawn
+    scenarios = [draw(options.first + n, options.short) for n in range(options.count)]
     if options.trace:
         world = played(scenarios[0])
         for index, (now_s, event) in enumerate(world.history):

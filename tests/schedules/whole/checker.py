@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -21,11 +22,13 @@ from tests.schedules import history
 from tests.schedules.checker import Farm, Round
 from tests.schedules.live_checker import LiveChecker
 from tests.schedules.whole import events, plant
+from tests.schedules.whole.caps import CapRules
 from tests.schedules.whole.scenario import Scenario
 
 GRANT_S = 30.0  # from a signal's issue until every command that rests on it has run out
 ORDER_S = 15.0  # for an owner that signals to have told its farms of an order, even through a slow store
 CUT_S = 60.0  # from a cap's confirmation until the draw is held to it
+SAMPLE_S = 5.0  # between a running farm's commands, at most
 SKEW_S = 2.0  # between two sound clocks
 SLACK_KW = 0.5  # for the load's noise between two samples
 SLACK_KWH = 0.02  # what a battery gives in one step of the physics
@@ -38,19 +41,22 @@ class WholeChecker(LiveChecker):
     def __init__(self, feeder: Feeder, scenario: Scenario) -> None:
         super().__init__(feeder, ())
         self.members = [site.site_id for site in feeder.sites]  # that have not been revoked
-        self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
+        self.caps = CapRules(feeder, scenario.late_s)
         self._scenario, self._round_s = scenario, scenario.round_s
-        self._parts = {"feeder": feeder} | {
-            each.branch_id: feeder.on_branch(each) for each in feeder.branches
-        }
-        self._seconds: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)  # draws and caps
+        self._usual_caps_kw = {"import": feeder.cap_kw, "export": feeder.export_cap_kw}
+        self._usual_caps_kw |= {f"branch {each.branch_id}": each.cap_kw for each in feeder.branches}
+        self._branch_caps: list[tuple[float, float]] = []
+        self._asked_cap_kw = self._checked_cap_kw = feeder.cap_kw  # the lowest, and at the last round's sum
+        self._sampled_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # with a fresh signal
         self._opened_s: dict[int, float] = {}
         self._released_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # each farm's award
         self._caps: list[tuple[float, float]] = []  # when each was confirmed, and its kW
         self._heard_cap_kw: dict[str, float] = {}  # by farm
         self._listed: list[tuple[float, Feeder]] = []  # each roster, and when it was stored
         self._asked_s: dict[Entry, float] = {}  # when keepers were asked for each live sum
-        self._may_be_held = any(each.kind in ("wrong_clock", "revoke", "cap") for each in scenario.faults)
+        self._may_be_held = any(
+            each.kind in ("wrong_clock", "revoke", "cap", "branch_cap") for each in scenario.faults
+        )
         self._commissioning: set[str] = set()
         self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
         self._going_back = ""  # how far an order to go back to version 0 has got
@@ -59,8 +65,8 @@ class WholeChecker(LiveChecker):
 
     def see(self, event: object) -> None:
         match event:
-            case events.Flowed(farms):
-                self._flowed(farms)
+            case events.Flowed() | events.Looked() | events.Forgets() | events.UnderACut():
+                self._see_caps(event)
             case history.OwnerSaid(message=message) if isinstance(message, OF_NO_ROUND):
                 self._may_be_held |= isinstance(message, messages.FallBack)
             case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
@@ -83,6 +89,20 @@ class WholeChecker(LiveChecker):
                 self._see_operator(event)
                 super().see(event)
 
+    def _see_caps(self, event: object) -> None:
+        match event:
+            case events.Flowed(farms):
+                self._flowed(farms)
+            case events.Looked():
+                self.caps.looked(self.now_s, event)
+            case events.Forgets(text):
+                self._expect(Invariant.CAP_IN_FORCE, False, "{}", text)
+            case events.UnderACut(site_id, keeps_share):
+                if self._heard_cap_kw.get(site_id, math.inf) < self._checked_cap_kw:
+                    self._expect(
+                        Invariant.CAP_IN_FORCE, keeps_share, "{} leaves its share unchecked", site_id
+                    )
+
     def _see_operator(self, event: object) -> None:
         match event:
             case events.Listed(feeder):
@@ -91,6 +111,8 @@ class WholeChecker(LiveChecker):
                 self._commissioning.add(site_id)
             case history.Booted(site_id):
                 self._commissioning.discard(site_id)
+            case events.Asked("cap", cap_kw):
+                self._asked_cap_kw = min(self._asked_cap_kw, cap_kw)
             case events.Asked(change):
                 self._asked(change)
             case events.Confirmed(change, value):
@@ -126,6 +148,7 @@ class WholeChecker(LiveChecker):
     def _asked(self, change: str) -> None:
         if change == "no caps":
             self._caps.clear()
+            self._branch_caps.clear()
         elif change == "resume":
             self._orders.clear()
         elif change == "go-back":  # It is carried out even in a pause.
@@ -135,6 +158,8 @@ class WholeChecker(LiveChecker):
     def _confirmed(self, change: str, value: float | str) -> None:
         if change == "cap":
             self._caps.append((self.now_s, value))
+        elif change == "branch cap":
+            self._branch_caps.append((self.now_s, value))
         elif change == "revoke":
             self.members.remove(value)
             self._revoked_s[value] = self.now_s
@@ -142,6 +167,11 @@ class WholeChecker(LiveChecker):
             self._going_back = "due" if self._going_back == "asked" else "possible"
         else:
             self._orders.setdefault(change, self.now_s)
+
+    @property
+    def has_unchecked_cap(self) -> bool:
+        """Whether the feeder is under a cap that no round with a sum can have been checked against."""
+        return self._temporary_cap_kw(self.now_s) < self._checked_cap_kw
 
     def _temporary_cap_kw(self, confirmed_by_s: float) -> float:
         return min((kw for at_s, kw in self._caps if at_s <= confirmed_by_s), default=math.inf)
@@ -171,22 +201,27 @@ class WholeChecker(LiveChecker):
     def _under_the_cap(self, round: Round, evidence: Evidence) -> None:
         """Every farm's true week is held against the fallback allowance, whether or not it was checked."""
         if evidence.verdict.summed_kw:
+            self._checked_cap_kw = self._asked_cap_kw
             is_stored = set(evidence.checked) <= set(round.passed[evidence.attempts])
             self._expect(Invariant.SUM, is_stored, "not stored")
-        if len(evidence.checked) == len(self._sites):  # No scenario's true week is over a cap.
+        demand_kw, solar_kw = sum(map(plant.week_kw, self._feeder.sites))
+        outlook = round.opened.outlook
+        caps_kw = np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
+        if evidence.version:
+            fits = ((demand_kw - solar_kw).mean(0) <= caps_kw).all()
+            self._expect(
+                Invariant.AWARDS_FIT, fits, "version {}: the true week is over the cap", evidence.version
+            )
+        is_deeply_cut = self._scenario.kind in plant.HARSH_KINDS and self._may_be_held
+        if len(evidence.checked) == len(self._sites) and not is_deeply_cut:  # Then the true week fits.
             is_over = (
                 "over the cap" in evidence.verdict.reason or unpack(evidence.limit.required_discharge).any()
             )
             self._expect(Invariant.SUM, not is_over, "a guess was summed: {}", evidence.verdict.reason)
-        feeder, allowance, outlook = (
-            self._feeder,
-            unpack(evidence.limit.fallback_allowance),
-            round.opened.outlook,
-        )
-        demand_kw, solar_kw = sum(map(plant.week_kw, feeder.sites))
+        feeder, allowance = self._feeder, unpack(evidence.limit.fallback_allowance)
         whole_kw = ((1 + feeder.design_rise) * demand_kw - solar_kw).max(0)
         whole_kw += sum(np.clip(allowance * site.usable_kwh, 0, site.battery.kw) for site in feeder.sites)
-        is_over = whole_kw > np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
+        is_over = whole_kw > caps_kw
         self._expect(Invariant.EACH_DAY, not (is_over & (allowance > 0)).any(), "over the cap")
 
     def _feeder_in(self, epoch: EpochObservations) -> Feeder:
@@ -223,6 +258,7 @@ class WholeChecker(LiveChecker):
     def _sampled(self, sample: history.Sampled) -> None:
         site_id, battery_kw = sample.site_id, sample.battery_kw
         self._samples[site_id] = sample
+        self._sampled_s[site_id] = self.now_s if sample.signal else -math.inf
         if sample.signal:
             self._used(site_id, sample.signal)
         most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw, sample.measured_kw)
@@ -244,15 +280,16 @@ class WholeChecker(LiveChecker):
                 example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
                 figures = site_id, flow.commanded_kw, most_kw
                 self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
-        draws_kw = {site_id: flow.load_kw + flow.battery_kw for site_id, flow in farms.items()}
-        for name, part in self._parts.items():
-            draw_kw = (1 + part.losses) * sum(draws_kw[site.site_id] for site in part.sites)
-            cap_kw = min(part.cap_kw, self._temporary_cap_kw(self.now_s - CUT_S))
-            self._seconds[name].append((draw_kw, cap_kw))
-        if self._feeder.export_cap_kw is not None:
-            self._seconds["export"].append((-sum(draws_kw.values()), self._feeder.export_cap_kw))
-        if second == INTERVAL_S - 1:
-            self._interval_ended()
+        is_signalled = all(self._sampled_s[each] > self.now_s - SAMPLE_S for each in farms)
+        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), is_signalled)
+        for name, kw, most_kw in self.caps.interval_ended() if second == INTERVAL_S - 1 else ():
+            self._expect(Invariant.NO_BREACH, kw <= most_kw, "{}: {:.0f} kW of {:.0f}", name, kw, most_kw)
+
+    def _caps_in_force(self) -> Iterator[tuple[str, float]]:
+        for name, usual_kw in self._usual_caps_kw.items():
+            cuts = {"import": self._caps, "export": []}.get(name, self._branch_caps)
+            if usual_kw is not None:
+                yield name, min([usual_kw, *(kw for at_s, kw in cuts if at_s <= self.now_s - CUT_S)])
 
     def _allowed_kw(self, site: Site, interval: int) -> float:
         """The most that its draw may be with no grant: its highest usual load, and the fallback allowance."""
@@ -263,13 +300,3 @@ class WholeChecker(LiveChecker):
         allowances = unpack(self._outcomes[signed.body].limit.fallback_allowance)
         allowance = max(allowances[interval % DAY], allowances[(interval - 1) % DAY], 0.0)
         return plant.week_kw(site)[0].max() + allowance * site.battery.kwh
-
-    def _interval_ended(self) -> None:
-        """No scenario's load is over a cap by itself, so any breach is the batteries' or the panels'."""
-        for name, seconds in self._seconds.items():
-            if len(seconds) == INTERVAL_S:
-                mean_kw, cap_kw = np.mean(seconds, axis=0)
-                self.highest[name] = max(self.highest.get(name, 0.0), mean_kw / cap_kw)
-                example = "{}: {:.0f} kW of {:.0f}"
-                self._expect(Invariant.NO_BREACH, mean_kw <= cap_kw, example, name, mean_kw, cap_kw)
-        self._seconds.clear()

@@ -46,6 +46,11 @@ class Flow(NamedTuple):
     battery_kw: float
     commanded_kw: float
     stored_kwh: float
+    idle_kw: float  # its draw with an idle battery and all its sun
+    best_kw: float  # and with all that the battery can give
+    dark_kw: float  # with an idle battery, and no sun that it can curtail
+    is_sound: bool  # whether its devices obey, and their figures are true
+    is_overloaded: bool  # whether its load is beyond the design rise
 
 
 class Flowed(NamedTuple):
@@ -73,6 +78,31 @@ class Answered(NamedTuple):
     method: str
     path: str
     status: int  # 0 if there was no answer
+
+
+class Looked(NamedTuple):
+    """What `status` says of the feeder."""
+
+    asked_s: float
+    caps: list[dict]
+    absent_farms: int
+    overloads: list[str]  # the texts of its `over_cap` alarms
+
+    def cap_kw(self, name: str) -> float:
+        return next(cap["cap_kw"] for cap in self.caps if f"{cap['kind']} {cap['branch_id']}".strip() == name)
+
+
+class Forgets(NamedTuple):
+    """A farm would be less restricted if it booted now."""
+
+    text: str
+
+
+class UnderACut(NamedTuple):
+    """Whether a farm keeps to its scaled share, at one of its commands."""
+
+    site_id: str
+    keeps_share: bool
 
 
 class CapsListed(NamedTuple):

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from typing import TYPE_CHECKING
 
+from tests.schedules import workload
 from tests.schedules.whole import store
 from tests.schedules.whole.events import Mended, Struck
 from tests.schedules.whole.machines import Machine
@@ -114,6 +115,21 @@ class Faults:
         yield
         self._world.yards[machine.name].is_stalled = False
 
+    async def late_figure(self, machine: Machine, figure: str) -> Spell:
+        self._world.yards[machine.name].late_figure = figure
+        yield
+        self._world.yards[machine.name].late_figure = ""
+
+    async def frozen_figure(self, machine: Machine, figure: str) -> Spell:
+        self._world.yards[machine.name].frozen_figure = figure
+        yield
+        self._world.yards[machine.name].frozen_figure = ""
+
+    async def fail_writes(self, machine: Machine, _: str) -> Spell:
+        self._world.yards[machine.name].fails_writes = True
+        yield
+        self._world.yards[machine.name].fails_writes = False
+
     # Of the whole feeder.
 
     async def lose_packets(self, chance: float) -> Spell:
@@ -133,7 +149,37 @@ class Faults:
         for yard in self._world.yards.values():
             yard.rise = 1.0
 
+    async def overload(self, part: float) -> Spell:
+        """Every farm's demand is at least this part of a small farm's connection."""
+        for yard in self._world.yards.values():
+            yard.least_demand_kw = part * workload.IMPORT_KW
+        yield
+        for yard in self._world.yards.values():
+            yard.least_demand_kw = 0.0
+
+    async def pumps(self, part: float) -> Spell:
+        """Farms with no sun draw this part of their connections."""
+        yards = [yard for yard in self._world.yards.values() if not yard.site.export_kw]
+        for yard in yards:
+            yard.least_demand_kw = part * yard.site.import_kw
+        yield
+        for yard in yards:
+            yard.least_demand_kw = 0.0
+
+    async def cloud(self, part: float) -> Spell:
+        for yard in self._world.yards.values():
+            yard.sky = part
+        yield
+        for yard in self._world.yards.values():
+            yard.sky = 1.0
+
     # The operator's.
+
+    async def branch_cap(self, part: float) -> Spell:
+        (branch,) = self._world.feeder.branches
+        await self._world.operator.add_branch_cap(branch.branch_id, part * branch.cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
 
     async def cap(self, part: float) -> Spell:
         await self._world.operator.add_cap(part * self._world.feeder.cap_kw)

@@ -20,12 +20,12 @@ from lowmere.provision.folders import Server
 from lowmere.replica.api.caller import SINCE
 from tests.schedules import workload
 from tests.schedules.whole import plant
-from tests.schedules.whole.events import Answered, Asked, AuditListed, CapsListed, Confirmed
+from tests.schedules.whole.events import Answered, Asked, AuditListed, CapsListed, Confirmed, Looked
 
 API = "/api/v1"
 FEEDER = f"{API}/feeders/{workload.FEEDER_ID}"
 PATIENCE_S = 15.0
-LOOK_S = 20.0
+LOOK_S, WATCH_S = 20.0, 5.0
 VIEWS = f"{API}/status", FEEDER, "/metrics", f"{FEEDER}/rounds", "/", f"{API}/farms", "/readyz"
 
 
@@ -54,6 +54,9 @@ class Operator:
 
     async def add_cap(self, cap_kw: float) -> None:
         await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw})
+
+    async def add_branch_cap(self, branch_id: str, cap_kw: float) -> None:
+        await self.change("branch cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw, "branch_id": branch_id})
 
     async def cancel_caps(self) -> None:
         async with self._one_at_a_time:
@@ -110,6 +113,16 @@ class Operator:
             await self._ask(next(self._servers), "GET", path)
             async with self._one_at_a_time:
                 await self._list_caps()
+
+    async def watch_status(self) -> None:
+        while True:
+            await asyncio.sleep(WATCH_S)
+            asked_s = asyncio.get_running_loop().time()
+            status = await self.call("GET", f"{API}/status")
+            now = next(((each["live"] or {}).get("now") for each in status["feeders"]), None) or {}
+            texts = [each["text"] for each in status["alarms"] if each["kind"] == "over_cap"]
+            overloads = [text.partition(": ")[2] for text in texts]  # after the feeder's name
+            self._record(Looked(asked_s, now.get("caps", []), now.get("absent_farms", 0), overloads))
 
     async def change(self, change: str, value: float | str, path: str, body: object) -> Any:
         async with self._one_at_a_time:

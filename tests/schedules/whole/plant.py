@@ -14,16 +14,49 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site, stored_after
 from lowmere.core.grid.time import INTERVAL_S
 from tests.schedules import workload
+from tests.schedules.whole.events import Flow
 
 FIRST = workload.FIRST + DAY // 2  # the first whole interval of a run, at noon
 LEAD_S = 120  # from the start of a run until that interval
 START_S = FIRST * INTERVAL_S - LEAD_S
 SUN_KW, SUNNY_EXPORT_KW = 70.0, 80.0  # Farms with this connection have that sun every day.
 KINDS = "no meter", "two meters", "one meter", "branches", "export cap"
+HARSH_KINDS = "unlike farms", "metered export", "every cap"
+FIRST_UNLIKE, SIZES = 40, (1.0, 0.4, 1.6, 1.0, 0.7, 1.3, 1.0, 0.5, 1.5, 1.0)  # by the last digit of an id
+LARGE_KW, PEAK = 280.0, 0.95  # one unlike farm's connection; and the part of theirs that all can draw
+FIGURES = "grid_kw", "solar_kw", "battery_kw"
+LATE_FIGURE_S = 8
+
+
+def _harsh_feeder(kind: str) -> Feeder:
+    """Unlike farms, of which the last is large. Under an export cap, one sunny farm can't curtail."""
+    count, has_sun = 20 if kind == "every cap" else 12, kind != "unlike farms"
+    sites = [
+        Site(
+            f"farm-{FIRST_UNLIKE + n}",
+            45 * SIZES[n % 10],
+            Battery(100, 50 * SIZES[-n % 10], 0.95, 0.03),
+            workload.IMPORT_KW,
+            SUNNY_EXPORT_KW * (has_sun and n % 4 < 3),
+            backup_kwh=10.0,
+            branch_id="spur" * (kind == "every cap" and n < 10),
+        )
+        for n in range(count)
+    ]
+    sites[-1] = replace(sites[-1], import_kw=LARGE_KW, share_kw=100.0)
+    feeder = Feeder(workload.FEEDER_ID, 55.0 * count, tuple(sites), firm_cap_kw=25.0 * count)
+    if has_sun:
+        branches = (Branch("spur", 450.0, 250.0),) * (kind == "every cap")
+        return replace(
+            feeder, metered=True, meters=2, branches=branches, export_cap_kw=500.0 if branches else 60.0
+        )
+    return feeder
 
 
 def feeder_of(kind: str) -> Feeder:
     """A feeder whose batteries, or panels, could pass each of its caps by far."""
+    if kind in HARSH_KINDS:
+        return _harsh_feeder(kind)
     count, model = 20 if kind == "branches" else 10, replace(workload.FEEDER.sites[0], backup_kwh=10.0)
     sites = [replace(model, site_id=f"farm-{number:02}") for number in range(count)]
     sites[1] = replace(sites[1], import_kw=55.0)  # so that one connection binds
@@ -50,14 +83,23 @@ def feeder_of(kind: str) -> Feeder:
 
 
 def meters_of(kind: str) -> tuple[str, ...]:
-    return {"two meters": ("main", "second"), "one meter": ("main",)}.get(kind, ())
+    count = 2 if kind in ("two meters", "metered export", "every cap") else kind == "one meter"
+    return ("main", "second")[:count]
 
 
 def usual_kw(site: Site, interval: int) -> tuple[float, float]:
     """A farm's demand and solar in any interval, unless its load has risen."""
     number, is_day = int(site.site_id[-2:]), abs(interval % DAY - DAY // 2) < 16
     ripple = 1 + 0.02 * math.sin(interval + number)
-    return (16 + number % 10) * ripple, SUN_KW * ripple * (is_day and site.export_kw == SUNNY_EXPORT_KW)
+    demand_kw = (16 + number % 10) * ripple
+    if number >= FIRST_UNLIKE:
+        demand_kw *= 6 if site.import_kw == LARGE_KW else SIZES[number % 10]
+        night, hour = divmod(number - FIRST_UNLIKE, 4)
+        if (
+            interval - FIRST + DAY // 2 + (night + 1) * DAY
+        ) // 4 == 2 * hour:  # so that it declares that peak
+            demand_kw = max(demand_kw, PEAK * site.import_kw)
+    return demand_kw, SUN_KW * ripple * (is_day and site.export_kw == SUNNY_EXPORT_KW)
 
 
 @cache
@@ -70,16 +112,19 @@ def week_kw(site: Site) -> Floats:
 class Yard:
     """One farm's load, panels and battery, which outlast its computer. It is also that computer's driver."""
 
-    can_curtail = True
-
     def __init__(self, site: Site, rng: random.Random, now_s: Callable[[], float], late_s: float) -> None:
         self.site, self._rng, self._now_s, self._late_s = site, rng, now_s, late_s
         self.rise, self.is_stalled = 1.0, False
         self.fixed_kw: tuple[float, float] | None = None  # demand and sun, in place of the usual
         self.is_meter_silent = False
-        self.read_kw = 0.0  # the battery's power when it was last read
+        self.can_curtail = site.site_id != f"farm-{FIRST_UNLIKE + 2}"
+        self.least_demand_kw, self.sky, self.fails_writes = 0.0, 1.0, False
+        self.late_figure = self.frozen_figure = ""  # one of FIGURES
+        self._samples: deque[DeviceSample] = deque(maxlen=LATE_FIGURE_S)  # one of each second
+        self.last_read = DeviceSample(0.0, 0.0, 0.0, 0.0)
         is_sunny = usual_kw(site, FIRST)[1] > 0  # Then it is nearly full, so only curtailing keeps the cap.
         self.stored_kwh = rng.uniform(97, 100) if is_sunny else rng.uniform(site.backup_kwh, 30)
+        self.stored_kwh += 40 * (not is_sunny and site.site_id >= f"farm-{FIRST_UNLIKE}")  # to discharge
         self.on_command: Callable[[float], None] = lambda kw: None
         self._commands: deque[tuple[float, float]] = deque()  # when each takes effect, and its kW
         self._obeyed_kw = self._commanded_kw = self._until_s = self._stepped_s = self._reserve_kwh = 0.0
@@ -117,19 +162,42 @@ class Yard:
         mean_kw = self.battery_kw * (now_s - self._stepped_s) / INTERVAL_S
         self.stored_kwh, self._stepped_s = stored_after(self.site.battery, self.stored_kwh, mean_kw), now_s
         demand_kw, self._sun_kw = self.fixed_kw or usual_kw(self.site, int((START_S + now_s) // INTERVAL_S))
-        self._demand_kw = self.rise * demand_kw + self._rng.uniform(-0.1, 0.1)
+        self._demand_kw = max(self.rise * demand_kw, self.least_demand_kw) + self._rng.uniform(-0.1, 0.1)
+        self._sun_kw *= self.sky
+        self._samples.append(self._true_sample())
+
+    def flow(self) -> Flow:
+        idle_kw, has_charge = self._demand_kw - self._sun_kw, self.stored_kwh > self.site.backup_kwh + 20
+        best_kw = idle_kw - has_charge * min(self.site.battery.kw, max(idle_kw, 0.0))
+        faults = self.is_stalled, self.is_meter_silent, self.fails_writes, self.frozen_figure
+        figures = self.load_kw, self.battery_kw, self.commanded_kw, self.stored_kwh, idle_kw, best_kw
+        dark_kw = self._demand_kw if self.can_curtail else idle_kw
+        return Flow(*figures, dark_kw, not any(faults), self.least_demand_kw > 0)
+
+    def _true_sample(self) -> DeviceSample:
+        grid_kw = math.nan if self.is_meter_silent else self.draw_kw
+        return DeviceSample(grid_kw, self.solar_kw, self.battery_kw, self.stored_kwh)
 
     async def read(self) -> DeviceSample:
-        battery_kw = self.read_kw = self.battery_kw
-        grid_kw = math.nan if self.is_meter_silent else self.load_kw + battery_kw
-        return DeviceSample(grid_kw, self.solar_kw, battery_kw, self.stored_kwh)
+        older = {self.late_figure: self._samples[0], self.frozen_figure: self.last_read}
+        wrong = {figure: getattr(sample, figure) for figure, sample in older.items() if figure}
+        self.last_read = self._true_sample()._replace(**wrong)
+        return self.last_read
+
+    def _write(self) -> None:
+        if self.fails_writes:
+            raise OSError("the inverter refuses the write")
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        self._write()
         self._commands.append((self._now_s() + self._late_s, battery_kw))
         self._commanded_kw, self._until_s = battery_kw, self._now_s() + hold_s
         self.on_command(battery_kw)
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
+        self._write()
+        if not self.can_curtail:
+            raise OSError("this inverter has no limit")
         self._solar_limits = limit_kw, fallback_kw, self._now_s() + hold_s
 
     async def set_reserve(self, backup_kwh: float) -> float:

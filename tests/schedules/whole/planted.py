@@ -1,4 +1,4 @@
-"""Bugs of journal/bugs-fixed-up-to-0.4.1.md, to plant again. Each has the scenario that finds it."""
+"""Bugs of the journal, to plant again. Each has the scenario that finds it."""
 
 import math
 from collections.abc import Callable
@@ -7,12 +7,21 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lowmere.client.session import Session
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.tariff import caps_kw
+from lowmere.core.limits import check, summed
+from lowmere.core.live.export import Lease
+from lowmere.core.live.farms_sum import FarmsSum
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.farm import active_limits
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.farm import control_loop, round_client
+from lowmere.farm.state_file import StateFile
 from lowmere.replica.api import caps
 from lowmere.replica.coordinator import heartbeat, operator_changes, ownership, resignations
 from lowmere.replica.coordinator.round_driver import RoundDriver
+from lowmere.replica.monitoring import draw_records
+from tests.schedules.whole.plant import Yard
 
 
 class Bug(NamedTuple):
@@ -38,7 +47,62 @@ def _trust_the_disk(trust, verify=Trust.verify_saved_outcome) -> None:
     trust.heard_uptime_s = 0.0 if trust.outcome else None
 
 
+def _withhold_only_absences(week, now, absences, withheld=summed._withheld):
+    return withheld(week, now, absences) * week.is_sound.any(0)
+
+
+def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_sum):
+    return replace(standing(last, outlook, *rest), checked_cap_kw=pack(caps_kw(outlook)))
+
+
+def _doubt_all_floors(sums, reading, *rest, measure=FarmsSum.measure):
+    seen, reserves_kw = measure(sums, reading, *rest)
+    return seen._replace(unsure_kw=seen.unsure_kw + float(sums._bounds.lifted_kw.sum())), reserves_kw
+
+
+def _lease_only_by_two_meters(loop, *rest, decisions=FeederLoop.decisions):
+    signals, ended = decisions(loop, *rest), Lease(1.0, 0.0, 0.0)._asdict()
+    return [(to, each._replace(**ended) if loop._meters.reading.meters < 2 else each) for to, each in signals]
+
+
+def _alarm_only_for_the_import(status, alarm=draw_records.overload_alarm):
+    return alarm(status) if status.kind == "import" else None
+
+
+def _save_no_outlook(file, saved, save=StateFile.save) -> None:
+    save(file, replace(saved, outlook=file.load().outlook or saved.outlook))
+
+
 PLANTED = {
+    "inverters_are_sent_no_limit": Bug(
+        "the_sun_comes_out_under_an_export_cap", "RELIEF", (Yard, "limit_solar", _nothing)
+    ),
+    "an_emptied_farm_counts_as_if_it_had_readings": Bug(
+        "a_large_farm_loses_its_disk_under_a_cap_that_only_the_others_fit",
+        "AWARDS_FIT",
+        (summed, "_withheld", _withhold_only_absences),
+    ),
+    "a_round_with_no_sum_frees_farms_from_a_new_cap": Bug(
+        "the_first_rounds_under_a_new_cap_have_no_sum",
+        "CAP_IN_FORCE",
+        (check, "standing_sum", _take_any_round_for_a_check),
+    ),
+    "floors_hide_an_overload": Bug(
+        "load_passes_the_cap_beside_a_large_connection", "RELIEF", (FarmsSum, "measure", _doubt_all_floors)
+    ),
+    "a_silent_meter_ends_every_export_lease": Bug(
+        "a_meter_is_silent_while_load_lives_on_the_sun",
+        "RELIEF",
+        (FeederLoop, "decisions", _lease_only_by_two_meters),
+    ),
+    "an_overloaded_branch_raises_no_alarm": Bug(
+        "a_branch_is_overloaded_beyond_its_batteries",
+        "ALARM",
+        (draw_records, "overload_alarm", _alarm_only_for_the_import),
+    ),
+    "a_restart_forgets_a_cap_that_was_heard": Bug(
+        "a_cap_is_lowered_while_a_farm_is_off", "CAP_IN_FORCE", (StateFile, "save", _save_no_outlook)
+    ),
     "a_farm_runs_the_version_on_an_old_disk": Bug(
         "farms_lose_their_disks_and_get_old_ones",
         "RUNS_ACKNOWLEDGED",

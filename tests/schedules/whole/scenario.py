@@ -55,11 +55,12 @@ class Scenario(NamedTuple):
     least_s: float = 0.0  # It runs this long at least, and until all is well again.
     seed: int = 0
     lost_rounds: tuple[int, ...] | None = None  # If given, exactly these publish no version.
+    stored_kwh: tuple[float, float] | None = None  # If given, each battery starts within this range.
 
 
-def drawn(seed: int, is_short: bool = False) -> Scenario:
+def drawn(seed: int, is_short: bool = False, kind: str = "") -> Scenario:
     """A whole quarter-hour, and faults for most of it. Each seed has a few kinds, so none hides the rest."""
-    rng, kind = random.Random(seed), plant.KINDS[seed % len(plant.KINDS)]
+    rng, kind = random.Random(seed), kind or plant.KINDS[seed % len(plant.KINDS)]
     round_s, stormy_s = rng.choice((60.0, 90.0, 120.0)), 200 if is_short else 750
     farms = [site.site_id for site in plant.feeder_of(kind).sites]
     menu = [(each, ("owner",) * 4 + REPLICAS + ("replicas",)) for each in REPLICA_FAULTS.items()] * 2

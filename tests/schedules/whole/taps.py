@@ -16,8 +16,15 @@ from lowmere.farm.state_file import StateFile
 from lowmere.replica.coordinator.relayed_session import RelayedSession
 from tests.schedules.booted_copy import assert_a_boot_loosens_nothing
 from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
-from tests.schedules.whole.events import Keyed, Logged
+from tests.schedules.whole.events import Forgets, Keyed, Logged
 from tests.schedules.whole.machines import PROCESS
+
+
+def _boot_a_copy(client: RoundClient, record: Callable[[NamedTuple], None]) -> None:
+    try:
+        assert_a_boot_loosens_nothing(client.machine, client._disk.load(), client.moment())
+    except AssertionError as error:
+        record(Forgets(str(error)))
 
 
 @contextlib.contextmanager
@@ -32,7 +39,7 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
         record(FarmHeard(PROCESS.get().machine.name, message))
         reply = hear(client, message)
         if isinstance(message, Instruction) and not client.save_trouble:
-            assert_a_boot_loosens_nothing(client.machine, client._disk.load(), client.moment())
+            _boot_a_copy(client, record)
         return reply
 
     def save(file: StateFile, saved: object, save=StateFile.save) -> None:

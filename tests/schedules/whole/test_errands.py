@@ -173,7 +173,7 @@ def test_the_months_proof_has_the_true_mean_of_a_quarter_hour_with_two_owners():
     async def errand(world: World) -> None:
         proof = await world.operator.call("GET", f"{FEEDER}/proof?month={now(world):%Y-%m}")
         *_, row = csv.DictReader(proof["table"].splitlines())
-        true_kw = world.checker.highest["feeder"] * world.feeder.cap_kw
+        true_kw = world.checker.caps.highest["import"] * world.feeder.cap_kw
         assert float(row["draw_kw"]) == pytest.approx(true_kw, rel=0.01)
 
     run(errand, Fault(500, "power_cut", "owner", "same", 30), kind="two meters", round_s=300, least_s=1090)

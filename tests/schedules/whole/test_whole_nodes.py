@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.schedules.whole import plant, transcript
+from tests.schedules.whole.harsh import drawn_harsh
 from tests.schedules.whole.planted import PLANTED
 from tests.schedules.whole.scenario import Fault, Scenario, drawn
 from tests.schedules.whole.truth import check_the_proof
@@ -24,7 +25,16 @@ def test_whole_nodes_are_held_to_every_promise_through_a_change_of_owner():
 def test_a_quarter_hour_of_seeded_faults_keeps_every_promise_and_cap(seed):
     world = World(drawn(seed)).run(check_the_proof)
     assert not world.breach, f"python -m tests.schedules.whole --first {seed} --trace"
-    assert max(world.checker.highest.values()) > 0.6, "no cap was approached, so none was tested"
+    name = {"branches": "branch spur", "export cap": "export"}.get(world.scenario.kind, "import")
+    assert world.checker.caps.highest[name] > 0.6, "its own cap was not approached, so it was not tested"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(2 * len(plant.HARSH_KINDS)))
+def test_on_a_harsh_plant_caps_are_held_and_status_and_the_proof_are_true(seed):
+    world = World(drawn_harsh(seed)).run(check_the_proof)
+    assert not world.breach, f"python -m tests.schedules.whole --harsh --first {seed} --trace"
+    assert all(world.checker.caps.cases["TRUE_STATUS", name] for name in world.checker.caps.highest)
 
 
 @pytest.mark.slow

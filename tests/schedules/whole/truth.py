@@ -38,7 +38,7 @@ async def check_the_proof(world: World) -> None:
     proof = await world.operator.call("GET", f"{FEEDER}/proof?month={time_at(plant.FIRST):%Y-%m}")
     rows = csv.DictReader(proof["table"].splitlines())
     rows = [row for row in rows if datetime.fromisoformat(row["start"]) == time_at(plant.FIRST)]
-    assert len(rows) == len(world.checker.highest), rows
+    assert len(rows) == len(world.checker.caps.highest), rows
     for row in rows:
         true_kw = flows_kw(world, row["constraint"], plant.LEAD_S, end_s).sum(1).mean()
         assert float(row["least_kw"]) <= true_kw <= float(row["most_kw"]), (true_kw, row)

@@ -73,6 +73,8 @@ class World:
             )
             for site in self.feeder.sites
         }
+        for yard in self.yards.values() if scenario.stored_kwh else ():
+            yard.stored_kwh = self._rng.uniform(*scenario.stored_kwh)
         others = [*self.yards, *(f"meter-{each}" for each in plant.meters_of(scenario.kind))]
         hosts = {server.name: server.host for server in SERVERS}
         hosts |= {name: f"127.0.2.{number}" for number, name in enumerate(others, 1)}
@@ -196,6 +198,8 @@ class World:
             self.boot(machine)
         for work in self._flow(), self.operator.load_tariff(), self.operator.keep_looking():
             self.loop.create_task(work).add_done_callback(self._task_ended)
+        if self.scenario.kind in plant.HARSH_KINDS:
+            self.loop.create_task(self.operator.watch_status()).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
         await asyncio.gather(*map(self.faults.play, self.scenario.faults))
         if all(self.is_emptied[each] for each in self.yards):
@@ -226,6 +230,7 @@ class World:
             for site_id, status in statuses.items()
             for part, text in status.troubles.items()
             if part != "history" or not self.is_emptied[site_id]
+            if part != "solar" or self.yards[site_id].can_curtail
         ) + tuple(
             f"{site_id} does not say that it has lost its readings"
             for site_id, status in statuses.items()
@@ -235,13 +240,9 @@ class World:
     async def _flow(self) -> None:
         while True:
             await asyncio.sleep(1.5 - self.loop.time() % 1)  # in the middle of each second
-            flows = {}
-            for site_id, yard in self.yards.items():
+            for yard in self.yards.values():
                 yard.step()
-                flows[site_id] = events.Flow(
-                    yard.load_kw, yard.battery_kw, yard.commanded_kw, yard.stored_kwh
-                )
-            self.record(events.Flowed(flows))
+            self.record(events.Flowed({site_id: yard.flow() for site_id, yard in self.yards.items()}))
 
     def _copy_disks(self) -> None:
         for data in self.folder.glob("*/data"):
@@ -257,7 +258,11 @@ class World:
             self.record(events.Unwell((f"{site_id} takes its right clock for wrong",)))
         signal = client.machine.battery.fresh_signal(moment.uptime_s)
         yard = self.yards[site_id]
-        self.record(history.Sampled(site_id, signal, yard.load_kw, battery_kw, yard.read_kw))
+        read, is_misread = yard.last_read, yard.late_figure or yard.frozen_figure
+        load_kw = read.grid_kw - read.battery_kw if is_misread else yard.load_kw
+        self.record(history.Sampled(site_id, signal, min(load_kw, yard.load_kw), battery_kw, read.battery_kw))
+        if self.checker.has_unchecked_cap:
+            self.record(events.UnderACut(site_id, limits.active_limits(moment).fallback))
 
     def _committed(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> None:
         puts = {each.key.split("/")[2]: each.value for each in operations if isinstance(each, Put)}

@@ -61,6 +61,41 @@ SCENARIOS = {
     "an_order_comes_while_a_round_is_unsigned": _of(
         Fault(60, "kill", "replicas", "signer", 55), Fault(70, "order", "", "to-share", 45), lost_rounds=None
     ),
+    "the_sun_comes_out_under_an_export_cap": _of(
+        Fault(0, "cloud", "", 0.1, 40), kind="export cap", least_s=400
+    ),
+    "a_large_farm_loses_its_disk_under_a_cap_that_only_the_others_fit": _of(
+        Fault(20, "power_cut", "farm-51", "empty"),
+        Fault(30, "cap", "", 0.5, 130),
+        kind="unlike farms",
+        lost_rounds=None,
+    ),
+    "the_first_rounds_under_a_new_cap_have_no_sum": _of(
+        Fault(30, "cap", "", 0.5, 130),
+        *(Fault(45, "partition", f"farm-4{n}", "everything", 115) for n in range(5)),
+        kind="unlike farms",
+        lost_rounds=None,
+    ),
+    "load_passes_the_cap_beside_a_large_connection": _of(
+        Fault(30, "overload", "", 0.63, 200), kind="unlike farms", lost_rounds=None
+    ),
+    "a_meter_is_silent_while_load_lives_on_the_sun": _of(
+        Fault(30, "pumps", "", 0.95, 200),
+        Fault(20, "cap", "", 0.3, 210),
+        Fault(90, "pause", "meter-main", "", 140),
+        kind="metered export",
+        lost_rounds=None,
+    ),
+    "a_branch_is_overloaded_beyond_its_batteries": _of(
+        Fault(20, "branch_cap", "", 0.6, 200),
+        Fault(20, "cloud", "", 0.0, 200),
+        Fault(20, "overload", "", 0.95, 200),
+        kind="every cap",
+        lost_rounds=None,
+    ),
+    "a_cap_is_lowered_while_a_farm_is_off": _of(
+        Fault(20, "power_cut", "farm-00", "same", 60), Fault(30, "cap", "", 0.8, 110), lost_rounds=None
+    ),
 }
 
 # Each is told from the start of round 2 until its outcome has been acknowledged.

@@ -1,0 +1,117 @@
+"""Holds the power that truly flows under each cap to that cap, and all that `status` says to that power."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
+from tests.schedules.checker import Breach
+from tests.schedules.whole import events
+
+STEP_S = 60  # SIG-4: for which a step in load may be over a cap, with prompt devices
+SHOWN_S = 40  # The oldest report in a sum that `status` shows is from this long ago at most.
+ALARM_S = 120  # for an overload to raise its alarm, and for that to end
+CLEAR = 0.07  # of the feeder's cap: a distance from any cap that the live sum's noise can't explain
+ALARMS_BEGIN = {"import": "the draw", "export": "in export, "}
+
+
+class Second(NamedTuple):
+    """One second under one cap, in kW with losses."""
+
+    at_s: float
+    cap_kw: float
+    kw: float
+    idle_kw: float  # that would flow whatever Lowmere did, short of discharge
+    best_kw: float  # if every device helped as far as it can
+    is_steered: bool  # Every farm holds a fresh signal, and its devices are sound.
+    farms_kw: np.ndarray
+
+
+class CapRules:
+    """Caps go by their names in the proof: `import`, `export` and `branch ID`."""
+
+    def __init__(self, feeder: Feeder, late_s: float) -> None:
+        self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
+        self.cases = Counter[tuple[str, str]]()  # by rule and cap
+        self._feeder, self._step_s = feeder, int(STEP_S + 4 * late_s)
+        self._clear_kw = CLEAR * feeder.cap_kw
+        self._seconds: defaultdict[str, list[Second]] = defaultdict(list)
+        self._measured_since_s: dict[str, float] = {}  # by all looks at `status`, and with no farm absent
+
+    def between(self, name: str, start_s: float, end_s: float = np.inf) -> list[Second]:
+        return [
+            each for each in self._seconds[name][max(int(start_s) - 2, 0) :] if start_s <= each.at_s < end_s
+        ]
+
+    def flowed(
+        self, now_s: float, farms: Mapping[str, events.Flow], caps_kw: Mapping[str, float], is_signalled: bool
+    ) -> None:
+        is_steered = is_signalled and all(each.is_sound for each in farms.values())
+        is_unseen = not is_signalled and any(each.is_overloaded for each in farms.values())
+        for name, cap_kw in caps_kw.items():
+            sites = (s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}"))
+            flows = [farms[site.site_id] for site in sites]
+            if name == "export":
+                kw = -np.array([(f.load_kw + f.battery_kw, *[min(f.dark_kw, 0.0)] * 2) for f in flows])
+            else:
+                kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])
+                kw *= 1 + self._feeder.losses
+            true_kw, idle_kw, best_kw = kw.sum(0)
+            if is_unseen and name != "export":  # Allowances and shares are sized for the design rise alone.
+                idle_kw = true_kw
+            self._seconds[name].append(Second(now_s, cap_kw, true_kw, idle_kw, best_kw, is_steered, kw[:, 0]))
+            self._relieved(name)
+
+    def _relieved(self, name: str) -> None:
+        """No cap stays passed while the signal reaches devices that could hold it."""
+        lately = self._seconds[name][-self._step_s - 1 :]
+        if len(lately) > self._step_s and all(each.is_steered for each in lately):
+            is_stuck = all(each.kw > max(each.cap_kw, each.best_kw) + self._clear_kw / 2 for each in lately)
+            self._expect("RELIEF", name, not is_stuck, lately[-1][:5])
+
+    def interval_ended(self) -> list[tuple[str, float, float]]:
+        """Each cap's true mean, and the most that it may be: the cap, but for load that alone passes it."""
+        found = []
+        for name, seconds in self._seconds.items():
+            if len(seconds) >= INTERVAL_S:
+                cap_kw, kw, idle_kw = np.transpose([each[1:4] for each in seconds[-INTERVAL_S:]])
+                self.highest[name] = max(self.highest.get(name, 0.0), kw.mean() / cap_kw.mean())
+                found.append((name, kw.mean(), np.maximum(cap_kw, idle_kw).mean()))
+        return found
+
+    def looked(self, now_s: float, look: events.Looked) -> None:
+        shown = {f"{cap['kind']} {cap['branch_id']}".strip(): cap for cap in look.caps}
+        for name in self._seconds if look.asked_s > SHOWN_S else ():
+            if not (cap := shown.get(name)) or cap["verdict"] == "not_measured":
+                self._measured_since_s.pop(name, None)
+                continue
+            self._bounded(name, cap, self.between(name, look.asked_s - SHOWN_S))
+            if look.absent_farms:
+                self._measured_since_s.pop(name, None)
+            elif self._measured_since_s.setdefault(name, now_s) < look.asked_s - ALARM_S:
+                self._alarmed(name, look, self.between(name, look.asked_s - ALARM_S))
+
+    def _bounded(self, name: str, cap: dict, lately: list[Second]) -> None:
+        """The bounds and the verdict must allow a flow that there has lately been."""
+        farms_kw = np.array([each.farms_kw for each in lately])
+        farms_kw *= 1 + self._feeder.losses * (name == "export")  # as the simulated meters read it
+        lowest_kw, highest_kw = farms_kw.min(0).sum(), farms_kw.max(0).sum()
+        holds = cap["least_kw"] <= highest_kw and lowest_kw <= cap["most_kw"]
+        holds &= (cap["verdict"] == "over") == (cap["least_kw"] > cap["cap_kw"])
+        holds &= cap["verdict"] != "under" or lowest_kw <= cap["cap_kw"]
+        self._expect("TRUE_STATUS", name, holds, (lowest_kw, highest_kw, cap))
+
+    def _alarmed(self, name: str, look: events.Looked, lately: list[Second]) -> None:
+        is_raised = any(text.startswith(ALARMS_BEGIN.get(name, f"on {name}, ")) for text in look.overloads)
+        if all(each.is_steered and each.kw > each.cap_kw + self._clear_kw for each in lately):
+            self._expect("ALARM", name, is_raised, lately[-1][:3])
+        elif all(each.is_steered and each.kw < look.cap_kw(name) - 2 * self._clear_kw for each in lately):
+            self._expect("FALSE_ALARM", name, not is_raised, (lately[-1][:3], look.overloads))
+
+    def _expect(self, rule: str, name: str, holds: bool, example: object) -> None:
+        self.cases[rule, name] += 1
+        if not holds:
+            raise Breach(f"{rule}: {name}: {example}")

@@ -1,0 +1,39 @@
+"""Scenarios whose plant shares few of the code's assumptions, and in which all kinds of cap meet."""
+
+import random
+
+from tests.schedules.whole import plant
+from tests.schedules.whole.scenario import REPLICAS, Fault, Scenario, drawn
+
+
+def drawn_harsh(seed: int, is_short: bool = False) -> Scenario:
+    """Some of a drawn scenario's faults, and overloads, deep cuts, poor devices and slightly wrong clocks.
+
+    Only one farm's figures ever freeze, since the fault model has one wrong meter.
+    """
+    rng, kind = random.Random(f"harsh {seed}"), plant.HARSH_KINDS[seed % len(plant.HARSH_KINDS)]
+    scenario, feeder = drawn(seed, is_short, kind), plant.feeder_of(kind)
+    farms = [site.site_id for site in feeder.sites]
+    machines = *REPLICAS, *rng.sample(farms, 3), *(f"meter-{each}" for each in plant.meters_of(kind))
+    menu = [
+        *[("overload", ("",), (0.7, 0.95))] * 2,
+        ("raise_load", ("",), (0.2,)),  # a fall, which raises the export
+        ("pumps", ("",), (0.6, 0.95)),
+        ("cloud", ("",), (0.1, 0.5)),
+        ("cap", ("",), (0.5, 0.8)),
+        *[("branch_cap", ("",), (0.6, 0.9))] * len(feeder.branches),
+        ("late_figure", (*farms[::3], "farm"), plant.FIGURES),
+        ("frozen_figure", (rng.choice(farms),), plant.FIGURES),
+        ("fail_writes", (*farms[::3], "farm"), ("",)),
+        ("wrong_clock", machines, (-45, -8, 8, 45)),
+    ]
+    faults, stormy_s = (
+        [each for each in scenario.faults[::2] if each.kind != "wrong_clock"],
+        200 if is_short else 750,
+    )
+    for name, targets, details in rng.sample(menu, rng.randint(3, 6)):
+        at_s = round(rng.uniform(20, stormy_s - 100), 2)
+        spell_s = round(min(rng.uniform(30, 400), stormy_s - at_s), 2)
+        faults.append(Fault(at_s, name, rng.choice(targets), rng.choice(details), spell_s))
+    faults.sort(key=lambda each: each.at_s)
+    return scenario._replace(faults=tuple(faults), stored_kwh=rng.choice(((10, 60), (10, 100), (97, 100))))
