@@ -9,7 +9,6 @@ It needs the `research` extra. Bad input raises `UserError`. docs/how-to/researc
 """
 
 import contextlib
-import dataclasses
 import inspect
 import os
 import tempfile
@@ -21,7 +20,6 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pandas as pd
-from msgspec.structs import replace
 
 from lowmere.errors import UserError
 from lowmere.lab.fleet import folder as fleet_folder
@@ -29,6 +27,7 @@ from lowmere.lab.fleet import synthetic
 from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.report.result import Result, Totals
+from lowmere.lab.report.with_meters import with_meters
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
 from lowmere.learning.model import ScenarioPlanner
@@ -150,8 +149,7 @@ def study(
     """
     fleet, chosen = _fleet(fleet), _rule(rule)
     if meters is not None:
-        feeders = tuple(replace(each, metered=bool(meters), meters=2) for each in fleet.feeders)
-        fleet = dataclasses.replace(fleet, feeders=feeders, folder=None)
+        fleet = with_meters(fleet, bool(meters))
     if not isinstance(faults, str | os.PathLike | Mapping | None):
         raise UserError(f"faults is {faults!r}; expected a file's path, or a dictionary")
     if not callable(on_round):
@@ -209,7 +207,7 @@ def compare(
         raise UserError(f"seeds is {seeds!r}; expected a list of whole numbers, such as range(3)")
     if isinstance(rules, str | Rule) or not isinstance(rules, Iterable):
         raise UserError("rules must be a list of names, or a dictionary such as {'mine': make_rule(...)}")
-    named_rules = rules if isinstance(rules, Mapping) else {name: name for name in rules}
+    named_rules = rules if isinstance(rules, Mapping) else {str(name): name for name in rules}
     cases = product(
         _each("fleets", fleets if isinstance(fleets, Mapping) else {"fleet": fleets}, _fleet),
         _each("rules", named_rules, _rule),

@@ -20,7 +20,6 @@ from lowmere.lab.report.sweep import SweepRun, write_comparison
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.store_records import Layout
 from lowmere.store.audit import AuditKind
-from tests.open_bugs import still_open
 from tests.report.test_what_befell_a_run import action
 from tests.sim.test_constraints import BRANCH_KW, EXPORT_KW, branched, sunny
 
@@ -141,6 +140,7 @@ def test_a_fleets_name_stays_text_in_the_comparison(tmp_path):
     [
         lambda fleet: research.compare(fleet, seeds=3),
         lambda fleet: research.compare(fleet, seed=1),
+        lambda fleet: research.compare(fleet, [["a"]]),
         lambda fleet: research.write_fleet(fleet, __file__),
         lambda fleet: research.study(fleet, out=3),
         lambda fleet: research.read_run(fleet),
@@ -163,7 +163,6 @@ def test_what_the_live_sum_overstates_is_shown_in_the_measured_draw_and_not_agai
 
 
 @pytest.mark.slow
-@still_open("what meters would add is only an estimate")
 def test_what_the_report_says_that_meters_would_add_is_what_a_study_with_them_gains(tmp_path):
     fleet = research.generate_fleet(12, 8, seed=4)
     without = research.study(fleet, processes=1, out=tmp_path).score.saving

@@ -17,8 +17,17 @@ def study(fleet, path, faults=Faults(), **options) -> Run:  # noqa: B008
 
 
 @pytest.mark.cluster
+def test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster(tmp_path):
+    fleet = generate(36, 2, 8, 3)
+    real = simulate(fleet, tmp_path / "real", {}, rounds=8, seed=5, upload_window_s=60)
+    studied = study(fleet, tmp_path / "study", rounds=8, seed=5)
+    assert len(set(real.published().values())) == 16
+    assert studied.published() == real.published()
+    assert studied.rows("dispatch") == real.rows("dispatch")
+
+
+@pytest.mark.cluster
 def test_without_faults_a_study_runs_a_feeder_as_the_real_cluster_does(tmp_path):
-    """Only the live sum's noise differs. From round 2 that changes the bids, and so the hourly noise too."""
     fleet = congested(24, 2)
     metered, other = fleet.feeders
     fleet = replace(fleet, feeders=(metered, msgspec.structs.replace(other, metered=False)))

@@ -175,14 +175,19 @@ def _reserves_section(found: Findings) -> Iterable[str]:
         for name, kw in labelled_kw.items()
     ]
     yield table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
-    if found.meters_worth is not None:
-        money, hours = found.run.fleet.money, len(found.lowmere.optimum) / INTERVALS_PER_HOUR
+    money, hours = found.run.fleet.money, (found.settled.stop - found.settled.start) / INTERVALS_PER_HOUR
+    if hours < 24:
+        yield "<p>Two meters free this room. It takes a run of a day or more to say when they would pay.</p>"
+    elif found.meters_worth is None:
+        yield "<p>Two meters at a feeder's head free this room. To value it, study the fleet with them.</p>"
+    elif found.meters_worth <= 0:
+        yield f"<p>Two meters free this room, but a study with them saved no more in {hours:,g} hours.</p>"
+    else:
         yearly = escape(money(found.meters_worth * 365 * 24 / hours))
         pay = f"If those hours are typical, meters pay when they cost less than about <b>{yearly} a year</b>."
         yield (
             "<p>Two meters at a feeder's head free this room. With it, farms would save about "
-            f"{escape(money(found.meters_worth))} more in {hours:,g} hours. "
-            f"{pay if hours >= 24 else 'It takes a run of a day or more to say when they would pay.'}</p>"
+            f"{escape(money(found.meters_worth))} more in {hours:,g} hours. {pay}</p>"
         )
 
 

@@ -3,8 +3,8 @@
 Breaches and savings count over the whole run, and the optimum over the span that `scored` gives.
 """
 
-from copy import copy
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,7 @@ from lowmere.core.limits.reserve import floors_kw
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
+from lowmere.lab.report.with_meters import meters_worth
 from lowmere.lab.run.accounting import Accounting, Held, Powers
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.runtime.clock import INTERVAL_S
@@ -84,7 +85,17 @@ class Findings:
     uncoordinated: Powers
     reserves_kw: dict[str, Floats]  # by name: feeder x interval
     overstated_kw: dict[str, Floats]  # likewise: what the measured draw has in it beyond the farms' own
-    meters_worth: float | None  # what both cost, over the scored span, and meters would free; None with none
+
+    @property
+    def settled(self) -> slice:
+        """The whole days after the first, which batteries begin and end alike; or all of a shorter run."""
+        days = self.accounts.intervals // DAY
+        return slice(DAY, days * DAY) if days > 1 else slice(0, self.accounts.intervals)
+
+    @cached_property
+    def meters_worth(self) -> float | None:
+        """What two meters on each feeder would add in the `settled` span. It takes another study."""
+        return meters_worth(self.run, self.settled) if self.reserves_kw else None
 
     @property
     def times(self) -> NDArray[np.datetime64]:
@@ -134,8 +145,7 @@ def examine(run: Run) -> Findings:
     reserves_kw, overstated_kw = dict(run.measured.reserves_kw), _floors_kw(run, accounts)
     if "losses_kw" in reserves_kw:
         overstated_kw["losses_kw"] = reserves_kw.pop("losses_kw")
-    worth = _meters_worth(run, accounts, lowmere, reserves_kw | overstated_kw)
-    return Findings(run, accounts, lowmere, fixed, part, alone, free, reserves_kw, overstated_kw, worth)
+    return Findings(run, accounts, lowmere, fixed, part, alone, free, reserves_kw, overstated_kw)
 
 
 def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
@@ -148,17 +158,3 @@ def _floors_kw(run: Run, accounts: Accounting) -> dict[str, Floats]:
             rows = [run.fleet.row(site.site_id) for site in feeder.installed_sites]
             lifted_kw[number] = (floors_kw(feeder)[:, None] - draw_kw[rows]).clip(min=0).sum(0)
     return {"floors_kw": lifted_kw}
-
-
-def _meters_worth(
-    run: Run, accounts: Accounting, lowmere: Score, reserves_kw: dict[str, Floats]
-) -> float | None:
-    """What the optimum loses to the reserves, times the part of the optimum within them that the run got."""
-    reserved_kw = np.nansum([np.zeros(accounts.cap_kw.shape), *reserves_kw.values()], axis=0)
-    if not reserved_kw.any():
-        return None
-    reserved = copy(accounts)
-    reserved.cap_kw = accounts.cap_kw - reserved_kw
-    best = optimum(reserved, run.battery_kw, scored(accounts.intervals), cycled_kw=run.cycled_kw)
-    got = np.clip(lowmere.saving.sum() / best.sum(), 0, 1) if best.sum() > -WORSE_OFF else 1.0
-    return max(float(got * (lowmere.optimum.sum() - best.sum())), 0.0)

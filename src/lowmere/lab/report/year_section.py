@@ -89,9 +89,8 @@ def _savings(found: Findings) -> tuple[Floats, Floats]:
 
 
 def _meters_per_year(found: Findings) -> float | None:
-    return (
-        None if found.meters_worth is None else _rough(found.meters_worth * YEAR / len(found.lowmere.optimum))
-    )
+    worth, span = found.meters_worth, found.settled
+    return None if worth is None else _rough(max(worth, 0.0) * YEAR / (span.stop - span.start))
 
 
 def _payback(price: float, off_bill: Floats) -> str:

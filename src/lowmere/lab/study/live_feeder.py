@@ -47,6 +47,7 @@ class LiveFeeder:
         self._noise_kw, self._rng = noise_kw, live_sum_rng(seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
         self._absences = Absences()
+        self._began_s = float(load.first_interval * INTERVAL_S - STEP_S)  # as a simulation's clock does
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
         # Each rounds and dates one of a tick's signals, for all the farms that get it.
         self._receivers = [SignalReceiver(feeder.feeder_id, ()) for _ in range(feeder.section_count)]
@@ -82,6 +83,7 @@ class LiveFeeder:
     def run_interval(self, interval: int, rows: Floats) -> SignalRow:
         """Step the farms' `rows`, which `SimulatedSite.plan` gave, through an interval."""
         first_step = (interval - self._load.first_interval) % INTERVALS_PER_HOUR * STEPS
+        self.controller.begin(self._began_s)
         statuses = [
             self._step(float(interval * INTERVAL_S + step * STEP_S), first_step + step, rows)
             for step in range(STEPS)
@@ -130,9 +132,12 @@ class LiveFeeder:
         self._sum.ranges = ranges
         for row, spoiler in self._spoilers:
             reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
-        if reading := self._sum.tick(
+        reading = self._sum.tick(
             int(now_s) // STEP_S, now_s, reports_kw, battery_kw=self.states["shown_kw"], is_doubted=is_doubted
-        ):
+        )
+        if now_s <= self._began_s + STEP_S:  # A real owner's pads are first used one tick later.
+            return None
+        if reading:
             step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)
             self.controller.read_sum(now_s, reading)
