@@ -179,6 +179,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An idle site's guess was signed as a breach](a-guess-in-the-live-sum.md)
 - [A half-restored store denied what it did not hold yet](a-half-restored-store.md)
 - ["Fatal error on SSL protocol"](a-handshake-given-up.md)
+- [The simulator's plant shared the code's assumptions](a-harsher-plant.md)
 - [Farms charged through a cut that they had heard of](a-heard-cut.md)
 - [A cap above one in force was said to hold](a-higher-cap-said-to-hold.md)
 - [Raising the nominal cap under a temporary one freed shares that cut-off farms still used](a-higher-cap-under-a-temporary-one.md)
@@ -348,6 +349,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A stuck meter in an imported file passed for hourly rows](a-stuck-meter-that-passed-for-hourly-rows.md)
 - [A full disk gave tracebacks, and spoilt a study's folder](a-study-on-a-full-disk.md)
 - [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
+- [A study and a simulation of one fleet gave different policies](a-study-that-started-a-step-early.md)
 - [Farms with no readings counted towards the eight of a sum](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
@@ -401,6 +403,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A replica started under an expired authority](an-expired-authority.md)
 - [A farm whose certificate had expired did not say so](an-expired-certificate.md)
 - [A new export cap waited for the next round](an-export-cap-that-waited-for-a-round.md)
+- [One meter with no sign lifted all curtailment](an-export-that-read-as-import.md)
 - [An hourly history was taken for a stuck meter](an-hourly-history-that-seemed-stuck.md)
 - [What an idle hour costs, and what meeting its target would take](an-idle-hour.md)
 - [An import raised a farm's limit under an outcome that had not seen it](an-import-under-a-checked-outcome.md)
@@ -471,6 +474,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Every clock ahead](every-clock-ahead.md)
 - [Rounds stopped while every disk was slow](every-disk-slow.md)
 - [Export jumped when Lowmere ended the charging that it counted on](export-that-counted-on-charging.md)
+- [Meters that check the sum saw export at 178%, and nothing was curtailed](export-that-only-meters-saw.md)
 - [Old and new fallback allowances did not fit together](fallbacks-of-two-ages.md)
 - [Farms' health reports, and wrong tariffs](farm-health.md)
 - [A power cut after `farm page` ruined farm.toml](farm-toml-in-a-power-cut.md)
@@ -532,6 +536,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A jump of every clock lost a measured breach](means-through-a-clock-jump.md)
 - [Messages left the farm with no note on its disk](messages-that-left-unnoted.md)
 - [`meter check` passed a value that counts as stuck](meter-check-passed-a-stuck-value.md)
+- [The report's figure for what meters would add was a third out](meters-valued-by-a-study.md)
 - [Monitoring](monitoring.md)
 - [Who is named, and who only raises an alarm](naming.md)
 - [Narrower ranges showed a large farm's import](narrow-ranges-showed-a-large-farm.md)

@@ -37,6 +37,7 @@ class Question(NamedTuple):
     unguarded_kw: float | None
     branch_id: str
     caps_kw: tuple[float, float | None]
+    least_kw: float | None = None
 
 
 class Answer(NamedTuple):
@@ -47,6 +48,7 @@ class Answer(NamedTuple):
     over_cap: int = 0  # 1 if it reads over the import cap, and -1 if over the export cap
     cap_kw: float = 0.0  # that cap, when it was asked
     is_about_a_sum: bool = True  # or else there was none, and only `over_cap` counts
+    under_sum_kw: float = 0.0  # as `over_sum_kw`, towards export
 
 
 class CheckingMeters:
@@ -113,6 +115,9 @@ class CheckingMeters:
 
     def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
         """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
+        if under_kw := max(self.under_sum_kw(now_s), default=0.0):
+            read_kw, (least_kw, most_kw) = summed.kw - side * under_kw, summed.bounds
+            summed = summed._replace(bounds=Bounded(min(least_kw, read_kw), max(most_kw, read_kw)))
         if not (meters := self.over_cap(now_s, cap_kw, side)):
             return summed
         over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
@@ -137,6 +142,10 @@ class CheckingMeters:
         if self._missed >= CONFIRMED_AFTER:
             self.confirmed_s = now_s
         return self.confirmed_s is not None and 0 <= now_s - self.confirmed_s < DOUBTED_S
+
+    def under_sum_kw(self, now_s: float) -> list[float]:
+        """By how much each meter reads less than the sum, if that is under the sum's least; or 0."""
+        return [each.under_sum_kw for each in self._fresh(now_s)]
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""

@@ -9,6 +9,7 @@ ends is reserved for in the same signal.
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,10 +21,11 @@ from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_s
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.constraint import slot_at
+from lowmere.core.live.export_meters import SignDispute, UnlistedExport
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
-from lowmere.core.live.meters import MeterReading
+from lowmere.core.live.meters import METERS_NEEDED, MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
@@ -50,6 +52,7 @@ class ExportController:
         self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
         self._used = 1.0  # the part of that which batteries were last measured to take
         self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
+        self.dispute, self._unlisted = SignDispute(), UnlistedExport()
         self._sheds_in = -1  # the last interval in which the shares failed to hold the cap
 
     def follow(self, feeder: Feeder, state: CheckState) -> None:
@@ -80,6 +83,18 @@ class ExportController:
         return Measurement(
             reading.oldest_s, export_kw, 0.0, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
         )
+
+    def with_meters(self, seen: Measurement, beyond_kw: Sequence[float], meters_over_cap: int) -> Measurement:
+        """A sum's measurement, given how much more export each checking meter reads, if it says so.
+
+        One meter's word is reserved for. What two say is measured, and so can shed solar.
+        """
+        highest_kw, second_kw = sorted([*beyond_kw, 0.0, 0.0], reverse=True)[:METERS_NEEDED]
+        blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
+        are_over = meters_over_cap >= METERS_NEEDED, seen.draw_kw > self.cap_kw + 2 * seen.noise_kw
+        sure_kw = self._unlisted.kw(*are_over, second_kw, blind_kw)
+        reserve_kw = max(seen.reserve_kw, highest_kw, sure_kw) - sure_kw
+        return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=reserve_kw)
 
     def by_sum(self, now_s: float, reading: SumReading, response_s: float) -> Measurement:
         """The export by a sum of draws. An absent farm's last report may have been an import."""

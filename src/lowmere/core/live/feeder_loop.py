@@ -82,6 +82,8 @@ class FeederLoop(FeederController):
             return
         for section, own in enumerate([self, *self._branches.values()]):
             if question := own.question(now_s):
+                if self._export and self._summed_flows and not section:
+                    question = question._replace(least_kw=float(self._summed_flows[0].bounds_alone.least))
                 yield question, reading.sections_kw[section][0] if section else reading.total_kw
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:
@@ -144,7 +146,11 @@ class FeederLoop(FeederController):
         lease = export.decide(now_s, seen, self._export_log.means.intervals, reached, decision.response_s)
         is_full = lease.export_cut or seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
         self._export_steering = bool(is_full and seen.draw_kw > 0), seen.reserve_kw
-        lease = export.sparing(lease, reached, *self.last_import(now_s))
+        draw_kw, reserves_kw, cap_kw = self.last_import(now_s)
+        if self.is_metered and (read := self._meters.reading):
+            import_kw = export.dispute.import_kw(now_s, read, (cap_kw, export.cap_kw), decision.response_s)
+            draw_kw = import_kw if import_kw < read.kw else draw_kw
+        lease = export.sparing(lease, reached, draw_kw, reserves_kw, cap_kw)
         if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
             self._meters.gain_check.give_up_test(now_s)
         signals = []
@@ -169,7 +175,9 @@ class FeederLoop(FeederController):
         """The export by the reading that the decision rests on, and the farms that may be given a lease."""
         reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
         if summed and not self.is_metered:
-            return export.by_sum(now_s, summed, decision.response_s), reached & ~summed.absent
+            seen, checking = export.by_sum(now_s, summed, decision.response_s), self._checking
+            over_cap = len(checking.over_cap(now_s, export.cap_kw, -1))
+            return export.with_meters(seen, checking.under_sum_kw(now_s), over_cap), reached & ~summed.absent
         assert reading
         if summed:
             export.note_charging(summed)

@@ -38,6 +38,7 @@ class Excess(Message, frozen=True):
     steps: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)]
     vouches: bool | None = None  # whether it reads at most `unguarded_kw`; None if that was not asked
     over_cap: Annotated[int, Meta(ge=-1, le=1)] = 0  # 1 if it reads over the import cap; -1, the export cap
+    steps_under: Annotated[int, Meta(ge=0, le=MOST_EXCESS_STEPS)] = 0  # as `steps`, under `least_kw`
 
 
 class PastMean(Message, frozen=True):
@@ -80,6 +81,7 @@ class Compare(Message, frozen=True):
     unguarded_kw: float | None = None  # the most that it should read if no farm hides load
     branch_id: str = ""  # whose meters are asked; empty for those at the feeder's head
     caps_kw: tuple[float, float | None] | None = None  # in force now: on import, and any on export
+    least_kw: float | None = None  # that the draw can be by the sum; given only under an export cap
 
     def __post_init__(self) -> None:
         if not math.isfinite(self.allowed_kw + self.cap_kw):
@@ -93,7 +95,11 @@ class Compare(Message, frozen=True):
         if sum_kw is None:
             return Answer(0.0, None, excess.over_cap, cap_kw or 0.0, is_about_a_sum=False)
         over_sum_kw = self.allowed_kw + excess.steps * EXCESS_STEP * self.cap_kw - sum_kw
-        return Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap, cap_kw or 0.0)
+        answer = Answer(over_sum_kw if excess.steps else 0.0, excess.vouches, excess.over_cap, cap_kw or 0.0)
+        if not excess.steps_under or self.least_kw is None:
+            return answer
+        read_kw = self.least_kw - excess.steps_under * EXCESS_STEP * self.cap_kw
+        return answer._replace(under_sum_kw=float(sum_kw - read_kw))
 
 
 class AskMean(Message, frozen=True):
@@ -127,8 +133,11 @@ ToMeter = Directions | Compare | AskMean | MeterReceipt | MeterRenewed | MeterRe
 
 def excess_steps(meter_kw: float, compare: Compare) -> int:
     """By how many EXCESS_STEPs of the cap a reading is over what is allowed for, rounded up."""
-    steps = (meter_kw - compare.allowed_kw) / compare.cap_kw / EXCESS_STEP
-    return math.ceil(min(max(steps, 0), MOST_EXCESS_STEPS))
+    return _steps(meter_kw - compare.allowed_kw, compare.cap_kw)
+
+
+def _steps(kw: float, cap_kw: float) -> int:
+    return math.ceil(min(kw / cap_kw / EXCESS_STEP, MOST_EXCESS_STEPS)) if kw > 0 else 0
 
 
 def answer_to(compare: Compare, meter_kw: float) -> Excess:
@@ -136,7 +145,8 @@ def answer_to(compare: Compare, meter_kw: float) -> Excess:
     vouches = None if compare.unguarded_kw is None else bool(meter_kw <= compare.unguarded_kw)
     import_kw, export_kw = compare.caps_kw or (math.inf, None)
     over_cap = int(meter_kw > import_kw) - int(export_kw is not None and -meter_kw > export_kw)
-    return Excess(excess_steps(meter_kw, compare), vouches, over_cap)
+    under_kw = 0.0 if compare.least_kw is None else compare.least_kw - meter_kw
+    return Excess(excess_steps(meter_kw, compare), vouches, over_cap, _steps(under_kw, compare.cap_kw))
 
 
 def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:

@@ -1,0 +1,11 @@
+# Meters that check the sum saw export at 178%, and nothing was curtailed
+
+**How it showed.** An independent check of the caps found it, on a feeder with a branch, two head meters, and 500 kW of a neighbour's solar that was not listed. The most that `status` allowed was under the truth.
+
+**Cause.** A meter told only by how much it read over the sum's most, and nothing steered by its bit for the export cap.
+
+**Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. One meter's word is reserved for, and what two say counts as measured, so it can [shed solar](small-export-caps.md). Export that is within the sum's reserve shows only in the bit. While both meters set that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
+
+**Cost.** While it seeks in that way, export is 72 to 90% of its cap.
+
+**Test.** The last in `tests/live_loop/test_export_meters.py`.

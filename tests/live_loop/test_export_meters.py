@@ -1,0 +1,65 @@
+"""The export cap, where meters contradict each other or the live sum."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.site import Branch
+from lowmere.core.live.export_meters import SignDispute
+from lowmere.core.live.meters import MeterReading
+from lowmere.lab.fleet.folder import CapChange
+from lowmere.lab.plant.feeder_meter import SimulatedMeters
+from lowmere.lab.report.run import read_run
+from lowmere.lab.run.scenario import first_interval_of
+from lowmere.lab.study.live_feeder import LiveFeeder
+from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
+from tests.sim.test_small_export_caps import sunny_under
+
+
+def with_readings(monkeypatch, changed):
+    """`changed` takes the meter's number and the true kW."""
+
+    def read(*arguments, read=SimulatedMeters.read):
+        return [(name, at_s, changed(n, kw)) for n, (name, at_s, kw) in enumerate(read(*arguments))]
+
+    monkeypatch.setattr(SimulatedMeters, "read", read)
+
+
+@pytest.mark.slow
+def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: abs(kw) if meter else kw)
+    start = first_interval_of(fleet := sunny_under(EXPORT_KW, metered=True), 2)
+    cut = CapChange(fleet.feeders[0].feeder_id, start, start + 12, 600.0, start)
+    assert 0.9 < from_round_2(study(dataclasses.replace(fleet, caps=(cut,)), tmp_path), "export") < 1
+
+
+def test_a_rise_in_load_beside_a_reversed_meter_is_taken_for_export_for_under_a_minute():
+    dispute, draws_kw = SignDispute(), [900.0] * 3 + [1100.0] * 30
+    readings = (MeterReading(0, 0, kw, 0, 2, 0, -kw, None) for kw in draws_kw)
+    believed_kw = [dispute.import_kw(10.0 * n, each, (800, 100), 10) for n, each in enumerate(readings)]
+    assert np.sum(np.less(believed_kw, 0)) == 5
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("unlisted_kw", [120.0, 500.0])  # within the sum's reserve, and beyond it
+def test_export_that_only_checking_meters_see_is_made_room_for_and_is_within_the_bounds(
+    tmp_path, monkeypatch, unlisted_kw
+):
+    fleet, shown = sunny_under(EXPORT_KW, metered=True), []
+    sites = tuple(replace(site, branch_id="mill") for site in fleet.feeders[0].sites)
+    feeder = replace(fleet.feeders[0], sites=sites, branches=(Branch("mill", 1600.0),))
+
+    def run_interval(live, interval, rows, run=LiveFeeder.run_interval):
+        row = run(live, interval, rows)
+        shown.append(live.controller.handover(900.0 * interval + 890).intervals["export"][interval].most_kw)
+        return row
+
+    with_readings(monkeypatch, lambda _, kw: kw - unlisted_kw)
+    monkeypatch.setattr(LiveFeeder, "run_interval", run_interval)
+    run = study(dataclasses.replace(fleet, feeders=(feeder,)), tmp_path)
+    run = read_run(run.path, run.fleet)
+    export_kw = unlisted_kw - run.accounts().draw_kw(run.powers.added_kw)[0]
+    assert (export_kw <= shown).all()
+    assert 0.7 * EXPORT_KW < export_kw.mean() <= export_kw.max() < EXPORT_KW
