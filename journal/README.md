@@ -284,6 +284,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A restore undid a theft's confirmation](a-restore-after-a-confirmation.md)
 - [A restore blamed the clock before the workers had started](a-restore-before-the-workers.md)
 - [A restore was blamed on the clock](a-restore-blamed-on-the-clock.md)
+- [An old disk passed the gate if a restore had once run on it](a-restore-on-a-disk-that-was-given-up.md)
 - [A restore that was run again hid the loss of revocations](a-restore-run-again.md)
 - [A restore that lost nothing dropped the open round](a-restore-that-dropped-the-round.md)
 - [A rollback undid a confirmed restore](a-restore-that-was-rolled-back.md)
@@ -293,6 +294,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`simulate` waited for a stranger](a-reused-process-id.md)
 - [A reversed battery figure was never noticed](a-reversed-battery-figure.md)
 - [The cross-check missed a reversed meter under a wandering load](a-reversed-meter-under-a-wandering-load.md)
+- [A late request undid a change that was made after a restore](a-revision-from-a-lost-store.md)
 - [The page sent a farmer to check the line of a revoked farm](a-revoked-farm-called-silent.md)
 - [A revoked farm went on for up to two rounds before it fell back](a-revoked-farm-went-on.md)
 - [A revoked replica's thief could fail every read](a-revoked-witness.md)
@@ -352,6 +354,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A study and a simulation of one fleet gave different policies](a-study-that-started-a-step-early.md)
 - [Farms with no readings counted towards the eight of a sum](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
+- [After a recovery, the survivor served the old store](a-survivor-past-the-gate.md)
 - [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
 - [A surge that no owner saw was not made up for](a-surge-that-no-owner-saw.md)
 - [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
@@ -392,6 +395,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The allowance and the check](allowance-and-check.md)
 - [An absence was forgotten in a restore](an-absence-across-a-restore.md)
 - [A version was published over the cap, since the load was one absent farm's](an-absent-farms-load-refuses-the-round.md)
+- [An interrupted `replicas add` could not be finished](an-add-that-was-cut-short.md)
 - [An allowance that rises](an-allowance-that-rises.md)
 - [A firm cap that nobody had stated](an-assumed-firm-cap.md)
 - [Data of release 0.3.0, copied into a new join, brought back an old share](an-earlier-releases-data-in-a-new-join.md)

@@ -211,3 +211,35 @@ def test_most_copies_hold_a_change_once_it_is_confirmed_and_one_that_fails_is_to
         eventually(lambda: "outside_copy_failing" in coop.run("status").stdout)
         (tmp_path / "unmounted").rename(tmp_path / "elsewhere")
         eventually(lambda: "outside_copy_failing" not in coop.run("status").stdout)
+
+
+def test_a_survivor_serves_nobody_after_a_recovery_until_the_copies_are_compared(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        token = coop.ask("operators", "add", "leaver")["token"]
+        coop.ask("replicas", "list", "--wait", 120)
+        coop.replicas[2].kill()
+        coop.ask("operators", "remove", "leaver")
+        eventually(lambda: b"removed the login" in (tmp_path / "elsewhere/1").read_bytes())
+        for replica in coop.replicas[:2]:
+            replica.kill()
+        (tmp_path / "elsewhere/1").rename(tmp_path / "latest")
+
+        def lose_two_disks_and_recover():
+            for replica in coop.replicas[:2]:
+                replica.wipe()
+                replica.start()
+            eventually(lambda: coop.run("status", coop.configs[2]).stdout.count("no working voter") == 3)
+            eventually(lambda: coop.run("recover", coop.configs[2], "--yes").returncode == 0)
+
+        # A first recovery, with no later copy, leaves the survivor running on a log that lacks the removal.
+        (tmp_path / "elsewhere/0").unlink(missing_ok=True)
+        coop.replicas[2].start()
+        lose_two_disks_and_recover()
+        assert first_answer(coop, token, 2) == 200
+        for replica in coop.replicas[:2]:
+            replica.kill()
+        (tmp_path / "latest").replace(tmp_path / "elsewhere/1")
+        (tmp_path / "elsewhere/0").unlink(missing_ok=True)
+        os.mkfifo(tmp_path / "elsewhere/0")  # so that the comparisons take a while
+        lose_two_disks_and_recover()
+        assert first_answer(coop, token, 2) == 401

@@ -154,3 +154,24 @@ def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> N
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
         eventually(lambda: "Damaged data was set aside in" in coop.run("status").stdout)
+
+
+def test_an_add_or_a_removal_that_was_cut_short_is_finished_by_running_it_again(tmp_path: Path) -> None:
+    with claim_ports() as port, running_coop(tmp_path, replicas=3) as coop:
+        coop.keys.save(tmp_path / "keys")
+        three, folder = coop.operator.read_text(), tmp_path / "replicas/new"
+        add(coop, "new", port)
+        four = coop.operator.read_text()
+        coop.operator.write_text(three)
+        coop.ask("replicas", "add", f"new={LOOPBACK}:{port}")
+        assert coop.operator.read_text() == four
+        assert "a replica already" in refused(coop, "add", f"new={LOOPBACK}:{port}")
+
+        eventually(lambda: coop.run("replicas", "remove", "new").returncode == 0 or not folder.exists())
+        three = coop.operator.read_text()
+        coop.operator.write_text(four)
+        folder.mkdir(exist_ok=True)
+        shutil.copy(*tmp_path.glob("retired/new-*/replica.toml"), folder)
+        settled(coop)
+        coop.ask("replicas", "remove", "new")
+        assert coop.operator.read_text() == three and not (folder / "replica.toml").exists()

@@ -10,12 +10,14 @@ import pytest
 
 from lowmere.cli import remote
 from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
 from lowmere.replica.api import turns
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change, read_changes
 from lowmere.store.backup import read_store
 from lowmere.store.client import Get, Put, StoreUnavailable
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.hostile.api import Member, serving
 from tests.schedules.etcd import Etcd
 
@@ -313,3 +315,13 @@ async def test_an_unload_drops_all_or_none_of_the_prices_that_are_loaded_meanwhi
         if not is_held:
             break
     assert moment > 3
+
+
+async def test_a_revision_from_before_a_loss_undoes_no_later_change(tmp_path, monkeypatch):
+    """The restored store counts its revisions afresh, so the client's may be higher than any."""
+    async with serving(tmp_path, monkeypatch) as scene:
+        scene.store.put(layout.GAP, encode(RecoveryMarker(no_rises_until_s=1.0)))
+        await scene.must("POST to-share")
+        assert (await scene.ask("POST resume", headers="Lowmere-Since: 47100\r\n"))[0] == 412
+        _, revision = await scene.ask("GET revision")
+        assert (await scene.ask("POST resume", headers=f"Lowmere-Since: {int(revision)}\r\n"))[0] == 200

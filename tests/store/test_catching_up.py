@@ -343,3 +343,14 @@ async def test_a_record_that_a_thief_spoilt_only_fails_the_copy(tmp_path, key):
     store.put(key, b"\x01junk")
     with pytest.raises(Unavailable, match="can't be read"):
         await OutsideCopy(config, store, CLOCK).catch_up()
+
+
+async def test_a_disk_that_was_given_up_catches_up_though_it_once_had_a_restore(tmp_path):
+    (config,), old = with_copies(tmp_path), await founded()
+    backup = await backup_of(old)
+    await restore(old.client, backup, "me", NOW_S, force=False)
+    await restore(new := Etcd(), backup, "me", NOW_S, force=False, recovery_epoch=7)
+    await revoke_farm(RequestContext("me", new, None, CLOCK, None), "farm-0")
+    await OutsideCopy(config, new, SimulatedClock(time.time())).catch_up()
+    await catch_up(config, old.client, CLOCK, 0)
+    assert await state_of(old.client) == await state_of(new)

@@ -104,6 +104,11 @@ def add(
 
     server, coop = Server.parse(replica, workers), CoopFolder(api.config)
     peers = _peers(_catch_up(coop, api))
+    if peers.get(server.name) == server.peer() and not coop.points_at(
+        server
+    ):  # An earlier try was cut short.
+        coop.point_at(server)
+        return _say(api, f"{server.name} was added already, and is now in {api.config}.")
     if server.name in peers:
         raise UserError(f"{server.name} is a replica already; to move it, use `lowmere replicas replace`")
     if len(peers) >= MOST_REPLICAS:
@@ -111,7 +116,7 @@ def add(
     if not coop.has_folder_for(server):
         folder = coop.write_folder(server, list(peers.values()), coop.lists.take_number())
         _say(api, f"Copy {folder} to {server.host} and start it there. Then run this again.", folder)
-        return
+        return None
     for tries_left in reversed(range(GROWTH_TRIES)):
         lone = _lone_history(api) if len(peers) == 1 else None
         signed = coop.lists.draft(server.name, coop.since_of(server.name), lone=lone)
@@ -183,7 +188,12 @@ def remove(
     from lowmere.provision.replicas import CoopFolder, server_of
 
     coop = CoopFolder(api.config)
-    peer = _named(name, _peers(listed := _catch_up(coop, api, shun=name)))
+    peers = _peers(listed := _catch_up(coop, api, shun=name))
+    if name not in peers and (removed := coop.admitted_peer(name)):  # An earlier try was cut short.
+        coop.point_at(None, instead_of=server_of(removed, 1))
+        coop.retire(name)
+        return _say(api, f"{name} was removed already, and is no longer in {api.config}.")
+    peer = _named(name, peers)
     signed = _dated(coop, coop.lists.draft(name, None, is_stolen=stolen), listed)
     note, exit_code = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
     coop.retire(name)

@@ -191,6 +191,16 @@ class CoopFolder:
             folder.mkdir(mode=0o700, exist_ok=True)
             return draft.replace(folder / "replica.crt")
 
+    def admitted_peer(self, name: str) -> Peer | None:
+        """The addresses in a replica's folder; None if it has none, or has yet to be admitted."""
+        path = self.folder_of(name) / "replica.toml"
+        is_admitted = path.exists() and not path.with_name(WAITING).exists()
+        return read_config(path, ReplicaConfig).member.me if is_admitted else None
+
+    def points_at(self, server: Server) -> bool:
+        """Whether operator.toml names the API of `server`."""
+        return server.api_url in read_config(self._operator_toml, OperatorConfig).replicas
+
     def point_at(self, server: Server | None, instead_of: Server | None = None) -> None:
         """Rewrites operator.toml to name the API of `server`, and no longer that of `instead_of`."""
         config = read_config(self._operator_toml, OperatorConfig)

@@ -95,6 +95,19 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve,
     async with asyncio.TaskGroup() as tasks:
         supervisor = Supervisor(config.member, NO_QUORUM if config.outside_copy else "")
         tasks.create_task(supervisor.run())
+        while True:  # After a recovery, everything passes the gate again.
+            serving = tasks.create_task(_serve(config, supervisor, work, serve, sign, relay))
+            await supervisor.recovery_began.wait()
+            supervisor.recovery_began.clear()
+            serving.cancel()
+            await asyncio.wait([serving])
+            supervisor.set_copy_doubt(NO_QUORUM if config.outside_copy else "")
+
+
+async def _serve(
+    config: ReplicaConfig, supervisor: Supervisor, work: Work, serve: Serve, sign: Serve, relay: Work
+) -> None:
+    async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
         if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)

@@ -104,7 +104,9 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
         # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
         awaits_restore = layout.SETTINGS not in live and recovery_epoch > 0
         restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
-        if awaits_restore or any(not each.target for each in restores):
+        # A restore from before the copy's own last change is on a disk that was given up.
+        copied_s = min(copy.taken_s, max((each.time_s for each in entries_only_in(saved, live)), default=0))
+        if awaits_restore or any(not (each.target or each.time_s < copied_s) for each in restores):
             return
         if changes_only_in(live, saved) and not is_behind(live, saved):
             return  # The store is the later one. Rounds that it lacks may have been withdrawn.

@@ -5,6 +5,7 @@ asked after a change has read the store, and the transaction requires that none 
 is stored after the question then fails the transaction, however long the replica is paused in between.
 """
 
+import zlib
 from collections.abc import Iterable
 
 from aiohttp import web
@@ -12,9 +13,20 @@ from aiohttp import web
 from lowmere.errors import UserError
 from lowmere.runtime.clock import WallClock
 from lowmere.store.client import Condition, RevisionIs
+from lowmere.store.recovery_marker import RecoveryMarker
 
 SINCE = "Lowmere-Since"  # the header that holds a revision of the store, from `GET /api/v1/revision`
 OVERTAKEN = "another change came first, so nothing was changed"
+REVISIONS = 2**40  # A client's number is the store's revision, plus a multiple of this.
+
+
+def revision_base(marker: RecoveryMarker) -> int:
+    """What is added to revisions for clients. It changes with each loss, after which they are used again.
+
+    The sum is exact in JavaScript too.
+    """
+    lost = marker.no_rises_until_s
+    return REVISIONS * (1 + zlib.crc32(repr(lost).encode()) % (2**13 - 1)) if lost else 0
 
 
 class Caller:
@@ -27,6 +39,7 @@ class Caller:
     def __init__(self, request: web.Request, patience_s: float) -> None:
         self._request, self.patience_s = request, patience_s
         self._until_s = WallClock().uptime_s() + patience_s
+        self.base = 0  # the `revision_base` in force
         self.may_have_changed = False  # anything in the store
         # Keys in which this change undoes nothing, unless another key that it reads was written too.
         self.only_adds_to: set[str] = set()
@@ -37,9 +50,10 @@ class Caller:
         if SINCE not in self._request.headers or self.may_have_changed:
             return None
         try:
-            return max(0, min(int(self._request.headers[SINCE]), 2**62))
+            revision = int(self._request.headers[SINCE]) - self.base
         except ValueError:
             raise UserError(f"the header `{SINCE}` must be a whole number") from None
+        return revision if 0 <= revision < REVISIONS else 0
 
     def check(self, conditions: Iterable[Condition]) -> None:
         """Raises an HTTP error unless a change that has read this much may still be made."""

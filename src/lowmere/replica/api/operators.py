@@ -7,11 +7,13 @@ from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
 from lowmere.core.protocol.codec import encode
+from lowmere.replica.api.caller import revision_base
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, read_changes
 from lowmere.store.client import Get, Put, RevisionIs
 from lowmere.store.credentials import Operator, Role, new_operator, read_operators
+from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
 
@@ -58,7 +60,8 @@ async def store_revision(call: RequestContext) -> int:
 
     However late that change arrives, it then undoes nothing that was stored after this: it gets a 412.
     """
-    return (await call.client.txn((), [Get(layout.NOTICE)])).revision
+    found = await call.client.txn((), [Get(layout.GAP)])
+    return revision_base(marker_in(*found.items)) + found.revision
 
 
 @routes.get("/api/v1/operators", role="viewer")

@@ -53,6 +53,7 @@ class Supervisor:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config, self._own = config, OwnMember(config)
         self._copy_doubt = copy_doubt
+        self.recovery_began = asyncio.Event()  # The store may then have gone back.
         self._turn_lock = asyncio.Lock()
         self._proofs = HeldProofs()
         self._swept = 0  # the last member list found to have no member of a removed replica
@@ -348,6 +349,7 @@ class Supervisor:
             own.disk.set_aside(order.recovery_epoch)
         else:
             raise SetupError("This replica has no log to recover from.")
+        self.recovery_began.set()
         self._halted_until_s, own.sponsor, own.failures = 0.0, "", 0
         own.status = replace(own.status, recovery_epoch=order.recovery_epoch, log=None)
         own.start(order.peer_urls if isinstance(order, Follow) else ())
