@@ -377,6 +377,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`fleet import --timezone` read prices and caps as UTC](a-trials-prices-in-the-wrong-zone.md)
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
+- [A lone replica that was rolled back forgot the version that it had just published](a-version-ahead-of-its-copy.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
 - [A weekly peak passed the check](a-weekly-peak.md)
 - [A witness was asked only once while another hung](a-witness-that-was-asked-only-once.md)

@@ -8,4 +8,4 @@
 
 **Test.** The last in `tests/hostile/test_late_requests.py`.
 
-**Cost.** One more read for each change. One later loss in 8,191 gets the name of the one before.
+**Cost.** One later loss in 8,191 gets the name of the one before.

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from lowmere.store.backup import unpack
 from tests.deployment.coop import Coop, eventually, running_coop
+from tests.deployment.farms import running_farms
 from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.cluster
@@ -137,6 +139,24 @@ def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_
         shutil.copytree(tmp_path / "image", home)
         replica.start()
         assert (first_answer(coop, token), caps_kw(coop)) == (200, [500])
+
+
+def test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round(tmp_path):
+    with running_coop(tmp_path) as coop, running_farms(coop) as farms:
+        (replica,) = coop.replicas
+        replica.stop()
+        replica.copy_disk(1)
+        replica.start()
+        for _ in range(3):
+            before = coop.settings.round_at(time.time())
+            eventually(lambda before=before: any(farm.machine.version > before for farm in farms))
+            replica.kill()
+            version = max(farm.machine.version for farm in farms)
+            replica.roll_back(1)
+            replica.start()
+            coop.await_quorum()
+            rounds = {each["round"]: each["outcome"] for each in coop.ask("rounds", "feeder")}
+            assert rounds.get(version) == "published"
 
 
 def remove_the_leaver_and_roll_back(coop: Coop) -> None:

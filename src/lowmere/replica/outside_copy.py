@@ -78,7 +78,8 @@ class OutsideCopy:
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch())
+            for prefix in layout.CHANGES, layout.COMING_VOTES:
+                tasks.create_task(self._watch(prefix))
             told = ""
             while True:
                 self._has_news.clear()
@@ -93,10 +94,10 @@ class OutsideCopy:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_news.wait(), FOLLOW_S)
 
-    async def _watch(self) -> None:
+    async def _watch(self, prefix: str) -> None:
         while True:
             with contextlib.suppress(StoreUnavailable):
-                await self._client.watch(under(layout.CHANGES), self._has_news.set)
+                await self._client.watch(under(prefix), self._has_news.set)
             await asyncio.sleep(RETRY_S)
 
     async def _note(self, note: CopyNote) -> None:
@@ -111,6 +112,7 @@ class OutsideCopy:
                 under(layout.CHANGES, 1, descending=True),
                 under(layout.TIPS),
                 under(layout.VOTES),
+                under(layout.COMING_VOTES),
             )
             revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
             holds = revision, int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
@@ -120,6 +122,7 @@ class OutsideCopy:
                 await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
                 return
             values = await read_store(self._client)
+            values |= {each.key.removeprefix(layout.COMING_VOTES): each.value for each in latest[-1]}
             if [gap] != await self._client.read(Get(layout.GAP)):
                 raise StoreUnavailable("a restore has begun")
             backup = Backup(self._config.member.cluster_id, self._clock.now_s(), values)

@@ -34,9 +34,11 @@ def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
     return {name: note for name, note in notes.items() if abs(time.time() - note.time_s) < FRESH_S}
 
 
-async def until_copied(client: Client) -> None:
-    """Waits a few seconds at most, until most of the copies that can be written hold every change so far."""
-    revision = None
+async def until_copied(client: Client, revision: int = 0) -> None:
+    """Waits a few seconds at most, until most of the copies that can be written hold every change so far.
+
+    With `revision`, they must hold that.
+    """
     for _ in range(LOOKS):
         try:
             items, changes = await client.read(

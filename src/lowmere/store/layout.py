@@ -78,6 +78,7 @@ OPENADR_TURN = ROOT + "openadr/turn"
 OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
 COPIES = NOTES + "copies/"
+COMING_VOTES = NOTES + "coming"  # then the key of a lone replica's vote, until its outside copy holds that
 PAGES = NOTES + "pages/"
 ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"

@@ -18,6 +18,7 @@ from lowmere.store.recovery_marker import RecoveryMarker
 SINCE = "Lowmere-Since"  # the header that holds a revision of the store, from `GET /api/v1/revision`
 OVERTAKEN = "another change came first, so nothing was changed"
 REVISIONS = 2**40  # A client's number is the store's revision, plus a multiple of this.
+REVISION_BASE = web.RequestKey("revision_base", int)  # that multiple, as of the request's login
 
 
 def revision_base(marker: RecoveryMarker) -> int:
@@ -39,7 +40,6 @@ class Caller:
     def __init__(self, request: web.Request, patience_s: float) -> None:
         self._request, self.patience_s = request, patience_s
         self._until_s = WallClock().uptime_s() + patience_s
-        self.base = 0  # the `revision_base` in force
         self.may_have_changed = False  # anything in the store
         # Keys in which this change undoes nothing, unless another key that it reads was written too.
         self.only_adds_to: set[str] = set()
@@ -50,7 +50,7 @@ class Caller:
         if SINCE not in self._request.headers or self.may_have_changed:
             return None
         try:
-            revision = int(self._request.headers[SINCE]) - self.base
+            revision = int(self._request.headers[SINCE]) - self._request.get(REVISION_BASE, 0)
         except ValueError:
             raise UserError(f"the header `{SINCE}` must be a whole number") from None
         return revision if 0 <= revision < REVISIONS else 0

@@ -15,6 +15,7 @@ from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.replica.api.caller import REVISION_BASE, revision_base
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import fingerprint
@@ -22,7 +23,7 @@ from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, value_of
 from lowmere.store.credentials import Operator, Role, login_digest
-from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
+from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 
 REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
@@ -84,9 +85,9 @@ class Logins:
         if not bearer_token(request) and not _cookie(request, role):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
         try:
-            logins = await self._read(self._own)
+            logins, request[REVISION_BASE] = await self._read(self._own)
         except StoreUnavailable:
-            logins = await self._read(await self._monitor.voter())
+            logins, request[REVISION_BASE] = await self._read(await self._monitor.voter())
         return name_among(logins, request, role)
 
     def is_stranger(self, request: web.Request) -> bool:
@@ -123,11 +124,11 @@ class Logins:
                     saved = last
             await asyncio.sleep(REFRESH_S)
 
-    async def _read(self, client: Client) -> list[Item]:
+    async def _read(self, client: Client) -> tuple[list[Item], int]:
         logins, settings, gaps = await client.read(*map(Get, (layout.OPERATORS, layout.SETTINGS, layout.GAP)))
         refuse_if_half_restored(settings, gaps)
         self._last = logins[0].value if logins else self._last
-        return logins
+        return logins, revision_base(marker_in(gaps))
 
 
 def name_among(logins: list[Item], request: web.Request, role: Role) -> str:

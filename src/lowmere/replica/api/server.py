@@ -33,7 +33,7 @@ from lowmere.replica.api import (
     tariff,
     turns,
 )
-from lowmere.replica.api.caller import SINCE, Caller, revision_base
+from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
 from lowmere.replica.api.login import SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
@@ -51,7 +51,7 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.latest_keys import LatestKeys
-from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
+from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 from lowmere.store.versions import keep_packed
 
 log = logging.getLogger(__name__)
@@ -188,8 +188,6 @@ class Api:
             await check_clock(self._client, len(current_peers(self._config.member)))
             await clock.check_clock_against_rounds(self._client, self._clock.now_s())
         operator = caller if route.role == "operator" else None
-        if operator and SINCE in request.headers:
-            caller.base = revision_base(marker_in(*await self._client.read(Get(layout.GAP))))
         try:
             answer = await route.answer(
                 RequestContext(who, self._client, self._config, self._clock, request, operator)

@@ -24,7 +24,8 @@ from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.copy_notes import until_copied
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.votes import votes_in
@@ -107,7 +108,13 @@ async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
     try:
         disk, record = MemberDisk(member), RecordFile(member.data_dir)
         await Signer(
-            client, clock, record, credentials, disk.recovery_epoch, disk.has_always_been_current
+            client,
+            clock,
+            record,
+            credentials,
+            disk.recovery_epoch,
+            disk.has_always_been_current,
+            has_copy=bool(config.outside_copy),
         ).run()
     finally:
         await client.close()
@@ -124,9 +131,10 @@ class Signer:
         credentials: Callable[[], Credentials],
         recovery_epoch: Callable[[], int],
         has_always_been_current: Callable[[], bool] = lambda: True,
+        has_copy: bool = False,
     ) -> None:
         """A disk that may once have been rolled back can't say that a feeder was never signed for."""
-        self._has_always_been_current = has_always_been_current
+        self._has_always_been_current, self._has_copy = has_always_been_current, has_copy
         self._client, self._clock, self._disk = client, clock, disk
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
@@ -223,9 +231,14 @@ class Signer:
             revision = ours[0].revision
         else:
             key = keys.vote(own.public_key)
-            result = await self._client.txn(
-                [unchanged(key, ours)], [Put(key, encode(vote))], (), self._deadline_s
-            )
+            writes: list[Put | Delete] = [Put(key, encode(vote))]
+            if self._has_copy and vote.signature and own.replicas.majority == 1:
+                # This vote alone publishes the outcome, so the copy holds it before anyone can read it.
+                coming = Put(layout.COMING_VOTES + key, encode(vote))
+                noted = await self._client.txn((), [coming], (), self._deadline_s)
+                await until_copied(self._client, noted.revision)
+                writes.append(Delete(coming.key))
+            result = await self._client.txn([unchanged(key, ours)], writes, writes[1:], self._deadline_s)
             if not result.succeeded:
                 self._wakeup.set()
                 return

@@ -1,0 +1,13 @@
+# A lone replica that was rolled back forgot the version that it had just published
+
+**How it showed.** Found by an independent check of the rounds. It crashed 0.3 s after version 6, and came back on an old disk. `status` showed version 5 until the next round, and round 6 was unknown for good.
+
+**Cause.** Only changes waited for the copy. Rounds reached it up to 5 s late.
+
+**Fix.** A lone signer first stores its vote where only the copy reads it, and waits up to 5 s for the copy. Waiting after the vote is too late, since the vote is what publishes. A copy of the outcome alone is not enough either: a restored signer can't tell that it may sign that.
+
+**Test.** `test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round`, in `tests/deployment/test_outside_copy.py`.
+
+**Cost.** On a lone replica, each outcome waits for a whole backup to be written.
+
+**Left.** Several replicas don't wait, since that would be added to every round's turnaround. If all are rolled back within 5 s of a round, farms hand its version back, but its evidence is lost.
