@@ -105,6 +105,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A change of ranges showed a large farm's draw](a-change-of-ranges-showed-a-large-farm.md)
 - [A change of replicas, while one is not signing](a-change-of-replicas-with-one-down.md)
 - [A cheaper form of the repaired check](a-cheaper-check.md)
+- [A farm that was caught cheating still stopped all charging](a-cheat-that-stopped-all-charging.md)
 - [A cheating owner could read a farm's draw at once](a-cheating-owner-reads-more-slowly.md)
 - [The simulator's checker took a battery's command for its power](a-checker-that-took-a-command-for-power.md)
 - [A clock that was behind at a boot ran the battery](a-clock-behind-at-boot.md)
@@ -532,6 +533,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Sending the live signal](live-signal.md)
 - [A farm could go live with no check](live-with-no-check.md)
 - [Load beyond a listing did not count until midnight](load-beyond-a-listing-since-midnight.md)
+- [Load beyond ten connections was not counted](load-beyond-ten-connections.md)
 - [A load that jumps, and a cap that falls](load-jumps.md)
 - [Load just over a listing was in no sum and no reserve](load-just-over-a-listing.md)
 - [A replica judged tokens by an old copy of the logins](logins-need-a-quorum.md)

@@ -9,7 +9,7 @@
 **Tests.** `tests/limits/test_over_listing.py`.
 
 **Cost.** The bug below now also takes an absent farm. On 30 measured sites with hostile farms, 86% of rounds published where all had, and the saving fell from 0.668 of the optimum to 0.594.
-With no hostile farm it went from 0.728 to 0.725, and with meters from 0.916 to 0.917. Those are single runs with all of this release's fixes, so this one's part is not known.
+With no hostile farm it went from 0.728 to 0.725, and with meters from 0.916 to 0.917. Those are single runs with all of this release's fixes, and [that loss had another cause](a-cheat-that-stopped-all-charging.md).
 
 ## Still open: one farm can stop a feeder's rounds
 

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_farm_that_tells_of_four_times_its_connection_causes_no_breach_and_is_named` in `tests/live_loop/test_farms_sum.py`, and `tests/scenarios/test_unseen_load.py`.
 
-**Cost.** On a small feeder, one farm beyond its listing stops all charging while that lasts, or until it is overruled. Load beyond ten connections is unseen until the next round.
+**Cost.** On a small feeder, one farm beyond its listing stops all charging while that lasts, or until it is overruled. [Load beyond ten connections](load-beyond-ten-connections.md) was still unseen.

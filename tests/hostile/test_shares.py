@@ -255,7 +255,7 @@ def test_two_keepers_of_a_group_get_no_other_farm_named(farms, record_property):
 def test_a_farm_that_was_caught_cheating_takes_no_room_by_telling_of_load_beyond_its_connection():
     def reserved_kw():
         bounds = live_limits(world.terms.feeder, world.owner.news()[-1].merge_state).bounds
-        return most_beyond_kw(bounds, ()).max(0)
+        return most_beyond_kw(bounds, world.terms.feeder)[1]
 
     world = Attacked()
     world.change("farm-00", MaskedShare, garbage)

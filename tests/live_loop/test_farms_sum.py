@@ -200,6 +200,14 @@ def test_a_farm_that_tells_of_four_times_its_connection_causes_no_breach_and_is_
     assert feeder.live.intervals[FIRST + 1].bounds.most >= np.mean(feeder.draws_kw[900:1800])
 
 
+def test_a_farm_at_thirty_times_its_listed_connection_causes_no_breach():
+    feeder = unmetered(load_kw=400.0)
+    feeder.import_kw[0], feeder.load_kw[0] = 10.0, 300.0
+    feeder.change_owner().run(1510)
+    assert feeder.worst_mean < 1 and feeder.told == {AlarmKind.BEYOND_CONNECTION}
+    assert feeder.live.intervals[FIRST + 1].bounds.most >= np.mean(feeder.draws_kw[900:1800])
+
+
 def test_beside_a_farm_at_nearly_twice_its_connection_the_others_charge_until_it_draws_far_more():
     feeder = unmetered(load_kw=400.0)
     feeder.load_kw[0] = 1.9 * feeder.import_kw[0]

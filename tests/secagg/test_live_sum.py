@@ -363,6 +363,7 @@ def test_load_beyond_a_connection_is_marked_only_by_whether_it_has_passed_twice_
     reading = feeder.run(2)[-1]
     assert reading.is_beyond.tolist() == [False] + [True] * 7 + [False] * 4
     assert np.flatnonzero(reading.is_far_beyond).tolist() == [7]
+    assert np.flatnonzero(reading.is_doubted).tolist() == [7]  # No fuse would carry that.
     assert len({each.beyond for _, each in feeder.log if hasattr(each, "beyond")}) == 3
     assert reading.total_kw == pytest.approx(8 * HIGH_KW)
 

@@ -21,6 +21,7 @@ from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.machine import Dispatch
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.core.protocol.settings import Settings, Timings
+from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.state_file import StateFile
@@ -202,7 +203,9 @@ class World:
             self.loop.create_task(self.operator.watch_status()).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
         await asyncio.gather(*map(self.faults.play, self.scenario.faults))
-        if all(self.is_emptied[each] for each in self.yards):
+        with_readings = [site.branch_id for site in self.feeder.sites if not self.is_emptied[site.site_id]]
+        emptied = {site.branch_id for site in self.feeder.sites if self.is_emptied[site.site_id]}
+        if any(with_readings.count(branch_id) < MIN_SUM for branch_id in emptied):
             await self._import_histories()
         await self.until_well()
         await self.operator.read_audit_log()
@@ -212,7 +215,7 @@ class World:
         self.record(history.Ended({int(item.key[-10:]): item.value.hex() for item in versions}))
 
     async def _import_histories(self) -> None:
-        """With no readings anywhere, P3 can't be checked. After two such rounds, installers import them."""
+        """With too few farms' readings there is no sum. After two such rounds, installers import them."""
         await asyncio.sleep(2 * self.scenario.round_s)
         for site in self.feeder.sites:
             import_history(self.folder / site.site_id, site)

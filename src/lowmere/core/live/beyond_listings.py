@@ -1,8 +1,9 @@
 """Farms that tell the live sum of load beyond their listed connections: what is reserved, and who is named.
 
 A farm tells only that its load is beyond, and whether that has passed twice its connection in the last day
-(P5). It counts at twice its connection, or after such a load at the most that any fuse would carry. That may
-stop all charging, since the cap comes before P7, until the operator has decided.
+(P5). It counts at twice its connection, or after such a load at the most that any fuse would carry. Past that
+too, it marks its meter as doubted, and counts as over the cap by itself. Any of these may stop all charging,
+since the cap comes before P7, until the operator has decided.
 """
 
 from collections.abc import Collection, Iterable
@@ -11,23 +12,33 @@ import numpy as np
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.site import MOST_CONNECTIONS
+from lowmere.core.grid.site import MOST_CONNECTIONS, Feeder
 from lowmere.core.limits.reserve import FarmBounds
-from lowmere.core.secagg.live.values import FAR_BEYOND
+from lowmere.core.live.meter_monitor import MOST_DRAW
+from lowmere.core.secagg.live.values import FAR_BEYOND, SumReading
 
 NAMED_AFTER = 6  # sums, so that a motor's start pages nobody
 NAMED_FOR_S = 900.0  # after the last of them
 MOST_NAMED = 5
 
 
-def most_beyond_kw(bounds: FarmBounds, overruled: Collection[str]) -> Floats:
-    """By farm, the load beyond its connection that is reserved for: if it is just beyond, and if far.
+def most_beyond_kw(bounds: FarmBounds, feeder: Feeder) -> Floats:
+    """By farm, the load beyond its connection that is reserved for: if just beyond, far, or unbounded.
 
     A farm that was caught cheating could as well hide any load, so its word adds nothing to what it declared.
     """
     far_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
-    most_kw = np.where(bounds.is_disproved, bounds.beyond_kw, ((FAR_BEYOND - 1) * bounds.import_kw, far_kw))
-    return np.where([each in overruled for each in bounds.site_ids], 0.0, most_kw)
+    told_kw = (FAR_BEYOND - 1) * bounds.import_kw, far_kw, far_kw + MOST_DRAW * feeder.cap_kw
+    most_kw = np.where(bounds.is_disproved, bounds.beyond_kw, told_kw)
+    return np.where([each in feeder.overruled for each in bounds.site_ids], 0.0, most_kw)
+
+
+def told_beyond_kw(most_kw: Floats, reading: SumReading) -> float:
+    """The reserve for all that farms told of in one sum, given `most_beyond_kw`."""
+    each_kw = most_kw[0]
+    for is_marked, marked_kw in zip((reading.is_far_beyond, reading.is_doubted), most_kw[1:], strict=True):
+        each_kw = each_kw if is_marked is None else np.where(is_marked, marked_kw, each_kw)
+    return float(each_kw @ reading.is_beyond)
 
 
 class FarmsBeyond:

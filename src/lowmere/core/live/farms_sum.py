@@ -11,7 +11,7 @@ import numpy as np
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
-from lowmere.core.live.beyond_listings import most_beyond_kw
+from lowmere.core.live.beyond_listings import most_beyond_kw, told_beyond_kw
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import Flow
 from lowmere.core.live.regulator import Measurement
@@ -41,7 +41,7 @@ class FarmsSum:
             site.connection_kw[1] for site in feeder.sites if not site.installed
         )
         self._carried_kw = np.minimum(bounds.peak_kw + bounds.battery_kw, bounds.import_kw)
-        self._beyond_kw = most_beyond_kw(bounds, feeder.overruled)
+        self._beyond_kw = most_beyond_kw(bounds, feeder)
         self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
@@ -97,9 +97,7 @@ class FarmsSum:
             reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
-        (beyond_kw, far_kw), is_far = self._beyond_kw, reading.is_far_beyond
-        beyond_kw = beyond_kw if is_far is None else np.where(is_far, far_kw, beyond_kw)
-        reserves_kw["beyond_listings_kw"] = float(beyond_kw @ reading.is_beyond)
+        reserves_kw["beyond_listings_kw"] = told_beyond_kw(self._beyond_kw, reading)
         doubted = reading.is_doubted
         reserves_kw["doubted_kw"] = (
             0.0 if doubted is None else float(self._bounds.usual_kw[doubted, slot].sum())

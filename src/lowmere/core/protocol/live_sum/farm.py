@@ -38,6 +38,7 @@ from lowmere.core.secagg.live.values import (
     Ranges,
     ages_at,
     is_load_beyond,
+    is_load_doubted,
     is_summable,
     level_of,
     noise_units,
@@ -155,7 +156,8 @@ class FarmLiveSum:
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
                 newest = (kw, sample[1], import_kw) if quantity == Quantity.DRAW else None
         beyond = self._beyond(uptime_s, *newest) if newest else 0
-        return Report(tick, ciphers, beyond, repeats, self.is_doubted())
+        is_doubted = is_load_doubted(*newest, self.is_doubted()) if newest and beyond else self.is_doubted()
+        return Report(tick, ciphers, beyond, repeats, bool(is_doubted))
 
     def _beyond(self, uptime_s: float, draw_kw: float, battery_kw: float, import_kw: float) -> int:
         if not is_load_beyond(draw_kw, battery_kw, import_kw):

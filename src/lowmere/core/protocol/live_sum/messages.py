@@ -89,7 +89,7 @@ class Report(Message, frozen=True, tag="R", omit_defaults=True):
     ciphers: Annotated[dict[StockName, Cipher], Meta(max_length=MAX_EPOCHS)]
     beyond: Annotated[int, Meta(ge=0, le=BEYOND)]  # above 0 if its load is beyond its connection
     repeats: bool = False  # It will send the next tick's report unasked.
-    is_doubted: bool = False  # Its meter seems dead, so its usual load is reserved for.
+    is_doubted: bool = False  # Its meter seems dead; or with `beyond`, its load has no bound.
 
 
 class TickEntry(Message, frozen=True, tag="E"):

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lowmere.core.grid.arrays import Bools, Floats
+from lowmere.core.grid.site import MOST_CONNECTIONS
 from lowmere.core.secagg.keepers import GROUPS, MIN_SUM
 from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, Integers
 
@@ -81,7 +82,7 @@ class SumReading(NamedTuple):
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
     is_beyond: Bools  # Its load is beyond its connection, by an amount that is not in the total.
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
-    is_doubted: Bools | None = None  # Its meter may be hiding load. None if no farm's is.
+    is_doubted: Bools | None = None  # as by `is_load_doubted`. None if no farm is.
     is_far_beyond: Bools | None = None  # It `is_beyond`, and may be FAR_BEYOND. None if no farm is.
 
     @property
@@ -108,6 +109,14 @@ def is_load_beyond(draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike
     """A farm tells this unmasked. Charging does not count, since that backs off in seconds."""
     is_beyond: Bools = np.greater(np.subtract(draw_kw, np.maximum(battery_kw, 0.0)), high_kw)
     return is_beyond
+
+
+def is_load_doubted(
+    draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike, seems_dead: ArrayLike
+) -> Bools:
+    """Whether a meter seems dead, or shows more load than any fuse would carry. A farm tells this too."""
+    is_huge = is_load_beyond(draw_kw, battery_kw, np.multiply(MOST_CONNECTIONS, high_kw))
+    return np.where(is_load_beyond(draw_kw, battery_kw, high_kw), is_huge, seems_dead)
 
 
 @numba.njit(cache=True)
@@ -226,9 +235,10 @@ class PlainSum:
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
         has_reported = ~np.isnan(kw)
         np.copyto(self._flags[0], is_load_beyond(kw, battery_kw, ranges.high_kw), where=has_reported)
-        np.copyto(self._flags[1], is_doubted, where=has_reported)
         if self._flags[0].any():
+            is_doubted = is_load_doubted(kw, battery_kw, ranges.high_kw, is_doubted)
             self._far_s[is_load_beyond(kw, battery_kw, FAR_BEYOND * ranges.high_kw)] = taken_s
+        np.copyto(self._flags[1], is_doubted, where=has_reported)
         self._flags[2] = self._flags[0] & (taken_s - self._far_s < FAR_BEYOND_S)
         is_open, units, ages = _plain_tick(tick, kw, dither, *held, *ranges[1:4], fractions, self.noise_kw)
         if not is_open:
