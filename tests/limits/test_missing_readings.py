@@ -273,10 +273,12 @@ def test_no_sum_is_opened_that_holds_the_load_of_only_one_farm():
         ([168] * 8 + [0] * 4, 12),
         ([168] * 7 + [0] * 5, 0),
         ([168] + [2] * 11, 11),
+        ([168] + [25] * 11, 11),
+        ([2] + [25] * 11, 11),
         ([2] * 12, 12),
         (range(12, 0, -1), 0),
     ],
-    ids=["eight have a week", "seven do", "one does", "all began together", "one began each hour"],
+    ids=str,
 )
 def test_each_value_of_a_sum_holds_the_readings_of_eight_farms_or_of_none(hours_read, checked):
     world = World()

@@ -216,7 +216,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["is_partial"] = message.contribution.is_partial is True
     if isinstance(message, MaskedShare):
         gaps = fields.pop("gaps")
-        fields["withheld"] = list(gaps.withheld)
+        fields["withheld"], fields["has_one_day"] = list(gaps.withheld), gaps.has_one_day
         fields["guessed_kw"] = gaps.guessed_kw[:: DAY // DAY_PARTS].tolist()
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))

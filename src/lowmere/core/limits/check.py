@@ -216,7 +216,7 @@ def _parts(
     held, (withheld, guessed_kw) = state.held_allowance(), np.zeros((2, len(inside), DAY))
     for row in np.flatnonzero(inside):
         if (told := gaps.get(farms.site_ids[row], Gaps())) != Gaps():
-            withheld[row], guessed_kw[row] = told.withheld_part, told.guessed_kw
+            withheld[row], guessed_kw[row] = told.reserved_part, told.guessed_kw
     guessed_kw = np.minimum(guessed_kw, (farms.import_kw + farms.export_kw)[:, None])
 
     def part(

@@ -94,7 +94,8 @@ def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float,
     is_read = ~np.isnan(read_kw)
     read_kw = np.where(is_read, read_kw, np.nansum(read_kw, 0) / is_read.sum(0).clip(1))
     guessed_kw, by_slot = mean_kw - ((1 - withheld) * read_kw).mean(0), slots_from(-now)
-    return Gaps.of(np.maximum(withheld, lost_days(week)).mean(0)[by_slot], guessed_kw[by_slot])
+    has_one_day = bool(0 < week.known < DAY and lost_days(week).any())
+    return Gaps.of(withheld.mean(0)[by_slot], guessed_kw[by_slot], has_one_day)
 
 
 def _mean_load(
