@@ -317,6 +317,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm's old disk brought back a share that it had given away](a-share-from-an-old-disk.md)
 - [A state that names no join could still bring back an old share](a-share-from-an-unknown-join.md)
 - [A share that was given away came back, when the store and the farm both forgot](a-share-that-both-forgot.md)
+- [A share that hung after its first byte kept replicas at the gate](a-share-that-hung-in-mid-read.md)
 - [A short routine that was late lowered its own mean](a-short-routine-that-is-late.md)
 - [A short routine that moved was not reserved for](a-short-routine-that-moves.md)
 - [A short weekly peak was taken for a fault of every meter](a-short-weekly-peak.md)
@@ -656,6 +657,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A quick tier of tests, and the full suite](test-tiers.md)
 - [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
 - [A restarted farm left its battery out of the last hour's draw](the-battery-after-a-restart.md)
+- [A restore brought back the cap of a removed branch](the-cap-of-a-removed-branch.md)
 - [`farm check` charges with no grant](the-check-charges-unasked.md)
 - [The design event was not laid on a weekly peak](the-design-event-on-a-weekly-peak.md)
 - [The design event breached on homes](the-design-event-on-homes.md)

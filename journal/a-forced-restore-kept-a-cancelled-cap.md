@@ -6,6 +6,6 @@
 
 **Fix.** It is later only if one of the store's own changes could have made it: a cap of that size on that feeder, or a change to that tariff. The audit log's entries for tariffs now name theirs in `target`.
 
-**Test.** The last in `tests/store/test_restored_prices.py`.
+**Test.** That of a forced restore in `tests/store/test_restored_prices.py`.
 
 **Cost.** None. An entry that names no tariff, from an earlier release or a file of several, still keeps them all.

@@ -6,6 +6,6 @@
 
 **Fix.** A replica says whether it has reached a quorum. After 10 s in which there is one, it is passed over like a silent one; after 90 s, if it has begun to compare. A restore that has begun still holds every client.
 
-**Test.** The last in `tests/store/test_catching_up.py`.
+**Test.** `test_a_replica_that_answers_but_never_compares_is_passed_over`, in `tests/store/test_catching_up.py`.
 
 **Cost.** If every disk was rolled back, a change that only that replica's copy holds is kept as a file, and not restored.

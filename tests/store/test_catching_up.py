@@ -354,3 +354,11 @@ async def test_a_disk_that_was_given_up_catches_up_though_it_once_had_a_restore(
     await OutsideCopy(config, new, SimulatedClock(time.time())).catch_up()
     await catch_up(config, old.client, CLOCK, 0)
     assert await state_of(old.client) == await state_of(new)
+
+
+async def test_a_share_that_hangs_in_mid_read_is_given_up_among_three(tmp_path, monkeypatch):
+    monkeypatch.setattr(start_gate, "STORAGE_S", 0.2)
+    os.mkfifo(tmp_path / "a")
+    with (tmp_path / "a").open("r+b", buffering=0) as share, pytest.raises(TimeoutError, match="storage"):
+        share.write(b"l")
+        await asyncio.wait_for(catch_up(with_copies(tmp_path, 3)[0], Etcd(), CLOCK, 0), 20)

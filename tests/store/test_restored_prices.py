@@ -10,7 +10,7 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import DayAhead, TariffTerms
-from lowmere.core.protocol.settings import Prices
+from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.routes import RequestContext
 from lowmere.store import layout
@@ -70,3 +70,11 @@ async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_wh
     await restore(older, await backup_of(on(lost)), "me", NOW_S, force=True)
     assert [cap.cap_kw for cap in await list_caps(on(older), "feeder")] == [400]
     assert (dropped | added) & older.items.keys() == added
+
+
+async def test_the_cap_of_a_branch_that_has_gone_does_not_come_back():
+    call, key = await founded(), layout.FeederKeys("feeder").caps
+    whole, backup = TemporaryCap(0, layout.LAST, 500.0, 0), await backup_of(call)
+    backup.values[key] = encode([whole, replace(whole, branch_id="mill")])
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    assert value_of(*await call.client.read(Get(key)), list[TemporaryCap], None) == [whole]

@@ -13,6 +13,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 
 from lowmere.core.protocol.codec import Malformed, decode
@@ -41,7 +42,7 @@ LOOK_S = 0.1  # between surveys of the replicas
 # How long there must have been a quorum, before another replica is passed over as a silent one is.
 NO_QUORUM_S, COMPARING_S = 10.0, 90.0
 RETRY_S = 1.0
-STORAGE_S = 10.0  # for the copy's first byte, where other replicas wait for this one
+STORAGE_S = 20.0  # to read the copy, where other replicas wait for this one
 
 
 async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str], None]) -> None:
@@ -96,7 +97,7 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
     assert config.outside_copy
     name, path = config.member.name, Path(config.outside_copy)
-    if not (copy := await asyncio.to_thread(read_copy, config)):
+    if not (copy := await _read_unless_it_hangs(config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
     live, saved = await read_store(client), copy.values
@@ -128,8 +129,6 @@ async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
         return COMPARING
     client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
     try:
-        if len(peers) > 1:
-            await _check_storage_answers(Path(str(config.outside_copy)))
         await catch_up(config, client, clock, voter.recovery_epoch)
     except (StoreUnavailable, Unavailable):
         return COMPARING
@@ -143,17 +142,23 @@ async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
     return ""
 
 
-async def _check_storage_answers(path: Path) -> None:
-    """Raises TimeoutError if it hangs, as a network share can. Its thread must not hold up our exit."""
+async def _read_unless_it_hangs(config: ReplicaConfig) -> Backup | None:
+    """Raises TimeoutError if a share hangs while others wait for us. Its thread must not hold up our exit."""
+    result: Future[Backup | None] = Future()
+    result.set_running_or_notify_cancel()
 
     def read() -> None:
-        with contextlib.suppress(OSError), path.open("rb") as file:
-            file.read(1)
+        try:
+            result.set_result(read_copy(config))
+        except Exception as error:
+            result.set_exception(error)
 
-    (reading := threading.Thread(target=read, daemon=True)).start()
-    await asyncio.to_thread(reading.join, STORAGE_S)
-    if reading.is_alive():
-        raise TimeoutError(f"its storage did not answer within {STORAGE_S:g} s")
+    threading.Thread(target=read, daemon=True).start()
+    limit_s = STORAGE_S if len(current_peers(config.member)) > 1 else None
+    try:
+        return await asyncio.wait_for(asyncio.wrap_future(result), limit_s)
+    except TimeoutError:
+        raise TimeoutError("its storage did not answer in time") from None
 
 
 def _voter(found: dict[str, Status], own_name: str) -> Status | None:

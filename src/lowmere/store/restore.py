@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.price_book import PriceBook, TariffTerms
@@ -141,6 +141,7 @@ async def restore(
             saved |= {key: value for key, value in live.items() if key.startswith(TURNED_BACK)}
         else:
             later = _may_be_later(live, saved)
+            saved |= {} if is_behind(live, saved) else _without_removed_branches(live, saved)
             saved |= _with_later_prices(later, saved) | _with_later_caps(later, saved)
             saved = {key: later[key] for key in later if key.startswith(layout.TARIFF_TERMS)} | saved
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
@@ -229,6 +230,18 @@ def _with_later_caps(live: Values, saved: Values) -> dict[str, bytes]:
         if later := [cap for cap in _caps_in(live[key]) if cap not in caps]:
             merged[key] = encode([*caps, *later])
     return merged
+
+
+def _without_removed_branches(live: Values, saved: Values) -> dict[str, bytes]:
+    """The backup's caps, less those of branches that have since gone. The roster is not turned back."""
+    kept = {}
+    for key in (key for key in saved if key.startswith(layout.CAPS)):
+        with contextlib.suppress(Malformed):
+            feeder = decode(live.get(layout.FeederKeys(layout.feeder_of(key)).roster, b""), Feeder)
+            known, caps = {"", *(each.branch_id for each in feeder.branches)}, _caps_in(saved[key])
+            if any(cap.branch_id not in known for cap in caps):
+                kept[key] = encode([cap for cap in caps if cap.branch_id in known])
+    return kept
 
 
 def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> dict[str, bytes]:
