@@ -13,6 +13,7 @@ from lowmere.core.grid.site import Battery, Site
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import check_farm, read_farm_config
+from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
@@ -90,6 +91,34 @@ async def test_a_stalled_disk_is_a_problem_and_does_not_stop_the_controller(tmp_
         assert live.round == 1 and "for a write" in live.troubles["disk"]
     finally:
         is_back.set()
+
+
+async def test_a_rotation_gives_up_on_a_stalled_disk_for_now(tmp_path, monkeypatch):
+    rig, is_back = Rig(tmp_path), threading.Event()
+    await rig.boot()
+    rotator = KeyRotator(rig.config, rig.program.round_client, rig.config.tls.client())
+    monkeypatch.setattr("lowmere.farm.impatient_writer.PATIENCE_S", 0.1)
+    monkeypatch.setattr("lowmere.farm.keys.KeyFiles.finish", lambda _: is_back.wait(10))
+    with pytest.raises(OSError, match="for a write"):
+        rotator._use_keys_on_disk()
+    is_back.set()
+
+
+async def test_addresses_and_a_wrong_clock_wait_for_no_stalled_disk_and_land_later(tmp_path, monkeypatch):
+    rig, is_back, waits = Rig(tmp_path), threading.Event(), []
+    await rig.boot()
+    earlier = set(threading.enumerate())
+    monkeypatch.setattr("lowmere.farm.impatient_writer.BRIEF_S", 0.01)
+    monkeypatch.setattr("os.fsync", lambda _: waits.append(is_back.wait(30)))
+    for address in "moved:1", "moved:2":
+        rig.program.round_client.link.addresses.learn([[address]], random.Random(0))
+    rig.open(1, skew_s=3600)
+    is_back.set()
+    for thread in set(threading.enumerate()) - earlier:
+        thread.join()
+    await rig.boot()
+    assert all(waits) and "moved:2" in rig.program.round_client.link.addresses.all()
+    assert rig.program.round_client.clock_is_wrong
 
 
 @pytest.mark.parametrize("is_from_the_last_release", [False, True])

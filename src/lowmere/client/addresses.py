@@ -2,7 +2,7 @@
 
 import logging
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec import Struct
@@ -25,6 +25,7 @@ class Addresses:
 
     def __init__(self, configured: Sequence[str], folder: Path | None) -> None:
         self._configured, self._path = tuple(configured), folder / "replicas.json" if folder else None
+        self.write: Callable[[Path, bytes], None] = write_atomically  # A farm's must not wait for long.
         loaded = self._load()
         self._learnt, self._is_distrusted = loaded.replicas, loaded.is_distrusted
 
@@ -72,6 +73,6 @@ class Addresses:
     def _save(self) -> None:
         try:
             if self._path:
-                write_atomically(self._path, encode_json(_Learnt(self._learnt, self._is_distrusted)))
+                self.write(self._path, encode_json(_Learnt(self._learnt, self._is_distrusted)))
         except OSError as error:
             log.error("can't keep the replicas' addresses: %s", error)

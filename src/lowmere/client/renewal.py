@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import operator
 import random
 import ssl
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -28,18 +30,23 @@ LOOK_S = 3600.0  # between looks at the certificate's dates
 
 
 async def keep_renewed(
-    files: TlsFiles, tls: ssl.SSLContext, addresses: Addresses, ask: Callable[[str], Awaitable[bytes]]
+    files: TlsFiles,
+    tls: ssl.SSLContext,
+    addresses: Addresses,
+    ask: Callable[[str], Awaitable[bytes]],
+    write: Callable[[Callable[[], None]], None] = operator.call,
 ) -> NoReturn:
     """Renew the certificate from half its life on, which leaves a year for things to go wrong.
 
     `ask` gets a certificate from the worker at one address. Each is tried until one gives a sound answer.
+    `write` runs the step that waits for the disk.
     """
     while True:
         replicas = addresses.all()
         for address in random.sample(replicas, len(replicas)):
             try:
                 if _held(files).not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2:
-                    install_renewal(files, await ask(address), tls)
+                    write(partial(install_renewal, files, await ask(address), tls))
             except (OSError, ValueError, Malformed) as error:
                 log.warning("the certificate was not renewed by %s: %s", address, str(error) or "silence")
         if trouble := expiry_trouble(files):

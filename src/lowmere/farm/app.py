@@ -80,8 +80,11 @@ class FarmApp:
                 link = self.round_client.link
                 tasks.create_task(link.run())
                 tasks.create_task(self.round_client.keep_repeating())
-                tasks.create_task(keep_renewed(self._config.tls, self._tls, link.addresses, self._renewal))
-                tasks.create_task(KeyRotator(self._config, self.round_client, self._tls).run())
+                rotator = KeyRotator(self._config, self.round_client, self._tls)
+                tasks.create_task(rotator.run())
+                # With one writer, a stalled renewal can't land on top of rotated keys.
+                renewing = link.addresses, self._renewal, rotator.writer.run
+                tasks.create_task(keep_renewed(self._config.tls, self._tls, *renewing))
                 tasks.create_task(self.loop.run())
                 addresses = link.addresses.all
                 tasks.create_task(

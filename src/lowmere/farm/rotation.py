@@ -22,6 +22,7 @@ from lowmere.core.protocol.messages import MAX_KEY_CHANGES
 from lowmere.core.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.farm.keys import NewKeys, Rotations
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
@@ -45,7 +46,7 @@ class KeyRotator:
     def __init__(self, config: FarmConfig, controller: RoundClient, tls: ssl.SSLContext) -> None:
         self._config, self._controller, self._tls = config, controller, tls
         self._files, self._request = config.key_files(), Path(config.data_dir) / REQUEST
-        self._may_be_unfinished = False
+        self._may_be_unfinished, self.writer = False, ImpatientWriter()
 
     async def run(self) -> NoReturn:
         """Rotate whenever it is asked to, and retry until that has worked."""
@@ -58,7 +59,7 @@ class KeyRotator:
                 elif self._is_due():
                     await self._rotate()
                 elif self._controller.link.owner and self._request.with_name(UNCONFIRMED).exists():
-                    self._request.with_name(UNCONFIRMED).unlink()
+                    self.writer.run(self._request.with_name(UNCONFIRMED).unlink)
                 wait_s = LOOK_S
             except (OSError, Malformed, UserError) as error:
                 log.warning("the keys were not rotated, and it will be tried again: %s", error)
@@ -84,7 +85,7 @@ class KeyRotator:
         times_s = before.times_s if self._request.exists() else (*before.times_s, time.time())[-MAX_ASKED:]
         rotations = Rotations(card.signature, (*before.changes, change)[-MAX_KEY_CHANGES:], times_s)
         self._may_be_unfinished = True
-        self._files.replace(NewKeys(secret, key_pem(key), certificate, rotations))
+        self.writer.run(self._files.replace, NewKeys(secret, key_pem(key), certificate, rotations))
         self._use_keys_on_disk()
 
     async def _certificate_for(self, key: EllipticCurvePrivateKey) -> bytes:
@@ -99,11 +100,11 @@ class KeyRotator:
         raise ConnectionError("no replica gave a certificate: " + "; ".join(failures))
 
     def _use_keys_on_disk(self) -> None:
-        self._files.finish()
+        self.writer.run(self._files.finish)
         if (identity := self._config.identity()).card != self._controller.card:
-            self._tls.load_cert_chain(self._config.tls.certificate, self._config.tls.key)
             if self._request.exists():
-                self._request.replace(self._request.with_name(UNCONFIRMED))
+                self.writer.run(self._request.replace, self._request.with_name(UNCONFIRMED))
+            self._tls.load_cert_chain(self._config.tls.certificate, self._config.tls.key)
             self._controller.use_keys(identity, self._files.rotations().changes)
             log.info("the keys are rotated")
         self._may_be_unfinished = False

@@ -85,6 +85,9 @@ class RoundClient:
             self._vouched_s,
         )
         self.link.addresses.take_over_from(Path(config.data_dir))
+        aside = ImpatientWriter()
+        self.link.addresses.write = aside.queued(self.link.addresses.write)
+        self._list_cache.write = aside.queued(self._list_cache.write)
         self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.

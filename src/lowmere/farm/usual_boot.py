@@ -9,7 +9,6 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -61,9 +60,7 @@ class UsualBoot:
         skew_s = 0.0 if boot_s is None else self._present_boot_s() - boot_s
         try:
             noted = encode_json(_Noted(BOOT_ID.read_text(), usual_s, boot_s, skew_s))
-            if must_last:
-                self._writer.run(partial(write_atomically, self._path), noted)
-            else:
-                self._path.write_bytes(noted)
+            write: Callable[[Path, bytes], object] = write_atomically if must_last else Path.write_bytes
+            self._writer.queued(write)(self._path, noted)
         except OSError as error:
             log.warning("can't keep the time of this boot: %s", error)

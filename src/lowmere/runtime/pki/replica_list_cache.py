@@ -47,6 +47,7 @@ class ReplicaListCache:
         self.replicas = ReplicaList(0, ())  # which admits nobody
         self._text = ""
         self.on_change: set[Callable[[], None]] = set()
+        self.write: Callable[[Path, SignedReplicaList], None] = self._write  # A farm's must not wait long.
         self._stamp: object = None  # of the file, when it was last read
         if pinned:
             self._take(pinned)
@@ -65,14 +66,11 @@ class ReplicaListCache:
         if not self._take(signed) or not self._path:
             return
         try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            with self._path.with_suffix(".lock").open("w") as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                self._stamp = None
-                self.refresh()
-                write_atomically(self._path, encode(self.signed))
+            self.write(self._path, signed)
         except OSError as error:
             log.error("can't save replica list %d: %s", self.replicas.number, error)
+        self._stamp = None
+        self.refresh()
 
     def headers(self) -> dict[str, str]:
         """The HTTP headers that pass our list to a peer."""
@@ -89,6 +87,13 @@ class ReplicaListCache:
     def name_of(self, key: bytes) -> str | None:
         """The listed replica whose TLS key has this fingerprint."""
         return next((each.name for each in self.replicas.replicas if each.tls_key == key), None)
+
+    def _write(self, path: Path, signed: SignedReplicaList) -> None:
+        """Save a list, unless the file holds a higher one."""
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            write_atomically(path, encode(ReplicaListCache(self._cluster_key, path, signed).signed))
 
     def _take(self, signed: SignedReplicaList) -> bool:
         if signed == self.signed:
