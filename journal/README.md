@@ -359,6 +359,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [After a recovery, the survivor served the old store](a-survivor-past-the-gate.md)
 - [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
 - [A surge that no owner saw was not made up for](a-surge-that-no-owner-saw.md)
+- [A swap of farms in mid-round left a feeder with no signal](a-swap-of-farms-in-mid-round.md)
 - [Farms that had lost their readings hid others' late peak](a-swing-from-lost-readings.md)
 - [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
 - ["Why this allowance?" had a table that disagreed with its sentence](a-table-that-disagreed-with-its-sentence.md)
@@ -501,6 +502,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Stored formats 2 and 3 had data but no test](formats-2-and-3-under-test-again.md)
 - [A name that began with `=` was written as a formula](formulas-in-a-fleets-tables.md)
 - [Four cluster tests that could fail by chance](four-tests-that-could-fail-by-chance.md)
+- [Three readers still took a missing part of the flow for zero](gaps-in-suppliers-files.md)
 - [Gaps in the readings cancelled today's rise](gaps-that-cancelled-a-rise.md)
 - [Growing from one replica during a pause or refusals](growing-during-refusals.md)
 - [Growing from one replica](growing-from-one.md)
@@ -517,6 +519,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A lapsed signal held nothing back at a battery that was idle](idle-when-the-signal-lapsed.md)
 - [Inputs in a wrong unit, and a rerun in the same folder](implausible-inputs.md)
 - [With no signal, curtailment overloaded a branch that needed its sun](import-caps-that-need-the-sun.md)
+- [A column of import that was given as demand counted the sun twice](import-given-as-demand.md)
 - [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
 - [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
 - [A replica with a wrong clock judged tokens, and dated certificates](joining-by-a-wrong-clock.md)

@@ -7,7 +7,6 @@ refused, and the message names the option that settles it.
 import contextlib
 import math
 import re
-from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, timedelta, tzinfo
@@ -24,6 +23,7 @@ from lowmere.farm.meter_files.names import (
 )
 from lowmere.farm.meter_files.rows import (
     LOST,
+    OFTEN,
     UNITS,
     BadMeterFile,
     ImportOptions,
@@ -40,7 +40,6 @@ from lowmere.runtime.tables.times import TimeReader, zone_named
 
 _CLOCK = re.compile("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?( ?[AaPp][Mm])?")
 _MIDNIGHT = re.compile("[ T]0?0:00(:00)?$")
-OFTEN = 0.25  # as a part of the rows that it is compared with
 SAMPLE_ROWS = 2000  # that are searched for signs of a misread
 
 
@@ -81,6 +80,11 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
     rows.doubt = (
         doubts[in_use[0]] if in_use else misread(table, names, sample, main, {*times, *units}, units[main[0]])
     )
+    if found.keys() == {"demand", "solar"} and words_of(names[main[0]]) & QUANTITY_WORDS["import"]:
+        rows.doubt = rows.doubt or (
+            f"`{names[main[0]]}` may be net of `{names[solar[0]]}`, which would then count twice; give a "
+            "column with all that the farm used, or add one for export"
+        )
     ends_its_date = rows.stamped_at_end and _has_midnight_under_the_day_before(sample, times)
 
     def body() -> Iterator[tuple[int, list[str]]]:
@@ -91,13 +95,11 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
     needs_every_part = len(main) > 1 and not _take_turns((cells for _, cells in body()), main)
-    exports = [n for n in found.get("export", ()) if _writes_zeros(cells[n] for _, cells in body())]
-    rows.by_day = {column: array("d") for column in found.get("solar", []) + exports}
 
     def total(quantity: str, number: int, cells: list[str]) -> float:
         parts = {column: reading(table, cells[column], units[column]) for column in found[quantity]}
-        for column in parts.keys() & rows.by_day:
-            rows.by_day[column].extend((number, parts[column]))
+        for column in parts.keys() & solar:
+            rows.note_flow(quantity, number, parts[column], column)
         is_lost = any(cells[column].lower() in LOST for column in main + found.get("export", []))
         is_needed = needs_every_part and found[quantity] is main
         figures = [each for each in parts.values() if each == each or is_needed]
@@ -126,19 +128,14 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
     return rows
 
 
-def _writes_zeros(cells: Iterable[str]) -> bool:
-    """Whether a column has 0 where nothing flowed. Some meters leave those cells empty."""
-    counts = Counter("0" in cell for cell in cells if not re.search("[1-9]", cell))
-    return counts[True] >= OFTEN * counts[False]
-
-
 def _take_turns(rows: Iterable[list[str]], columns: list[int]) -> bool:
-    """Whether each column is often the only one with a figure, as day and night rates are."""
-    used, alone = Counter[int](), Counter[int]()
+    """Whether each column is often the only one with a figure and they seldom meet, as with day and night."""
+    used, alone, met = Counter[int](), Counter[int](), 0
     for cells in rows:
         used.update(found := columns_with_figures([cells], columns))
         alone.update(found if len(found) == 1 else ())
-    return all(alone[column] >= OFTEN * used[column] for column in columns)
+        met += len(found) > 1
+    return met <= OFTEN * alone.total() and all(alone[each] >= OFTEN * used[each] for each in columns)
 
 
 def _refuse_wild_guess(header: list[str], found: dict[str, list[int]], options: ImportOptions) -> None:

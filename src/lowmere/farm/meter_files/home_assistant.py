@@ -41,6 +41,10 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
         for cells, values in zip(sensors, figures, strict=True):
             _spread(values, times_s)
             kwh[cells[1]] += values if cells[1] == "grid_consumption" else np.nan_to_num(values)
+        for kind in types - {"grid_consumption"}:  # One sensor may take over from another of its type.
+            flow = np.fmax.reduce(figures[[cells[1] == kind for cells in sensors]])
+            for column, figure in zip(columns, flow.tolist(), strict=True):
+                rows.note_flow(kind.removesuffix("_production"), column + 1, figure)
         load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
         solar = np.fmax(kwh["solar_production"], -load)
         for at, column in enumerate(columns):

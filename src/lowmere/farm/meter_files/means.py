@@ -15,6 +15,7 @@ from lowmere.farm.meter_files.columns import likeness, listed, read_columns
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
     LONGEST_STEP_S,
+    OFTEN,
     BadMeterFile,
     ImportOptions,
     MeterRows,
@@ -70,8 +71,8 @@ def read_meter_file(
         _refuse_other_lengths(series.numbers, lengths_s, rows)
         for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
-        for column in rows.by_day.values():
-            _mark_gaps_by_day(series, *np.frombuffer(column).reshape(-1, 2).T)
+        for (kind, _), flow in rows.flows.items():
+            _mark_gaps(series, kind, *np.frombuffer(flow).reshape(-1, 2).T)
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
         readings = _means(series.times_s - lengths_s * rows.stamped_at_end, lengths_s, kw)
         _refuse_unlikely(readings, peak_kw)
@@ -146,9 +147,11 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
         )
 
 
-def _mark_gaps_by_day(series: _Series, numbers: Floats, figures: Floats) -> None:
-    """Makes a gap of each row that lacks this solar or export, but for nights and before its first."""
+def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> None:
+    """Makes a gap of each row that lacks this flow, but for nights and before its first figure."""
     values = figures[np.searchsorted(numbers, series.numbers)]
+    if kind != "solar" and (values == 0).sum() < OFTEN * np.isnan(values).sum():
+        return  # This meter leaves a cell empty where nothing flowed.
     highest = np.fmax.reduce(values, initial=0.0)
     for first, end in np.flatnonzero(np.diff(np.isnan(values), prepend=False, append=False)).reshape(-1, 2):
         is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S

@@ -10,6 +10,7 @@ from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
 UNITS = ("kw", "kwh", "w", "wh")
 HOUR_S = LONGEST_STEP_S = 3600
+OFTEN = 0.25  # as a part of the rows that it is compared with
 LOST = ("unknown", "unavailable")  # These never stand for 0, but from a solar inverter that sleeps.
 _GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", *LOST)
 
@@ -69,7 +70,7 @@ class MeterRows:
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
-        self.by_day: dict[int, array[float]] = {}  # by column of solar or export: rows' numbers and figures
+        self.flows: dict[tuple[str, int], array[float]] = {}  # by kind and column: rows' numbers and figures
         self.stated_s = array("d")  # for each row that has a start and an end: its number and its length
 
     def add(self, number: int, time: datetime, demand: float, solar: float = 0.0) -> None:
@@ -79,6 +80,13 @@ class MeterRows:
         except SkippedTime:  # Some meters fill that hour with blanks or zeros.
             if demand > 0 or solar > 0:
                 raise
+
+    def note_flow(self, kind: str, number: int, figure: float, column: int = 0) -> None:
+        """Notes a row's figure, or NaN, for a flow that is often idle: solar, export or a battery's.
+
+        Whether a missing one is 0 or makes a gap of its row is decided from the rows around it.
+        """
+        self.flows.setdefault((kind, column), array("d")).extend((number, figure))
 
     def state_length(self, number: int, start: datetime, end: datetime) -> None:
         """Notes how long a row says that it lasts, unless a change of the clocks leaves that open."""
@@ -122,7 +130,8 @@ def net_of_grid(imported: float, exported: float, solar: float | None) -> tuple[
     """Demand and solar from the grid's two directions. With no solar figure, export stands in for it."""
     if exported < 0:
         raise ValueError("export is below zero; it must count what left the farm as positive")
-    exported = 0.0 if math.isnan(exported) else exported
+    if math.isnan(exported):  # A farm that imports nothing is most likely exporting.
+        imported, exported = imported or math.nan, 0.0
     if solar is None or math.isnan(solar):
         return imported, exported
     return imported + max(solar - exported, 0.0), max(solar, exported)

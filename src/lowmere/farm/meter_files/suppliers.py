@@ -72,10 +72,9 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
         has_export = any(direction == "export" for direction, _ in seen)
         rows = MeterRows(one_unit(units, options), has_export, True, zone)
         for (time, _), values in found.items():
-            number = int(values["row"])
-            rows.add(
-                number, time, *net_of_grid(values.get("import", math.nan), values.get("export", 0), None)
-            )
+            number, exported = int(values["row"]), values.get("export", math.nan if has_export else 0.0)
+            rows.note_flow("export", number, exported)
+            rows.add(number, time, *net_of_grid(values.get("import", math.nan), exported, None))
     except ValueError as error:
         raise unreadable(f"row {number}", error) from None
     return rows
@@ -126,7 +125,13 @@ def _read_nem12(table: Table, options: ImportOptions) -> MeterRows:
         raise BadMeterFile(f"its channels have intervals of different lengths on {mixed[0]}")
     has_export = any(channel[0] == "B" for values in found.values() for channel in values)
     rows = MeterRows(one_unit(units, options), has_export, False, NEM_TIME)
+    ends = {channel: time for time, values in sorted(found.items()) for channel in values}
+    fitted = set[str]()  # A channel is needed from its first reading to its last.
     for number, (time, values) in enumerate(sorted(found.items()), 1):
-        imports, exports = ([kwh for name, kwh in values.items() if name[0] == way] for way in "EB")
+        fitted = {channel for channel in fitted | values.keys() if time <= ends[channel]}
+        imports, exports = (
+            [values.get(each, math.nan) for each in sorted(fitted) if each[0] == way] for way in "EB"
+        )
+        rows.note_flow("export", number, sum(exports))
         rows.add(number, time, *net_of_grid(sum(imports or [math.nan]), sum(exports), None))
     return rows

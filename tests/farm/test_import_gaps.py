@@ -1,0 +1,107 @@
+"""In every layout, days for which one part of a farm's flow has no figures are gaps, and not zeros."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from pytest import approx
+
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.errors import UserError
+from lowmere.farm.meter_files.means import read_meter_file
+from lowmere.farm.meter_files.rows import ImportOptions
+from lowmere.farm.meter_files.suppliers import NEM_TIME
+
+HOURS = range(7 * 24)
+TIMES = [datetime(2024, 1, 8, tzinfo=NEM_TIME) + timedelta(hours=n) for n in HOURS]
+USE = [20 + n * 7 % 5 for n in HOURS]
+SUN = [max(60 - 12 * abs(n % 24 - 12), 0) for n in HOURS]
+NET = [use - sun for use, sun in zip(USE, SUN, strict=True)]
+IMPORT, EXPORT = [max(kw, 0) for kw in NET], [max(-kw, 0) for kw in NET]
+CHARGE = [30 * (n % 24 in (2, 3)) for n in HOURS]
+
+
+def lacking(values, days, mark=""):
+    return [mark if n // 24 in days else value for n, value in enumerate(values)]
+
+
+def columns(**named):
+    return [["Time", *(f"{name} kWh" for name in named)], *zip(TIMES, *named.values(), strict=True)]
+
+
+def home_assistant(**sensors):
+    rows = ([f"sensor.{kind}", kind, "kWh", *values] for kind, values in sensors.items())
+    return [["entity_id", "type", "unit", *TIMES], *rows]
+
+
+def nem12(**channels):
+    lines = [[100, "NEM12", 202402010000, "FROM", "TO"]]
+    for name, values in channels.items():
+        lines.append([200, 6001234567, "".join(channels), 1, name, "N1", "M1", "kWh", 30, ""])
+        for first in HOURS[::24]:
+            if values[first] != "":
+                halves = [kw / 2 for kw in values[first : first + 24] for _ in range(2)]
+                lines.append([300, f"{TIMES[first]:%Y%m%d}", *halves, "A", "", "", 20240201000000, ""])
+    return [*lines, [900]]
+
+
+def esb(**ways):
+    lines = [["MPRN", "Read Value", "Read Type", "Read Date and End Time"]]
+    for way, values in ways.items():
+        for half in range(2 * len(HOURS)):
+            end = (TIMES[0] + timedelta(minutes=30 * half + 30)).astimezone(UTC)
+            if (kw := values[half // 2]) != "":
+                lines.append([1, kw, f"Active {way} Interval (kW)", f"{end:%d-%m-%Y %H:%M}"])
+    return lines
+
+
+def read(folder, lines, **options):
+    (path := folder / "meter.csv").write_text("\n".join(",".join(map(str, each)) for each in lines))
+    readings = read_meter_file(path, ImportOptions(**options), 1000).readings
+    first = TIMES[0].timestamp() // INTERVAL_S
+    return {int(at - first) // 4: demand - solar for at, (demand, solar) in readings.items()}
+
+
+LAYOUTS = {
+    "a battery in Home Assistant": lambda days: home_assistant(
+        grid_consumption=[kw + charge for kw, charge in zip(IMPORT, CHARGE, strict=True)],
+        grid_return=EXPORT,
+        battery_in=lacking(CHARGE, days),
+    ),
+    "export in Home Assistant": lambda days: home_assistant(
+        grid_consumption=IMPORT, grid_return=lacking(EXPORT, days, "unavailable"), solar_production=SUN
+    ),
+    "a circuit in NEM12": lambda days: nem12(
+        E1=lacking([0.9 * kw for kw in IMPORT], days), E2=[0.1 * kw for kw in IMPORT], B1=EXPORT
+    ),
+    "export in NEM12": lambda days: nem12(E1=IMPORT, B1=lacking(EXPORT, days)),
+    "export from ESB": lambda days: esb(Import=IMPORT, Export=lacking(EXPORT, days)),
+    "a column of export": lambda days: columns(Import=IMPORT, Export=lacking(EXPORT, days, "N/A")),
+}
+
+
+@pytest.mark.parametrize("days", [(), (2, 3, 4)])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_just_the_days_that_have_every_part_are_stored(tmp_path, layout, days):
+    expected = {n: NET[n] for n in HOURS if n // 24 not in days}
+    assert read(tmp_path, LAYOUTS[layout](days)) == approx(expected, abs=0.01)
+
+
+def test_before_exports_first_figure_only_the_hours_that_import_are_stored(tmp_path):
+    found = read(tmp_path, LAYOUTS["a column of export"]((0, 1, 2)))
+    assert found == approx({n: NET[n] for n in HOURS if n >= 72 or IMPORT[n]}, abs=0.01)
+
+
+def test_meters_that_fail_on_different_days_are_not_taken_for_day_and_night_rates(tmp_path):
+    lines = columns(Parlour=lacking(USE, (1, 2)), Yard=lacking(USE, (4, 5)))
+    found = read(tmp_path, lines, demand_columns=("Parlour kWh", "Yard kWh"))
+    assert found == approx({n: 2 * USE[n] for n in HOURS if n // 24 in (0, 3, 6)}, abs=0.01)
+
+
+def test_a_column_of_import_that_is_given_as_demand_beside_solar_is_asked_about(tmp_path):
+    with pytest.raises(UserError, match="count twice"):
+        read(
+            tmp_path,
+            columns(Import=IMPORT, Solar=SUN),
+            demand_columns=("Import kWh",),
+            solar_column="Solar kWh",
+        )
