@@ -96,6 +96,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A battery that charged by itself in shadow mode was reserved for nowhere](a-battery-with-its-own-programme.md)
 - [A branch's breach fired no Prometheus alert](a-branch-breach-that-paged-nobody.md)
 - [A breach that only one meter shows](a-breach-that-one-meter-shows.md)
+- [A long overload with a gap raised no `cap_breached`](a-breach-with-a-gap.md)
 - [A broker's restart idled the battery](a-broker-that-forgot-the-charge.md)
 - [A sudden cap was ignored after a round had opened early](a-cap-after-an-early-round.md)
 - [`study` and `simulate` ignored a cap that was announced in mid-round](a-cap-announced-in-mid-round.md)
@@ -214,6 +215,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One slow disk, at etcd's leader, stopped all versions](a-leader-with-a-slow-disk.md)
 - [A level just under 1 was shown as 1.00](a-level-shown-as-1.md)
 - [A signal that lapsed at level 1 released a firm allowance that had no room](a-level-that-rests-at-1.md)
+- [One liar, or two low meters](a-liar-or-two-low-meters.md)
 - [A listing that changed, and changed back, while its farm was away](a-listing-that-changed-and-changed-back.md)
 - [A listing took from the backup](a-listing-that-lowered-the-backup.md)
 - [A farm a little beyond its listing stopped all charging](a-little-beyond-stopped-all-charging.md)

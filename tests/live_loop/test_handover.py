@@ -120,3 +120,11 @@ def test_no_owner_asks_meters_about_a_time_at_which_draws_were_summed():
     live = feeder.change_owner().live
     live.read(feeder.now_s, "main", feeder.now_s, 900.0)
     assert [live.ask_for_mean(feeder.now_s, "main") for _ in range(2)] == [100, 0]
+
+
+@pytest.mark.parametrize(("ticks", "alarms"), [(69, 1), (47, 1), (6, 0)])
+def test_a_long_overload_is_a_breach_though_no_owner_saw_the_rest_of_its_quarter_hour(ticks, alarms):
+    case = Overload("import", BOTH)
+    for _ in range(ticks):
+        case.tick(None, (1370, 1372))
+    assert case.quarter_hour("import") == ("may_be_over", alarms)

@@ -83,8 +83,8 @@ class MeasuredInterval(NamedTuple):
 
     @property
     def is_breach(self) -> bool:
-        """Whether its mean was over the cap: surely, or as measured. A doubt alone is no breach."""
-        is_known = self.is_covered or self.bounds.least > self.cap_kw
+        """Whether its mean was over the cap: surely, or as measured for most of it. A doubt is no breach."""
+        is_known = self.covered_s >= INTERVAL_S / 2 or self.bounds.least > self.cap_kw
         return self.mean_kw + self.untold_kw > self.cap_kw and is_known
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
