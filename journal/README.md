@@ -726,6 +726,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`compare` went on after Ctrl-C](workers-that-outlived-compare.md)
 - [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
 - [A battery's power figure stuck at 0, unnoticed](a-power-figure-stuck-at-zero.md)
+- [A cap that was removed took its last records with it](a-removed-cap-took-its-records.md)
+- [A low meter hid part of each rise from the proof](a-rise-between-two-meters-readings.md)
 - [A takeover dropped a silent meter's alarm](a-silent-meters-alarm-at-a-takeover.md)
 - [The proof cleared load that absent farms drew](absent-farms-in-the-proof.md)
 - [A meter's excess was granted again](an-excess-that-was-granted-again.md)

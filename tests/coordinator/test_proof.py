@@ -113,6 +113,13 @@ def test_an_earlier_releases_record_keeps_its_figures_and_gets_no_certainty_that
     assert ("earlier release" in row["doubt"]) == (verdict == "possibly")
 
 
+@pytest.mark.parametrize("is_metered", [True, False])
+def test_a_short_gap_is_not_given_as_the_only_doubt_about_a_sum(is_metered):
+    record = RecordedDraw.of(MeasuredInterval(896, 90, 100, 60, 120, -200, 200), is_metered)
+    (row,) = csv.DictReader(proof_table("f", range(1), {(0, IMPORT): record}, UTC).splitlines())
+    assert row["doubt"] == "4 s were not measured" + ", and a sum can't see all load" * (not is_metered)
+
+
 async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene):
     now_s = datetime(2027, 12, 1, tzinfo=UTC).timestamp()
     call = RequestContext("me", scene.store, scene.config, SimulatedClock(now_s), None)

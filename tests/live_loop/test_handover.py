@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from lowmere.core.live.checking_meters import Answer
-from tests.live_loop.feeder_model import BOTH, FeederModel, sound
+from lowmere.core.live.interface import CapsInForce
+from lowmere.core.protocol.settings import outlook_at
+from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, sound
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_what_is_said import Overload
 from tests.open_bugs import still_open
@@ -128,3 +130,24 @@ def test_a_long_overload_is_a_breach_though_no_owner_saw_the_rest_of_its_quarter
     for _ in range(ticks):
         case.tick(None, (1370, 1372))
     assert case.quarter_hour("import") == ("may_be_over", alarms)
+
+
+@pytest.mark.parametrize("kind", ["branch", "export"])
+def test_a_cap_that_is_removed_keeps_its_breach_and_its_last_quarter_hour(kind):
+    case = Overload(kind)
+    *_, status = (case.tick(np.full(12, 145.0)) for _ in range(140))
+    case.feeder = Overload("import").feeder
+    case.loop.follow(CapsInForce(case.feeder, outlook_at(FIRST, 9000.0, (), ())))
+    for _ in range(2):
+        assert case.quarter_hour(status.name) == ("over", 1)
+        assert case.loop.handover(case.now_s).intervals[status.name][FIRST + 1].covered_s == 490
+        case.change_owner()
+
+
+def test_a_low_meter_that_reports_first_hides_no_part_of_a_rise():
+    loop, start_s = Overload("import", BOTH).loop, FIRST * 900.0
+    true_kw = np.where((np.arange(901) - 1) % 30 < 14, 1400.0, 500.0) + np.arange(901) / 1e3
+    for second in range(0, 901, 5):
+        for meter_id, gain in zip(BOTH, (0.4, 1.0), strict=True):
+            loop.read(start_s + second, meter_id, start_s + second, gain * true_kw[second])
+    assert loop.intervals[FIRST].bounds.most >= true_kw[:900].mean()

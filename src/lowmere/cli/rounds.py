@@ -89,7 +89,7 @@ def _advice(api: ApiClient, feeder: str) -> list[str]:
 
     found = api.ask("GET", f"{feeder_path(feeder)}/check-settings")["unseen"]
     room = found and msgspec.convert(found, UnseenRoom)
-    return ["", f"With no meters, reserves now take {room.in_words()}."] if room else []
+    return ["", f"While the live sum steers, reserves now take {room.in_words()}."] if room else []
 
 
 def pause(api: ApiClient, feeder: OneOrAll = None) -> None:

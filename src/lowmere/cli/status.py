@@ -129,7 +129,7 @@ def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[st
         yield f"  waiting for farms: the first version needs {MIN_SUM} in the check"
     yield from (f"  {line}" for line in _draw_lines(feeder.live, is_charging_held))
     if feeder.unseen:
-        yield f"  with no meters, reserves take {feeder.unseen.in_words()}"
+        yield f"  while the live sum steers, reserves take {feeder.unseen.in_words()}"
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)
         counts = [f"{farms} on {each}" for each, farms in software.items()]

@@ -136,10 +136,12 @@ class FeederController:
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
         if self._feeder and self.is_metered and meter_id in self._meters.enrolled:
+            period_s = self._meters.silence_s(now_s, meter_id)
             self._meters.read(now_s, meter_id, measured_s, kw, self._feeder.cap_kw)
             if reading := self._meters.reading:
                 self._recall.note_reading(now_s)
-                self._note(now_s, *self._meters.flows(reading, self._possible))
+                flows = self._meters.flows(reading, self._possible)
+                self._note(now_s, *(each._replace(period_s=period_s) for each in flows))
 
     def ask_for_mean(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""

@@ -4,6 +4,7 @@ Each branch is steered like a small feeder, by its own total in the live sum. Th
 farms the tightest of the decisions that bind it, so a farm needs only one grant for its charging.
 """
 
+import math
 from collections import ChainMap
 from collections.abc import Collection, Iterator, Mapping
 
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.checking_meters import Answer, Question
@@ -20,7 +22,7 @@ from lowmere.core.live.constraint import ConstraintLog
 from lowmere.core.live.controller import BINDS_UNDER, FeederController
 from lowmere.core.live.export import ExportController
 from lowmere.core.live.interface import CapsInForce, Decision, RoundChecked, RoundNews, SentToShares
-from lowmere.core.live.means import Flow
+from lowmere.core.live.means import KEPT_INTERVALS, Flow
 from lowmere.core.live.meters import MeterFindings
 from lowmere.core.live.record import Handover
 from lowmere.core.live.regulator import Measurement
@@ -36,6 +38,7 @@ class FeederLoop(FeederController):
         self._branches: dict[str, FeederController] = {}  # in the order of their sections
         self._export: ExportController | None = None
         self._export_log = ConstraintLog(EXPORT)
+        self._removed: dict[str, ConstraintLog] = {}  # by name. Their last intervals are still told.
         self._export_steering = False, 0.0  # at the last signal: whether that cap bound, and its reserve
         self.is_urgent = False  # An order is ending charging that leases on export count on.
         self._caps: CapsInForce | None = None
@@ -44,7 +47,7 @@ class FeederLoop(FeederController):
 
     def follow(self, *news: RoundNews) -> None:
         """Take what the round machine has to tell, oldest first."""
-        was = self._feeder
+        was, logs = self._feeder, {log.name: log for log in self._logs}
         super().follow(*news)
         self._caps = next((each for each in reversed(news) if isinstance(each, CapsInForce)), self._caps)
         if news and self._caps:
@@ -52,6 +55,9 @@ class FeederLoop(FeederController):
                 self._sum = None
             self._follow_branches(self._caps)
             self._follow_export(self._caps.feeder)
+            for own in self._branches.values():
+                own.log = logs.get(own.log.name, own.log)
+            self._removed = {name: log for name, log in logs.items() if log not in self._present_logs}
         if self._export and self._sent and any(isinstance(each, SentToShares) for each in news):
             self.is_urgent = self._has_new_reading = True
 
@@ -186,6 +192,10 @@ class FeederLoop(FeederController):
 
     @property
     def _logs(self) -> list[ConstraintLog]:
+        return [*self._present_logs, *self._removed.values()]
+
+    @property
+    def _present_logs(self) -> list[ConstraintLog]:
         branches = [own.log for own in self._branches.values()]
         return [self.log, *branches, *[self._export_log] * bool(self._export)]
 
@@ -196,6 +206,11 @@ class FeederLoop(FeederController):
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over what the last owner measured and found, under every cap."""
         super().inherit(now_s, last)
+        for name in sorted(last.intervals.keys() - {log.name for log in self._logs}):
+            if max(last.intervals[name], default=-math.inf) >= now_s // INTERVAL_S - KEPT_INTERVALS:
+                log = self._export_log if name == EXPORT else ConstraintLog("branch", name.partition(" ")[2])
+                self._removed[name] = log
+                log.inherit(now_s, last)
         for own in self._branches.values():
             own.inherit(now_s, last)
         if self._export:

@@ -26,6 +26,7 @@ class Flow(NamedTuple):
     carried_kw: float = 0.0  # the most of `kw` that may be absent farms' last reports
     untold_kw: float = 0.0  # the most that a meter read beyond `kw`, if it told only that it was over the cap
     unreserved_kw: float = 0.0  # of the most: what absent farms can draw beyond the reserves
+    period_s: float = 0.0  # since the last reading of the meter that has just given one
 
     @property
     def bounds_alone(self) -> Bounded:
@@ -133,7 +134,18 @@ class IntervalMeans:
             self.add(interval, first)
             if turn_s < now_s:
                 self.add(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw))
+        if 0 <= now_s - from_s < flow.period_s:
+            self._backdate(math.ceil(from_s / INTERVAL_S) - 1, flow.bounds, flow.period_s - (now_s - from_s))
         self._last_s, self._last, self._last_cap_kw = now_s, flow, cap_kw
+
+    def _backdate(self, interval: int, bounds: Bounded, earlier_s: float) -> None:
+        """Allow for a change that one meter shows having come so long before the other's last reading."""
+        if each := self.intervals.get(interval):
+            last, part = self._last.bounds, min(earlier_s / each.covered_s, 1.0)
+            self.intervals[interval] = each._replace(
+                least_kw=each.least_kw - part * max(last.least - bounds.least, 0.0),
+                most_kw=each.most_kw + part * max(bounds.most - last.most, 0.0),
+            )
 
     def add(self, interval: int, more: MeasuredInterval) -> None:
         """Add to an interval, unless it is full or has ended, as under a last owner whose clock was ahead."""

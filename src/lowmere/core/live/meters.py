@@ -117,6 +117,11 @@ class FeederMeters:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
         self.look(now_s)
 
+    def silence_s(self, now_s: float, meter_id: str) -> float:
+        """For how long a meter's last reading has stood, if it still does; or else 0."""
+        monitor = self._monitors.get(meter_id)
+        return now_s - monitor.arrived_s if monitor and monitor.is_fresh(now_s) else 0.0
+
     def compare(self, now_s: float, charging: SumReading, battery_kw: Floats, cap_kw: float) -> None:
         """Check the meters against a live sum of batteries' charging. `battery_kw` is by farm."""
         if not (reading := self.reading) or charging.taken_s - reading.oldest_s > TICK_S:

@@ -103,6 +103,6 @@ def _figures(draw: RecordedDraw | None) -> dict[str, str]:
 def _doubt(draw: RecordedDraw) -> str:
     if not draw.is_bounded:
         return "an earlier release recorded it"
-    if draw.covered_s < INTERVAL_S:
-        return f"{INTERVAL_S - draw.covered_s:.0f} s were not measured"
-    return "the meters differed or were in doubt" if draw.is_metered else "a sum can't see all load"
+    doubts = [f"{INTERVAL_S - draw.covered_s:.0f} s were not measured"] * (draw.covered_s < INTERVAL_S)
+    doubts += ["a sum can't see all load"] * (not draw.is_metered)
+    return ", and ".join(doubts) or "the meters differed or were in doubt"

@@ -43,7 +43,7 @@ def live_draw(
         export_breaches=tuple(
             replace(each, cap_kw=nominal_cap_kw)
             for each in hour
-            if -each.mean_kw > nominal_cap_kw and EXPORT not in intervals
+            if -each.mean_kw > nominal_cap_kw and each.start_s // INTERVAL_S not in intervals.get(EXPORT, ())
         ),
         last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
     )

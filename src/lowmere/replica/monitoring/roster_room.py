@@ -20,5 +20,5 @@ def unseen_room(feeder: Feeder) -> UnseenRoom | None:
         {label: round(kw, 1) for label, kw in parts_kw.items() if kw},
         round(room.total_kw, 1),
         round(room.total_kw / feeder.cap_kw, 4),
-        room.meters_would_pay,
+        room.meters_would_pay and not feeder.branches,  # The sum steers those, with meters or without.
     )
