@@ -11,7 +11,16 @@ or else that of the pass, covers its backup. The lease, the count and their file
 
 A first fix kept the count for drivers that can't set a reserve, so as not to bar them, and left both faults there. Asking the installer bars only an inverter that keeps none.
 
+An independent check of this fix found these, which are mended:
+
+| found | now |
+|---|---|
+| A reserve that was reset to 0% was taken for one that can't be read, and the backup was spent | The pass says whether the driver reads it |
+| A backup that was added after the check rested on a register that nobody had tried | No discharge until a check has |
+| The check set the reserve to `farm.toml`'s backup, under a higher one that was listed | It goes by the higher |
+| A reserve that acts 5 s late, or that the inverter charges up to, failed | The check waits, and counts that charging as proof |
+
 **Test.** `tests/farm/test_check.py`, `test_gauge.py` and `test_backup.py`.
 
-**Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. Nothing reads back a reserve that was set by hand.
+**Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. So does any farm that gets its first backup. Nothing reads back a reserve that was set by hand.
 If someone lowers it later, only the gauge and the margin keep the backup.

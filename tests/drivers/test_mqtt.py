@@ -160,7 +160,8 @@ async def test_a_command_that_is_delivered_late_ends_when_a_prompt_one_would(far
 async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
     reserve = {"topic": "reserve", "path": "min_soc", "unit": "%", "set_topic": "reserve/set"}
     async with opened(farm.driver_table | {"reserve": reserve}) as driver:
-        assert await driver.set_reserve(41) == 0
+        with pytest.raises(OSError, match="has not reported"):
+            await driver.set_reserve(41)
         farm.publish("reserve", '{"min_soc": 5}')
         assert await driver.set_reserve(41) == 10
         farm.publish("reserve", '{"min_soc": 21}')

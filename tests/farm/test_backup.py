@@ -33,7 +33,10 @@ def farm(tmp_path, monkeypatch):
         rig = Rig(tmp_path)
         rig.load_kw, rig.stored_kwh, rig.has_reserve = load_kw, stored_kwh, has_reserve
         if is_checked:
-            rig.passed, rig.reserve_kwh = Pass("", BACKUP_KWH / 200), BACKUP_KWH * (not has_reserve)
+            rig.passed, rig.reserve_kwh = (
+                Pass("", BACKUP_KWH / 200, has_reserve),
+                BACKUP_KWH * (not has_reserve),
+            )
         show(rig)
         await rig.boot()
         return rig
@@ -217,9 +220,17 @@ async def test_a_backup_that_is_raised_past_a_reserve_set_by_hand_stops_the_disc
     assert rig.battery_kw == 0 and "only 40 kWh of a backup of 60" in rig.program.loop.troubles["battery"]
 
 
+async def test_a_reserve_that_no_check_has_tried_is_not_believed_from_its_register(farm):
+    rig = await farm(150.0)
+    rig.passed = Pass("")  # as when the farm had no backup
+    await rig.boot()
+    await rig.run(30)
+    assert rig.battery_kw == 0 and "farm check" in rig.program.loop.troubles["battery"]
+
+
 async def test_a_reserve_that_the_inverter_reports_too_low_stops_the_discharge_until_it_is_raised(farm):
     rig = await farm(150.0)
-    for reported_kwh in 10.0, BACKUP_KWH:
+    for reported_kwh in 10.0, BACKUP_KWH, 0.0, BACKUP_KWH:
         rig.set_reserve = AsyncMock(return_value=reported_kwh)
         await rig.run(90)
         assert (rig.battery_kw < 0) == (not rig.program.loop.troubles) == (reported_kwh == BACKUP_KWH)

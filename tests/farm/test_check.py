@@ -22,7 +22,8 @@ from lowmere.errors import UserError
 from lowmere.farm.commissioning import check_installation
 from lowmere.farm.commissioning_readings import Failed, Undecided
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.going_live import edit_config
+from lowmere.farm.going_live import edit_config, read_pass
+from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import claim
 from lowmere.runtime.config import BadConfig
 from tests.farm.rig import farm_toml
@@ -262,6 +263,35 @@ async def test_a_reserve_that_the_driver_cannot_set_must_be_set_by_hand_and_seen
     with nullcontext() if holds else pytest.raises(Failed, match="keeps no reserve"):
         await checked(installation, ask=installer)
     assert installation.reserve_kwh == SITE.backup_kwh
+
+
+async def test_a_reserve_that_acts_late_or_is_refilled_at_once_passes():
+    class Late(Installation):
+        async def set_reserve(self, backup_kwh):
+            self.due = self.time_s + 5, backup_kwh
+            return backup_kwh
+
+        async def sleep_until(self, unix_s):
+            self.time_s = unix_s
+            self.reserve_kwh = self.due[1] if unix_s >= self.due[0] else self.reserve_kwh
+
+    class Refilling(Installation):
+        def true_kw(self, ago_s=0.0):
+            return 30.0 if self.reserve_kwh > self.stored_kwh else super().true_kw(ago_s)
+
+    for installation in Late(due=(0, 0)), Refilling():
+        assert "reserve    it" in await checked(installation)
+
+
+def test_it_keeps_a_backup_that_the_co_op_has_listed_above_the_configs(tmp_path, monkeypatch):
+    installation, config = Installation(), farm_toml(tmp_path)
+    monkeypatch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)
+    monkeypatch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
+    config.write_text(config.read_text() + '[driver]\nkind = "sunspec"')
+    StateFile(config.parent / "data").save_first_listing(replace(SITE, backup_kwh=80.0))
+    assert CliRunner().invoke(farm, ["check", str(config), "--percent", "50"]).exit_code == 0
+    assert installation.reserve_kwh == 80 == 200 * read_pass(config).reserve
+    assert read_pass(config).is_reserve_read
 
 
 async def test_a_battery_that_is_nearly_all_backup_can_pass():

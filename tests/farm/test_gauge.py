@@ -27,7 +27,7 @@ class Farm:
         self.crash()
 
     def crash(self):
-        self.guard, self.battery_kw = BackupGuard(None, self.reserve_kwh / 200), 0.0
+        self.guard, self.battery_kw = BackupGuard(None, Pass("", self.reserve_kwh / 200)), 0.0
 
     async def run(self, wanted_kw, seconds):
         for _ in range(int(seconds / TURN_S)):

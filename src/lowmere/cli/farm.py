@@ -124,6 +124,7 @@ def check(
         least_load_kw,
         leave_shadow_mode,
         record_pass,
+        site_to_check,
         whole_pass,
         withdraw_pass,
     )
@@ -138,7 +139,7 @@ def check(
     with naming(config):
         its_clock = FastClock() if settings.driver.get("kind") == "mqtt" else clock
         driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, its_clock))
-        passed = whole_pass(config)
+        passed, site = whole_pass(config), site_to_check(config)
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):
             raise UserError(
@@ -151,11 +152,13 @@ def check(
         must_ask = bool(settings.site.battery.kwh) and percent is None and not read_only
         if must_ask and not sys.stdin.isatty():
             raise Undecided("with no terminal, give --percent: the charge on the battery's own display")
+        if settings.site.usable_kwh and not (site.usable_kwh or read_only):
+            raise Undecided("the co-op lists the whole battery as backup: put that `backup_kwh` in farm.toml")
         if not read_only:
             withdraw_pass(config)
         shown, ask = Displays(percent, grid_kw, solar_kw), typer.confirm if sys.stdin.isatty() else None
         known = *shown, least_load_kw(data_dir, clock.now_s()), ask, is_room_kept(data_dir, clock.now_s())
-        idle = uvloop.run(check_installation(driver, settings.site, clock, typer.echo, kw, read_only, *known))
+        found = uvloop.run(check_installation(driver, site, clock, typer.echo, kw, read_only, *known))
         if read_only:
             return
         question = "Did the displays agree: the same percentage, grid and solar, and charging when told to?"
@@ -166,19 +169,24 @@ def check(
     except (Failed, Undecided) as fault:
         typer.echo(f"{'FAILED' if isinstance(fault, Failed) else 'NOT CHECKED'}: {fault}.")
         raise typer.Exit(1) from None
-    untried = untried_scales(idle, settings.site, shown, has_free_scales(settings.driver), must_ask)
+    untried = untried_scales(found.idle, site, shown, has_free_scales(settings.driver), must_ask)
     if settings.driver.get("solar") == "none" or settings.driver.get("kind") == "trace":
         untried.pop("solar", None)
+    _say_untried(untried)
+    passed = replace(passed, is_reserve_read=found.is_reserve_read, untried_kw=untried)
+    record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
+    if go_live:
+        leave_shadow_mode(config)
+    typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")
+
+
+def _say_untried(untried: dict[str, float | None]) -> None:
     for name, plain_kw in untried.items():
         unless = f"unless one is {plain_kw:g} kW or more, " if plain_kw else ""
         typer.echo(
             f"NOT TRIED: the {name} figure's scale. Check again{' by day' * (name == 'solar')}, with "
             f"--{name}-kw. After two hours of readings over 0, {unless}the farm charges nothing until then."
         )
-    record_pass(config, replace(passed, untried_kw=untried, interval=int(clock.now_s() // INTERVAL_S)))
-    if go_live:
-        leave_shadow_mode(config)
-    typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")
 
 
 @farm.command()

@@ -61,9 +61,7 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        self.loop = ControlLoop(
-            self.round_client, driver, self._writer, clock, config.shadow, self._passed.reserve
-        )
+        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow, passed)
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)

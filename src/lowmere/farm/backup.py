@@ -15,6 +15,7 @@ from lowmere.core.control.meter_validator import LAG_S
 from lowmere.core.control.tracking import LONGEST_GAP_S
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.farm.going_live import Pass
 
 log = logging.getLogger(__name__)
 
@@ -43,12 +44,12 @@ def covers_backup(reserve_kwh: float, site: Site) -> bool:
 class BackupGuard:
     """Sets the inverter's reserve, watches the gauge, and says what charge the controller may steer by."""
 
-    def __init__(self, driver: ReservingDriver, checked_reserve: float) -> None:
-        """`checked_reserve` is the part of the battery at which `lowmere farm check` left the reserve."""
+    def __init__(self, driver: ReservingDriver, passed: Pass | None) -> None:
+        """`passed` is None for a simulated battery, which needs no check."""
         self.reserve_kwh = 0.0  # that the inverter confirmed, when last asked
         self.trouble = ""  # with the reserve or the gauge
-        self._driver, self._checked_reserve = driver, checked_reserve
-        self._reported_kwh = 0.0  # the last reserve that it confirmed at all
+        self._driver, self._passed = driver, passed
+        self._reported_kwh: float | None = None  # the last reserve that it reported at all
         self._asked_kwh, self._asked_s = 0.0, -math.inf
         self._has_failed = False  # to set it, when last asked
         self._figures_kwh = math.nan, math.nan  # the gauge's last two, since a stuck one may flicker
@@ -62,12 +63,16 @@ class BackupGuard:
         self._asked_kwh, self._asked_s = site.backup_kwh, now_s
         try:
             self.reserve_kwh = await self._driver.set_reserve(site.backup_kwh)
-            self._reported_kwh, self._has_failed = self.reserve_kwh or self._reported_kwh, False
+            self._has_failed = False
+            # A driver that can't read the reserve gives 0 too.
+            if self.reserve_kwh or not self._passed or self._passed.is_reserve_read:
+                self._reported_kwh = self.reserve_kwh
         except Exception as error:  # A driver may be anyone's.
             if self.reserve_kwh:
                 log.warning("can't confirm the inverter's reserve, so a margin is kept: %s", error)
             self.reserve_kwh, self._has_failed = 0.0, True
-        self._reported_kwh = min(self._reported_kwh, site.backup_kwh)  # It may have been lowered unseen.
+            if self._reported_kwh:  # The write may have worked.
+                self._reported_kwh = min(self._reported_kwh, site.backup_kwh)
 
     def margin_kwh(self, site: Site) -> float:
         """What is left unused above the backup, while the inverter does not confirm its reserve."""
@@ -80,8 +85,9 @@ class BackupGuard:
         The margin fades above that, so that a full battery still reads as full.
         """
         backup_kwh, margin_kwh = site.backup_kwh, self.margin_kwh(site)
-        self.trouble = self._gauge_trouble(now_s, sample, site) or self._reserve_trouble(site)
-        if not (margin_kwh and sample.stored_kwh > backup_kwh):
+        unkept, stuck = self._reserve_trouble(site), self._gauge_trouble(now_s, sample, site)
+        self.trouble = unkept or stuck
+        if not ((margin_kwh or unkept) and sample.stored_kwh > backup_kwh):
             return sample
         floor_kwh = backup_kwh + margin_kwh
         if self.trouble or sample.stored_kwh <= floor_kwh:
@@ -91,12 +97,14 @@ class BackupGuard:
         return sample._replace(stored_kwh=float(stored_kwh))
 
     def _reserve_trouble(self, site: Site) -> str:
-        known_kwh = self._reported_kwh or self._checked_reserve * site.battery.kwh
+        known_kwh = self._passed.reserve * site.battery.kwh if self._passed else 0.0
+        if self._reported_kwh is not None and (known_kwh or not self._passed):  # It has been seen to hold.
+            known_kwh = self._reported_kwh
         if covers_backup(known_kwh, site) or site.usable_kwh <= 0:
             return ""
         return (
             f"its inverter is known to keep only {known_kwh:g} kWh of a backup of {site.backup_kwh:g}, so it "
-            "does not discharge: put that `backup_kwh` in farm.toml, and run `lowmere farm check`"
+            "does not discharge: run `lowmere farm check`, which tries its reserve"
         )
 
     def _gauge_trouble(self, now_s: float, sample: DeviceSample, site: Site) -> str:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
@@ -33,6 +34,13 @@ ROOM = 0.05  # of the battery's kWh, that it needs to be able to charge
 CHARGING_S = METER_LAG_S + 2 * STEADY_SAMPLES * SAMPLE_S  # at most, in one step, besides the response time
 
 
+class Findings(NamedTuple):
+    """What a passed check saw."""
+
+    idle: DeviceSample  # the readings with the battery idle
+    is_reserve_read: bool  # by the driver
+
+
 async def check_installation(
     driver: Driver,
     site: Site,
@@ -46,8 +54,8 @@ async def check_installation(
     least_load_kw: float = 0.0,
     ask: Callable[[str], bool] | None = None,
     has_room: bool = True,
-) -> DeviceSample:
-    """Run the check, and close the driver. Returns the idle readings, or raises Failed or Undecided.
+) -> Findings:
+    """Run the check, and close the driver. Raises Failed or Undecided, unless it passes.
 
     `say` is given a line for the installer at each step. By default the battery is tried at a power that
     keeps the farm within its share, since no round has checked this charging. `display_percent` is the charge
@@ -56,9 +64,10 @@ async def check_installation(
     question to the installer, if there is one. `has_room` says that rounds keep room for the whole battery.
     """
     shown = Displays(display_percent, display_grid_kw, display_solar_kw)
-    check = _Check(Bench(driver, site, clock, say), shown, ask)
+    check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
-        return await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
+        idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
+        return Findings(idle, bench.is_reserve_read)
     finally:
         try:
             await driver.close()

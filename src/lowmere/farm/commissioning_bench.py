@@ -32,6 +32,7 @@ class Bench:
     def __init__(self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None]) -> None:
         self.driver, self.site, self.clock, self.say = driver, site, clock, say
         self.power_kw = self.response_s = 0.0  # of the present step, and the longest of any
+        self.is_reserve_read = False  # by the driver
         self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show
         self._interval, self._given_kws = -1.0, 0.0  # the net discharge in it, in kW times seconds
         self._idle: DeviceSample | None = None  # the last readings with the battery idle
@@ -88,13 +89,14 @@ class Bench:
 
     async def await_move(self, setpoint_kw: float) -> DeviceSample:
         """The readings once the battery has reached the setpoint's size, in either direction."""
+        leave = "charge from the grid" if setpoint_kw > 0 else "export (or try again under more load)"
         started_s, size_kw = self.clock.uptime_s(), abs(setpoint_kw)
         while abs((sample := await self.command(setpoint_kw)).battery_kw) < size_kw - self.tolerance_kw:
             if self.clock.uptime_s() - started_s > MAX_RESPONSE_S:
                 raise Failed(
                     f"told {setpoint_kw:.1f} kW, the battery read only {sample.battery_kw:z.2f} kW after "
-                    f"{MAX_RESPONSE_S:g} s: check that its remote control is on, that it may charge from the "
-                    "grid, and the units of the setpoint and of the battery's figure"
+                    f"{MAX_RESPONSE_S:g} s: check that its remote control is on, that it may {leave}, "
+                    "and the units of the setpoint and of the battery's figure"
                 )
         self.response_s = max(self.response_s, self.clock.uptime_s() - started_s)
         return await self.steady(setpoint_kw)

@@ -35,6 +35,8 @@ async def try_reserve(bench: Bench, ask: Callable[[str], bool] | None) -> None:
         kept_kwh = await set_reserve(bench, site.backup_kwh, idle)
     if kept_kwh and not covers_backup(kept_kwh, site):
         raise Failed(f"the inverter's reserve is {kept_kwh:g} kWh: it must be at least {site.backup_kwh:g}")
+    bench.is_reserve_read = kept_kwh > 0
+    await _charges_unasked(bench, METER_LAG_S)
 
 
 async def set_reserve(bench: Bench, wanted_kwh: float, idle: DeviceSample) -> float:
@@ -43,12 +45,14 @@ async def set_reserve(bench: Bench, wanted_kwh: float, idle: DeviceSample) -> fl
         return 0.0
     until_s = bench.clock.uptime_s() + COMMAND_TIMEOUT_S
     while True:
+        is_last = bench.clock.uptime_s() > until_s
         try:
             kwh = float(await set_kwh(wanted_kwh))
+            if (kwh > idle.stored_kwh) == (wanted_kwh > idle.stored_kwh) or is_last:
+                return kwh
         except OSError as error:
-            raise Undecided(f"the inverter's reserve could not be set, so look at it: {error}") from None
-        if (kwh > idle.stored_kwh) == (wanted_kwh > idle.stored_kwh) or bench.clock.uptime_s() > until_s:
-            return kwh
+            if is_last:
+                raise Undecided(f"the inverter's reserve could not be set, so look at it: {error}") from None
         await bench.command(0.0)
 
 
@@ -57,13 +61,28 @@ async def _set_by_hand(bench: Bench, kwh: float, ask: Callable[[str], bool] | No
     if not (ask and ask(f"Set the inverter's own minimum charge to {percent}%. Is that done?")):
         raise Undecided(
             f"the backup rests on the inverter's own reserve, which the driver could not set to {percent}%: "
-            "add `reserve` to the driver, or run the check at a terminal, and set it by hand when asked"
+            "add `reserve` to the driver, or run the check at a terminal, and set it by hand when asked. "
+            "If it doesn't go so high, try again with the battery less full"
         )
     await bench.read(FIRST_READING_S)  # The devices may have hung up meanwhile.
-    await bench.settle_at_zero()
+    until_s = bench.clock.uptime_s() + bench.response_s + METER_LAG_S
+    while bench.clock.uptime_s() < until_s:  # And the battery may have run its own programme.
+        await bench.command(0.0)
+
+
+async def _charges_unasked(bench: Bench, seconds: float) -> bool:
+    """Hold the battery idle for so long, unless it charges. A new reserve may take that long to act."""
+    until_s = bench.clock.uptime_s() + seconds
+    while bench.clock.uptime_s() < until_s:
+        if (await bench.command(0.0)).battery_kw > bench.tolerance_kw:
+            return True
+    return False
 
 
 async def _see_no_discharge(bench: Bench) -> None:
+    if await _charges_unasked(bench, METER_LAG_S):
+        bench.say("reserve    it charged towards its reserve, though told to be idle")
+        return
     until_s = bench.clock.uptime_s() + bench.response_s + METER_LAG_S  # Its figure may be that late too.
     while bench.clock.uptime_s() < until_s:
         if (sample := await bench.command(-bench.power_kw)).battery_kw < -bench.tolerance_kw:
@@ -72,7 +91,5 @@ async def _see_no_discharge(bench: Bench) -> None:
                 f"it discharged at {sample.stored_kwh:.0f} kWh, with its reserve set above that: check the "
                 "reserve's unit. An inverter that keeps no reserve under remote control can't have a backup"
             )
-    until_s = bench.clock.uptime_s() + bench.response_s  # A late battery has yet to refuse the last commands.
-    while bench.clock.uptime_s() < until_s:
-        await bench.command(0.0)
+    await _charges_unasked(bench, bench.response_s)  # A late battery has yet to refuse the last commands.
     bench.say("reserve    it refused to discharge below its reserve")

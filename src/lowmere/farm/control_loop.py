@@ -15,6 +15,7 @@ from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
+from lowmere.farm.going_live import Pass
 from lowmere.farm.measured import IntervalRecord, PartRecorder
 from lowmere.farm.repricing import GuessedSaving, true_prices
 from lowmere.farm.round_client import RoundClient
@@ -37,7 +38,7 @@ class ControlLoop:
         writer: BufferedWriter,
         clock: Clock,
         shadow: bool,
-        checked_reserve: float,
+        passed: Pass | None,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -45,7 +46,7 @@ class ControlLoop:
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
-        self.backup = BackupGuard(driver, checked_reserve)
+        self.backup = BackupGuard(driver, passed)
         self._cross_check = CrossCheck()
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)

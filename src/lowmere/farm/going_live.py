@@ -14,9 +14,11 @@ from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.farm.database import FarmDatabase
+from lowmere.farm.state_file import StateFile
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S, WallClock
 from lowmere.runtime.config import BadConfig, read_config
 from lowmere.runtime.files import sync_folder, write_atomically, writing
@@ -36,7 +38,8 @@ class Pass(Struct, frozen=True):
     """What a passed check has shown."""
 
     fingerprint: str  # of the config, when the check began
-    reserve: float = 0.0  # the part of the battery at which the inverter's reserve was left
+    reserve: float = 0.0  # the part of the battery at which the inverter's reserve was left; 0 if untried
+    is_reserve_read: bool = False  # by the driver
     # The figures whose scale it could not try, each with the mean that would show it right; None if none can.
     untried_kw: dict[str, float | None] = {}
     interval: int = 0  # in which it ended
@@ -82,9 +85,17 @@ def is_room_kept(data_dir: Path, now_s: float) -> bool:
     return False
 
 
+def site_to_check(config: Path) -> Site:
+    """The config's site, with any higher backup that the co-op has listed for it."""
+    settings = read_config(config, Installation)
+    site, data_dir = settings.site, config.resolve().parent / settings.data_dir
+    listed = (StateFile(data_dir).load().site if data_dir.is_dir() else None) or site
+    return replace(site, backup_kwh=max(site.backup_kwh, min(listed.backup_kwh, site.battery.kwh)))
+
+
 def whole_pass(config: Path) -> Pass:
     """The pass of a check that tries all of this config."""
-    site = read_config(config, Installation).site
+    site = site_to_check(config)
     return Pass(fingerprint(config), site.backup_kwh / site.battery.kwh if site.usable_kwh else 0.0)
 
 
@@ -95,7 +106,9 @@ def record_pass(config: Path, passed: Pass | None = None) -> None:
 
 
 def read_pass(config: Path) -> Pass | None:
-    """The pass of the config as it now is, if it has one."""
+    """The pass of the config as it now is, if it has one. A simulated battery's says nothing."""
+    if _is_simulated(config):
+        return None
     with suppress(OSError, msgspec.DecodeError):
         passed = msgspec.json.decode(_pass_path(config).read_bytes(), type=Pass)
         return passed if passed.fingerprint == fingerprint(config) else None
@@ -111,12 +124,16 @@ def withdraw_pass(config: Path) -> None:
 
 def require_pass(config: Path) -> None:
     """Raise BadConfig unless the battery is simulated, or its driver has passed the check as it now is."""
-    if read_config(config, Installation).driver.get("kind") == "trace" or read_pass(config):
+    if _is_simulated(config) or read_pass(config):
         return
     found = "the farm has not passed `lowmere farm check`"
     if _pass_path(config).exists():
         found = "the driver has changed since it passed `lowmere farm check`"
     raise BadConfig(f"`shadow` is false, but {found}; run that check, or set `shadow = true`")
+
+
+def _is_simulated(config: Path) -> bool:
+    return read_config(config, Installation).driver.get("kind") == "trace"
 
 
 def _pass_path(config: Path) -> Path:

@@ -73,7 +73,9 @@ class GuardedDriver:
             return 0.0
         self._keep_silent()
         reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
-        return reserve_kwh if math.isfinite(reserve_kwh) else 0.0
+        if not math.isfinite(reserve_kwh):
+            raise OSError("the inverter has not reported its reserve")
+        return reserve_kwh
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
