@@ -5,7 +5,9 @@
 **Cause.** The controller then takes the draw for the load, so it asks for discharge in pulses. The meter's steps could be the load's, and each rest between pulses explained a figure of 0.
 
 **Fix.** No attempt is made to tell a stuck figure from a stalled battery, since both are faults. The rule that finds a battery that leaves its charging unanswered now covers discharge too.
+A first version went on commanding full power, which was filed as a lower demand, and accused a battery that slept through rare pulses. Now only plain
+commands count, and once it is found, the battery is told a tenth of its power until its figure moves.
 
 **Test.** `test_a_false_figure_is_found_under_a_load_that_wanders` in `tests/farm/test_cross_check.py`.
 
-**Cost.** None measured. The battery is still commanded, so that a stalled one runs again at once.
+**Cost.** That tenth can still be missing from its readings. It is what lets a stalled battery run again at once.

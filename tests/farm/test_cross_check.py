@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from tests.farm.rig import CHEAP_FIRST, NOW, Rig
+from lowmere.core.control.battery_response import BatteryResponse
+from lowmere.core.grid.samples import DeviceSample
+from tests.farm.rig import CHEAP_FIRST, NOW, SITE, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
 
@@ -123,6 +125,24 @@ async def test_a_false_figure_is_found_under_a_load_that_wanders(rig, fault, noi
         await rig.run(3, load_kw=10 + draws.uniform(-noise_kw, noise_kw))
         named |= rig.program.loop.troubles.keys()
     assert 3 * sum(kw < -8 for kw in rig.draws_kw[-100:]) <= 60 and named, np.round(rig.draws_kw[-100:])
+
+
+async def test_a_figure_stuck_at_0_hides_at_most_a_tenth_of_the_batterys_power(tmp_path):
+    spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
+    rig.load_kw, rig.stored_kwh, draws = 40.0, 190.0, random.Random(0)
+    await rig.boot()
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    for _ in range(300):
+        await rig.run(3, load_kw=40 + draws.uniform(-15, 15))
+    assert rig.program.loop.troubles and min(kw for kw, _ in rig.commands[-200:]) >= -5
+
+
+def test_a_battery_that_sleeps_through_rare_pulses_is_not_accused():
+    response = BatteryResponse(10)
+    for now_s in range(0, 3600, 3):
+        response.sampled(now_s, DeviceSample(0.4 + now_s % 2 / 100, 0.0, 0.0, 100.0), SITE)
+        response.commanded(now_s, -0.3 if now_s % 120 else -15.0, 15)
+        assert not response.trouble
 
 
 async def test_an_impossible_solar_figure_is_not_taken_for_a_reversed_sign(rig):

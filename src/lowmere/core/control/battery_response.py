@@ -19,6 +19,7 @@ NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, 
 IGNORED_AFTER_S = 30.0
 IDLE = 0.005  # of the battery's kW: no more than its standby draw
 FORGET_S = 900.0  # with no charging asked of it, after which a stall is no longer reported
+RARE = 0.1  # of the time
 TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a trickle of charging
 
 
@@ -41,9 +42,11 @@ class _Stall:
         is_at_end = (_is_full if self.verb == "charge" else _is_empty)(sample, site)
         if not is_idle or is_at_end or now_s > self._asked_s + FORGET_S:
             self.told_kw, self._since_s, self._asked_s, self._asked_for_s = 0.0, math.inf, math.inf, 0.0
-        elif told_kw > (0.0 if self.told_kw else _tolerance_kw(site) / DERATED):
+        elif told_kw > (0.0 if self.told_kw and self.verb == "charge" else _plain_kw(site)):
             self.told_kw, self._since_s = max(self.told_kw, told_kw), min(self._since_s, now_s)
             self._asked_s, self._asked_for_s = now_s, self._asked_for_s + elapsed_s
+        elif self.verb == "discharge":  # Rare pulses may each end before a sound battery wakes.
+            self._asked_for_s = max(self._asked_for_s - RARE * elapsed_s, 0.0)
 
     def is_found(self, now_s: float) -> bool:
         """Whether even the slowest battery would have answered by now."""
@@ -97,10 +100,13 @@ class BatteryResponse:
         return self._charged_s >= TRICKLE_S
 
     def allowed_kw(self, wanted_kw: float, site: Site) -> float:
-        """The next setpoint: `wanted_kw`, or 0 if no figure shows the battery running that way."""
+        """The next setpoint: `wanted_kw`, or less if no figure shows the battery running that way."""
         if self._is_unseen(is_charging=wanted_kw > 0):
             self._withheld_kw = wanted_kw
             return 0.0
+        if self._last and self._stalls[1].is_found(self._last[0]) and wanted_kw < -_plain_kw(site):
+            self._withheld_kw = wanted_kw + _plain_kw(site)
+            return -_plain_kw(site)  # Discharge that no figure shows would be filed as a lower demand.
         is_trickle = 0 < wanted_kw <= max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)
         self._withheld_kw = 0.0
         return 0.0 if is_trickle and self.awaits_meter else wanted_kw
@@ -221,6 +227,11 @@ def _is_full(sample: DeviceSample, site: Site) -> bool:
 
 def _is_empty(sample: DeviceSample, site: Site) -> bool:
     return sample.stored_kwh < site.backup_kwh + NEAR_AN_END * site.battery.kwh
+
+
+def _plain_kw(site: Site) -> float:
+    """The least setpoint that even a derated battery must show."""
+    return _tolerance_kw(site) / DERATED
 
 
 def _tolerance_kw(site: Site) -> float:
