@@ -6,10 +6,9 @@
 
 **Fix.** Before anything is unmasked, the owner leaves out farms until each value of each total holds the readings of eight farms or of none (`exposed_farms` in `core/limits/gaps.py`).
 Counting the farms that have any reading would not do: an hour later all eight have some, and 92 quarter-hours still show one farm.
-And [lost days are withheld](lost-days-filled-with-old-load.md), so a farm with one day weighs a seventh. It therefore counts for another only if it has at least half as many days.
 Opening only the safe quarter-hours would keep rounds going, but needs another step in the protocol, and was not built.
 A sum that holds no reading also no longer counts as the check of a cut, which had ended the farms' shares.
 
 **Tests.** The last two in `tests/limits/test_missing_readings.py`, and the last in `test_no_sum.py`.
 
-**Cost.** While fewer than eight farms of a feeder have about as many days of readings, it may publish no version, and awards go by battery size. That lasts up to four days, or until histories are imported.
+**Cost.** While fewer than eight farms of a feeder have a whole day of readings, it may publish no version, and awards go by battery size. That lasts up to a day, or until histories are imported.

@@ -2,12 +2,12 @@
 
 **How it showed.** Found by an independent check of the rounds. A farm's load had risen five days before, and rounds were refused at 1,342 of 1,200 kW. It came back on a disk from before the rise, and every round was published (P3).
 
-**Cause.** Only a time of day with no reading at all was withheld, so two light days stood for seven. The farm's peaks came from the same guess, and replaced the true ones. An empty disk did the same after a day.
+**Cause.** Only a time of day with no reading at all was reserved for, so two light days stood for seven. The farm's peaks came from the same guess, and replaced the true ones. An empty disk did the same after a day.
 
-**Fix.** A gap of a day or more is withheld, and so is reserved for by the declared peaks (`lost_days` in `core/limits/peaks.py`). A declaration from such a week can raise the stored peaks, but not lower them.
-In its first day a farm may have declared nothing, so its readings then also still stand for the whole week.
-Doing this for every gap was weighed and not built. Nearly all farms have some, so no peak would ever fall.
+**Fix.** A farm tells which times lack an hour or more of readings. A new farm's gaps only shrink, so if they grow, readings were lost (`CheckState.lost_until`). For a week the gaps are then reserved for, and the farm's peaks can rise but not fall.
 
-**Tests.** `test_an_overload_stays_refused_when_the_farm_behind_it_keeps_only_its_light_days` and the next, in `tests/limits/test_missing_readings.py`.
+The first fix had the farm withhold every gap of a day or more, and held its peaks meanwhile. An independent check broke it three ways. A disk of 16 hours ago still passed. New farms with four days of history hid an overload from the discharge. And a new farm's corrected import could not lower its false peak.
 
-**Cost.** For up to a week, a farm that lacks whole days takes more room, and can have rounds refused on a nearly full feeder. Those days ask for no discharge in the hourly check. An import of its history ends both.
+**Tests.** `test_an_overload_stays_refused_when_the_farm_behind_it_keeps_only_its_light_days` and the three after it, in `tests/limits/test_missing_readings.py`.
+
+**Cost.** For that week the lost time counts twice, in the mean and in the reserve, which can refuse rounds on a nearly full feeder, also after a power cut of an hour or more. An import of the history ends that. A farm that loses an hour in every week never lowers its peaks.

@@ -11,7 +11,6 @@ from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.envelope import SafetyLimits, envelope_for
 from lowmere.core.limits.scales import OPEN
-from lowmere.core.protocol.farm.local import gaps
 from lowmere.learning.update import flaw
 from tests.limits.coop import Coop
 from tests.one_farm import Farm, flat_policy, read_sum
@@ -76,9 +75,8 @@ def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
         spoilt[span] = True
         values = {"zero": 0.0, "negative": -5.0, "stuck": demand_kw[start], "spike": 900, "solar spike": 900}
         (solar_kw if "solar" in kind else demand_kw)[span] = values.get(kind, np.nan)
-    dirty, true = checked(farm := metered(demand_kw, solar_kw)), checked(metered(*clean()))
-    kept = 1 - np.floor(7 * gaps(farm, NOW).withheld_part) / 7  # Days that it says it lost are reserved for.
-    assert (dirty.load_kw >= kept * true.load_kw - 0.2).all()
+    dirty, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
+    assert (dirty.load_kw >= true.load_kw - 0.2).all()
     assert (dirty.days_kw >= true.days_kw - 0.2).all()
     dirty_week, true_week = week(demand_kw, solar_kw), week(*clean())
     assert dirty_week.baseline_kw == pytest.approx(true_week.baseline_kw, abs=0.2)

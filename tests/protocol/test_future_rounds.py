@@ -117,7 +117,7 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
 def meter_next_month(world: World) -> None:
     """With no readings, nothing would be published."""
     for farm in world.farms.values():
-        farm.battery.history.record(FIRST + 29 * DAY, np.linspace(15, 30, DAY), np.zeros(DAY))
+        farm.battery.history.record(FIRST + 23 * DAY, np.linspace(15, 30, 7 * DAY), np.zeros(7 * DAY))
 
 
 @pytest.mark.parametrize("reboots", [False, True])

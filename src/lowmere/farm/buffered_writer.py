@@ -16,9 +16,7 @@ from msgspec.structs import asdict, replace
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT
-from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
 from lowmere.core.protocol.messages import (
@@ -213,11 +211,9 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
-        fields["is_partial"] = message.contribution.is_partial is True
+        fields["unread"] = message.contribution.unread or 0
     if isinstance(message, MaskedShare):
-        gaps = fields.pop("gaps")
-        fields["withheld"], fields["has_one_day"] = list(gaps.withheld), gaps.has_one_day
-        fields["guessed_kw"] = gaps.guessed_kw[:: DAY // DAY_PARTS].tolist()
+        fields |= {name: list(figures) for name, figures in asdict(fields.pop("gaps")).items()}
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):

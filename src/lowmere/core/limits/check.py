@@ -99,7 +99,6 @@ class _Part(NamedTuple):
     summed: Summed
     check: ConstraintCheck
     last_sum: LastSum | None  # before this round
-    guessed_kw: Floats  # the most of its summed load that no meter has read
 
 
 class _Sale(NamedTuple):
@@ -213,11 +212,11 @@ def _parts(
     sections: Sections,
 ) -> list[_Part]:
     """The whole feeder, and then each branch."""
-    held, (withheld, guessed_kw) = state.held_allowance(), np.zeros((2, len(inside), DAY))
+    held, withheld = state.held_allowance(), np.zeros((len(inside), DAY))
     for row in np.flatnonzero(inside):
         if (told := gaps.get(farms.site_ids[row], Gaps())) != Gaps():
-            withheld[row], guessed_kw[row] = told.reserved_part, told.guessed_kw
-    guessed_kw = np.minimum(guessed_kw, (farms.import_kw + farms.export_kw)[:, None])
+            has_lost = outlook.now < state.lost_until(farms.site_ids[row], sum(told.unread), outlook.now)
+            withheld[row] = told.unread_part if has_lost else told.withheld_part
 
     def part(
         own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
@@ -226,7 +225,7 @@ def _parts(
         summed, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
         unsummed = withheld[members], sections.overstated_kw(members, bounds)
         check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, *unsummed)
-        return _Part(own, caps, bounds, is_in, summed, check, last_sum, guessed_kw[members].sum(0))
+        return _Part(own, caps, bounds, is_in, summed, check, last_sum)
 
     parts = [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", *range(feeder.section_count))]
     for section, branch in enumerate(feeder.branches, 1):
@@ -275,15 +274,14 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, summed, check, last_sum, guessed_kw = part
+    feeder, outlook, farms, inside, summed, check, last_sum = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
-    load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw - guessed_kw
-    unread_kw = check.load_alone.absent_load_kw + guessed_kw
+    load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
     read_kw = load_kw if check.has_readings else None
-    last_sum = standing_sum(last_sum, outlook, read_kw, unread_kw, len(inside))
+    last_sum = standing_sum(last_sum, outlook, read_kw, check.load_alone.absent_load_kw, len(inside))
     limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),

@@ -27,8 +27,8 @@ def standing_sum(
 ) -> LastSum:
     """What stands after a round of so many installed `farms` that summed `load_kw`, or had no sum.
 
-    `absent_kw` is the usual peaks of the farms that the sum lacks, and what was guessed for gaps. Those ask
-    for no discharge, so where they would overfill a cut, the sum has not checked it.
+    `absent_kw` is the usual peaks of the farms that the sum lacks. Those ask for no discharge, so where they
+    would overfill a cut, the sum has not checked it.
     """
     cap_kw = caps_kw(outlook)
     last = last or LastSum(ALL_ZERO, pack(np.full(DAY, outlook.nominal_cap_kw)))

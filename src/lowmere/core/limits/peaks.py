@@ -10,7 +10,7 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, pack
 from lowmere.core.grid.history import MeterHistory, Week
-from lowmere.core.grid.site import DAY, Site
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import DAY_PARTS
 
 # Each figure is rounded up to a power of its grain, in kW. The more it says of one reading, the coarser.
@@ -24,7 +24,7 @@ class Declaration(NamedTuple):
     peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
     has_sun: bool = True  # whether it generated anything in that week. If not, it has nothing to export.
-    is_partial: bool = False  # It has `lost_days`, so its peaks can only raise earlier ones.
+    unread: int = 0  # intervals of the last seven days that are in `long_gaps`
 
 
 def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
@@ -35,6 +35,7 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
         (each.is_sound.any(0) * (possible_demand_kw(site, each) - each.solar_kw)).max()
         for each in (week, latest)
     )
+    unread = int(long_gaps(latest).sum())
     if latest.known < DAY and load_kw <= import_kw:
         return Declaration()
     usual_kw = possible_demand_kw(site, week).mean(0)
@@ -49,16 +50,15 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
             highest_kw = highest_kw.clip(max=CONNECTION_SLACK * import_kw)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
-    is_partial = bool(lost_days(week).any() or lost_days(latest).any())
-    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun, is_partial)
+    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun, unread)
 
 
-def lost_days(week: Week) -> Bools:
-    """Day x column: each gap of a day or more, as on an old disk. The other days can't stand in for it."""
-    is_missing = np.isnan(week.read_load_kw).ravel()
+def long_gaps(week: Week) -> Bools:
+    """Day x column: the intervals of each hour or more with no reading."""
+    is_missing = week.is_missing.ravel()
     gap = np.cumsum(~is_missing)
-    is_lost: Bools = is_missing & (np.bincount(gap, is_missing)[gap] >= DAY)
-    return is_lost.reshape(-1, DAY)
+    is_long: Bools = is_missing & (np.bincount(gap, is_missing)[gap] >= INTERVALS_PER_HOUR)
+    return is_long.reshape(-1, DAY)
 
 
 def possible_demand_kw(site: Site, week: Week) -> Floats:

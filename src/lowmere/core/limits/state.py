@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack, unpack
-from lowmere.core.grid.history import MAX_READING_KW
+from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
@@ -35,6 +35,8 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # by farm, as in `Declaration`
     highest_kw: dict[str, float] = {}
+    # By farm with long gaps: the intervals that it last lacked, and until when they count as lost.
+    unread: dict[str, tuple[int, int]] = {}
     # By farm, the kWh and kW that it may be charging by: the largest listed since it was last in a sum.
     batteries: dict[str, tuple[float, float]] = {}
     daily_fallbacks: dict[int, bytes] = {}  # the highest fallback allowance of each day of the last week
@@ -62,17 +64,31 @@ class CheckState(msgspec.Struct, frozen=True):
         """By slot, the highest fallback allowance that any farm can hold."""
         return _highest(*self.daily_fallbacks.values())
 
-    def declaring(self, feeder: Feeder, declared: Mapping[str, Declaration]) -> "CheckState":
-        """The state with these declarations, and only the installed farms. An impossible one is ignored."""
+    def lost_until(self, site_id: str, unread: int, now: int) -> int:
+        """Until when a farm that now lacks `unread` intervals counts as having lost them, as on an old disk.
+
+        That is for a week after its gaps have grown. Those of a new farm only shrink.
+        """
+        was, until = self.unread.get(site_id, (0 if site_id in self.peaks else WEEK, 0))
+        return now + WEEK if unread > was else until * bool(unread)
+
+    def declaring(self, feeder: Feeder, declared: Mapping[str, Declaration], now: int = 0) -> "CheckState":
+        """The state with these declarations, and only the installed farms. An impossible one is ignored.
+
+        A farm that has lost readings can raise its peaks, but not lower them.
+        """
         new = {site_id: each for site_id, each in declared.items() if each.peaks}
         peaks_kw = unpack(b"".join(each.peaks for each in new.values())).reshape(-1, DAY_PARTS)
         figures_kw = np.column_stack([peaks_kw, [each.highest_kw for each in new.values()]])
         is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
         has_sun = dict.fromkeys(self.sunless, False)
+        unread = dict(self.unread)
         for site_id, each in compress(new.items(), np.ravel(is_possible)):
-            peaks[site_id], highest_kw[site_id], has_sun[site_id], is_partial = each
-            if is_partial and site_id in self.peaks:
+            peaks[site_id], highest_kw[site_id], has_sun[site_id], count = each
+            count = min(max(count, 0), WEEK)
+            unread[site_id] = count, (until := self.lost_until(site_id, count, now))
+            if now < until:
                 peaks[site_id] = pack(np.maximum(unpack(each.peaks), unpack(self.peaks[site_id])))
                 highest_kw[site_id] = max(each.highest_kw, self.highest_kw.get(site_id, 0.0))
         ids = [site.site_id for site in feeder.installed_sites]
@@ -80,6 +96,7 @@ class CheckState(msgspec.Struct, frozen=True):
             self,
             peaks={site_id: peaks[site_id] for site_id in ids if site_id in peaks},
             highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
+            unread={site_id: unread[site_id] for site_id in ids if any(unread.get(site_id, ()))},
             sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
         )
 

@@ -15,7 +15,7 @@ from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.limits.peaks import HIGHEST_GRAIN, USUAL_GRAIN, lost_days, possible_demand_kw, rounded_up
+from lowmere.core.limits.peaks import HIGHEST_GRAIN, USUAL_GRAIN, long_gaps, possible_demand_kw, rounded_up
 from lowmere.core.limits.scales import BID_SPAN, BLOCK, DAY_PARTS
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
@@ -66,14 +66,20 @@ def farms_values(
 ) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
-    `farms_gaps` says what its mean lacks or guesses. At a time of day with no sound reading, it is at its
-    connection on every day.
+    `farms_gaps` says what its mean lacks. At a time of day with no sound reading, it is at its connection
+    on every day.
     `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
     Each of its `absences` is a start and an end, in intervals and fractions of one.
     """
-    by_slot, (load_kw, _, mean_kw) = slots_from(-now), _mean_load(site, week, now, absences)
-    days_kw = np.where(week.is_sound.any(0), possible_demand_kw(site, week), site.connection_kw[0])
+    by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
+    load_kw = is_metered * (demand_kw - week.solar_kw)
+    is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
+    load_kw = np.where(is_read, load_kw, (is_read * load_kw).sum(0) / is_read.sum(0).clip(1))
+    days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
+    withheld = _withheld(week, now, absences)
+    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, withheld, now)
+    mean_kw = ((1 - withheld) * load_kw).mean(0) + undeclared_kw
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
@@ -83,29 +89,13 @@ def farms_values(
     )
 
 
-def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
+def farms_gaps(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
     """What a farm says beside its values.
 
-    It withholds the time that it was absent, its lost days, and all of a slot with no sound reading.
+    It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
     """
-    _, withheld, mean_kw = _mean_load(site, week, now, absences)
-    demand_kw = possible_demand_kw(site, week)
-    read_kw = np.where(demand_kw > week.demand_kw, demand_kw - week.solar_kw, week.read_load_kw)
-    is_read = ~np.isnan(read_kw)
-    read_kw = np.where(is_read, read_kw, np.nansum(read_kw, 0) / is_read.sum(0).clip(1))
-    guessed_kw, by_slot = mean_kw - ((1 - withheld) * read_kw).mean(0), slots_from(-now)
-    has_one_day = bool(0 < week.known < DAY and lost_days(week).any())
-    return Gaps.of(withheld.mean(0)[by_slot], guessed_kw[by_slot], has_one_day)
-
-
-def _mean_load(
-    site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]]
-) -> tuple[Floats, Floats, Floats]:
-    """The load and the part of it that is withheld, as day x interval; and the mean that is summed."""
-    demand_kw, is_metered = possible_demand_kw(site, week), week.is_sound.any(0)
-    load_kw, withheld = is_metered * (demand_kw - week.solar_kw), _withheld(week, now, absences)
-    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, withheld, now)
-    return load_kw, withheld, ((1 - withheld) * load_kw).mean(0) + undeclared_kw
+    figures = np.ceil(255 * _withheld(week, now, absences).mean(0)), long_gaps(week).sum(0)
+    return Gaps(*(bytes(each[slots_from(-now)].astype(np.uint8)) if each.any() else b"" for each in figures))
 
 
 def _undeclared_kw(demand_kw: Floats, withheld: Floats, now: int) -> Floats:
@@ -128,6 +118,4 @@ def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> 
     away, intervals = np.zeros((WEEK_DAYS, DAY)), np.arange(now - WEEK, now).reshape(WEEK_DAYS, DAY)
     for first, end in absences:
         away += (np.minimum(end, intervals + 1) - np.maximum(first, intervals)).clip(0)
-    if week.known == DAY:  # Until then it may have declared no peaks, so its readings stand for the week too.
-        away += lost_days(week)
     return np.where(week.is_sound.any(0), away.clip(max=1), 1.0)

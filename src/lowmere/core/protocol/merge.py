@@ -73,13 +73,15 @@ class CheckedMerge:
             self._rule.strategy, active.parameters, in_order, known.rule_state
         )
         declared = {
-            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.is_partial is True)
+            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.unread or 0)
             for site_id, each in updates.items()
         }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
         offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
         candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
-        known = replace(known, rule_state={} if earlier else kept).declaring(self._feeder, declared)
+        known = replace(known, rule_state={} if earlier else kept).declaring(
+            self._feeder, declared, outlook.now
+        )
         known = known.with_curtailing(self._feeder, {i: each.curtails is True for i, each in updates.items()})
         wants_saving = not known_saving(known.saving, outlook)
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)

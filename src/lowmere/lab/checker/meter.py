@@ -45,9 +45,15 @@ class SiteTraces:
         return float(np.fmax(np.fmin(self.net_kw(interval), usual_kw), 0))
 
     def loads_kw(self, now: int) -> Floats:
-        """Day x interval from `now`: the last week's demand less solar; 0 at a time with no reading."""
+        """Day x interval from `now`: the last week's demand less solar; 0 at a time with no reading.
+
+        A gap of an hour or more has the other days' mean.
+        """
         week = self._week_before(now)
-        return np.where(week.is_sound.any(0), self._with_spikes_kw(week) - week.solar_kw, 0.0)
+        starts = np.convolve(week.is_missing.ravel(), np.ones(4), "valid") == 4
+        is_read = np.convolve(starts, np.ones(4)).reshape(7, DAY) == 0
+        loads_kw = np.where(week.is_sound.any(0) & is_read, self._with_spikes_kw(week) - week.solar_kw, 0.0)
+        return np.where(is_read, loads_kw, loads_kw.sum(0) / is_read.sum(0).clip(1))
 
     def planned_load_kw(self, now: int) -> Floats:
         """By interval from `now`, the mean load that the farm bids by: with no spikes, and gaps filled."""
@@ -68,9 +74,6 @@ class SiteTraces:
         )
         week, is_today = self._week_before(now), intervals >= now - now % DAY
         demand_kw, away = week.is_sound.any(0) * self._with_spikes_kw(week), away + np.zeros((7, DAY))
-        if week.is_sound.any(0).all():  # It also leaves out every gap of a day or more.
-            starts = np.convolve(np.isnan(week.read_load_kw).ravel(), np.ones(DAY), "valid") == DAY
-            away = np.maximum(away, np.convolve(starts, np.ones(DAY)).reshape(7, DAY) > 0)
         reserves_kw = []
         for kw in ~is_today * demand_kw, demand_kw:  # as it was declared, and with today
             highest_kw = 1.25 ** np.ceil(np.log(max(kw.max(), 1.0)) / np.log(1.25))

@@ -146,7 +146,7 @@ def local_update(
         import_kw = site.connection_kw[0]
         declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
     tariff = prices(outlook, now - DAY, 2 * DAY)
-    figures = declared._asdict() | {"is_partial": declared.is_partial or UNSET}
+    figures = declared._asdict() | {"unread": declared.unread or UNSET}
     no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step
@@ -238,7 +238,7 @@ def _checked_week(farm: LocalFarm, now: int) -> Week:
 
 def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
     """Those of the mean in its `check_vector`."""
-    return farms_gaps(farm.site, _checked_week(farm, now), now, absences)
+    return farms_gaps(farm.history.week_before(now), now, absences)
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:

@@ -130,7 +130,7 @@ class SecAggSession:
         sections, has_branches = self._config.sections, bool(self._config.feeder.branches)
         # Nothing proves that a draw lacks what its farm says it withheld, so a liar could count twice (P7).
         overruled = self.gaps(self.draws.keys() & self._config.feeder.overruled)
-        left_out = {*failed, *(site_id for site_id, gaps in overruled.items() if gaps.lacks_days)}
+        left_out = {*failed, *(site_id for site_id, gaps in overruled.items() if gaps != Gaps())}
         for section in range(self._config.feeder.section_count):
             proved = [each for each in self.sites if sections[each] == section and each not in left_out]
             exposed = exposed_farms(self.gaps(proved)) if len(proved) >= MIN_SUM else set()
