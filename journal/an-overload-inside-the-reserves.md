@@ -4,8 +4,8 @@
 
 **Cause.** The load was in the reserves, which never ask for discharge.
 
-**Fix.** Once two meters read over the cap at three sums in a row that don't show it, the reserves count as load for 15 minutes. Seeking the cap by the meters' bit would empty batteries less. But the sum at which the bit turns is the cap less the missing farms' draw, which may be one farm's.
+**Fix.** Once two meters read over the cap at three sums in a row that don't show it, the overload is taken to be a quarter of the cap, as far as the reserves allow. If it goes on, another quarter is added. That holds for 15 minutes. At first all the reserves counted, and a second check saw 484 kW of discharge for a need of 100, beside a farm far beyond its listing. Finer steps would empty batteries less. But the sum at which the bit turns is the cap less the missing farms' draw, which may be one farm's.
 
 **Test.** `test_batteries_discharge_for_absent_farms_load_that_two_meters_see` in `tests/live_loop/test_checking_meters.py`.
 
-**Cost.** Batteries give too much, by whatever part of the reserves is unused. If the load lasts, the overload returns for 50 s in each 16 minutes. In the model, loads of 125% gave means of 88 to 98%.
+**Cost.** Batteries give too much, by up to a quarter of the cap. If the load lasts, the overload returns for 50 s in each 16 minutes.

@@ -73,6 +73,15 @@ def test_batteries_discharge_for_absent_farms_load_that_two_meters_see(absent_kw
     assert longest_over_s(feeder.run(2700), 1.03) <= 60 and feeder.worst_mean < 1
 
 
+@pytest.mark.parametrize("load_kw", [1140.0, 1450.0])
+def test_a_huge_reserve_is_discharged_for_only_as_far_as_the_overload_lasts(load_kw):
+    feeder = Checked(700.0)
+    feeder.want[:] = 0
+    feeder.run(900)
+    feeder.load_kw[0] += load_kw - 700
+    assert 0.72 < feeder.run(900)[120:].mean() < 1 and feeder.worst_mean < 1
+
+
 def test_one_meter_that_reads_over_the_cap_asks_for_no_discharge():
     feeder = Checked(900.0)
     feeder.gains["main"] = 2.0

@@ -3,7 +3,7 @@
 A reading less the sum would show a farm that is missing from it, so they keep their readings (P5). Each says
 only by how much it reads more than the sum with all its reserves. That excess is reserved too. It also says
 whether it reads over a cap, which a sum can miss while the load is in its reserves. If two keep saying so,
-the reserves count as load for a while. Steering by that bit itself would trace a missing farm's draw.
+part of the reserves counts as load for a while.
 
 Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
 objects, no farm is hiding load, and most of the guard is freed. journal/branch-meters.md has the trials.
@@ -18,12 +18,14 @@ from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
 # A meter answers by its lowest recent reading, so it tells too little while batteries step up.
 EXCESS_HELD_S = 120.0  # of its lower answers, before an excess ends
 CONFIRMED_AFTER = 3  # sums in a row that miss what two meters read
+CONFIRMED_STEP = 0.25  # of the cap: the overload that is then assumed. Finer steps would trace a farm.
 JUST_OVER_KW = 1.0  # by which a flow is taken to pass its cap, when a meter says only that it does
 DOUBTED_S = 900.0  # after an objection, nobody is asked to vouch: more answers would trace the hidden load
 TOLERANCE, TOLERATED_NOISE = 0.02, 3.0  # of the cap, and times the sum's noise: a sound meter's difference
@@ -60,7 +62,7 @@ class CheckingMeters:
         self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
         self._missed = 0  # sums in a row
         self.objected_s: float | None = None
-        self.confirmed_s: float | None = None  # when two last showed an overload that the sum does not
+        self.confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
         """Forget what any other meter said."""
@@ -74,7 +76,7 @@ class CheckingMeters:
 
     def inherit(self, now_s: float, found: MeterFindings, meter_ids: Collection[str]) -> None:
         """Take over what these meters told the last owner. An excess is held anew."""
-        self.objected_s, self.confirmed_s = self.objected_s or found.objected_s, found.confirmed_s
+        self.objected_s, self.confirmed = self.objected_s or found.objected_s, found.confirmed
         for meter_id, (at_s, kw) in found.excesses.items():
             if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
                 self._excesses.setdefault(meter_id, []).append((now_s, kw))
@@ -135,13 +137,16 @@ class CheckingMeters:
         """The most by which a meter has lately read more than the sum, if beyond the reserves; or 0."""
         return max((kw for at_s, kw in self.excesses.values() if abs(now_s - at_s) < DOUBTED_S), default=0.0)
 
-    def confirms_reserves(self, now_s: float, cap_kw: float, is_shown: bool) -> bool:
-        """Whether the reserves count as load. Call it for each sum, with whether that shows an overload."""
-        is_missed = not is_shown and len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
-        self._missed = (self._missed + 1) * is_missed
-        if self._missed >= CONFIRMED_AFTER:
-            self.confirmed_s = now_s
-        return self.confirmed_s is not None and 0 <= now_s - self.confirmed_s < DOUBTED_S
+    def confirmed_kw(self, now_s: float, cap_kw: float, seen: Measurement) -> float:
+        """The part of the reserves and of the carried reports that counts as load. Call it for each sum."""
+        sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
+        kw = kw if 0 <= now_s - at_s < DOUBTED_S else 0.0
+        is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
+        self._missed = (self._missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
+        if self._missed == CONFIRMED_AFTER:
+            kw = max(kw, float((1 + CONFIRMED_STEP) * cap_kw - sure_kw))
+            self._missed, self.confirmed = 0, (now_s, kw)
+        return min(kw, seen.unsure_kw + seen.reserve_kw)
 
     def under_sum_kw(self, now_s: float) -> list[float]:
         """By how much each meter reads less than the sum, if that is under the sum's least; or 0."""

@@ -271,9 +271,8 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
-            is_shown = seen.draw_kw - seen.unsure_kw > self._cap_kw[slot] + 2 * seen.noise_kw
-            if self._checking.confirms_reserves(now_s, self._cap_kw[slot], is_shown):
-                seen = seen._replace(unsure_kw=-seen.reserve_kw)
+            confirmed_kw = self._checking.confirmed_kw(now_s, self._cap_kw[slot], seen)
+            seen = seen._replace(unsure_kw=seen.unsure_kw - confirmed_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
@@ -352,7 +351,7 @@ class FeederController:
             self._meters.findings,
             objected_s=self._checking.objected_s,
             excesses=self._checking.excesses,
-            confirmed_s=self._checking.confirmed_s,
+            confirmed=self._checking.confirmed,
             metered_since_s=self._recall.metered_since_s,
         )
         return {self.log.name: found}

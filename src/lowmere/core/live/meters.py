@@ -57,7 +57,7 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     about: frozenset[str] = frozenset()  # the meters of which those two were found
     objected_s: float | None = None  # when one that checks the live sum last refused to vouch for it
     excesses: dict[str, tuple[float, float]] = {}  # by meter: when it read beyond the sum, and by how much
-    confirmed_s: float | None = None  # when two last showed an overload that the sum did not
+    confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks, and its kW
     metered_since_s: float | None = None  # since when they have steered, with no sum of draws
 
 
