@@ -10,7 +10,6 @@ import pytest
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.farm.state import Saved
-from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.messages import FromFarm
 from lowmere.farm.state_file import StateFile
 from lowmere.lab.cluster.ports import LOOPBACK
@@ -22,6 +21,8 @@ from tests.farm import test_vouching
 from tests.hostile.api import serving
 from tests.open_bugs import still_open
 from tests.protocol.test_formats import released
+from tests.secagg.live_rig import Feeder
+from tests.secagg.test_live_overload import share_one_link
 
 rig = test_vouching.rig
 
@@ -52,21 +53,11 @@ async def test_a_token_that_a_program_showed_a_thief_as_it_is_lets_nobody_in(tmp
         assert (await scene.ask("GET session", token=scene.token))[0] == 401
 
 
-@still_open("each worker paces only its own deals")
-def test_a_cold_start_of_40_workers_asks_for_no_more_than_100_mbit_carries_in_a_tick():
-    asked = []
-
-    class Feeder:
-        def awaited_stocks(self, now_s):
-            return 0
-
-        def send_deals(self, now_s, most):
-            asked.append(most)
-            return most
-
-    for _ in range(40):
-        DealWindow().serve(0.0, Feeder())
-    assert sum(asked) * 15_000 <= PERIOD_S * 100e6 / 8  # A stock is 15 KB.
+@still_open("a worker asks for 256 stocks at once, however slow the link")
+def test_a_cold_start_on_a_slow_link_holds_up_no_reply_for_a_whole_tick():
+    waits_s = share_one_link(feeder := Feeder(60), stocks_per_s=3)
+    feeder.run(3)
+    assert max(waits_s) < PERIOD_S
 
 
 @still_open("nothing outside the co-op tells the time")
