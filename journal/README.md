@@ -111,6 +111,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The simulator's checker took a battery's command for its power](a-checker-that-took-a-command-for-power.md)
 - [A clock that was behind at a boot ran the battery](a-clock-behind-at-boot.md)
 - [A clock that was set just after a start overwrote readings](a-clock-set-after-a-start.md)
+- [A cold start fills a narrow link, and it stays full](a-cold-start-on-a-narrow-link.md)
 - [A command gave up after one stall](a-command-outlasts-a-stall.md)
 - [An MQTT command expired up to a second late](a-command-that-expired-late.md)
 - [A connection that was lowered in mid-round hid load from the check](a-connection-lowered-in-mid-round.md)

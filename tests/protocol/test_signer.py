@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import random
+import time
 import zlib
 
 import numpy as np
@@ -21,7 +22,8 @@ from lowmere.core.protocol.signer import Digest, Vote, signed_by
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.coordinator.signing import Signer, SigningRecord
 from lowmere.store.client import Delete, under
-from lowmere.store.layout import FeederKeys
+from lowmere.store.copy_notes import CopyNote
+from lowmere.store.layout import COMING_VOTES, COPIES, FeederKeys
 from lowmere.store.votes import votes_in
 from tests.open_bugs import still_open
 from tests.protocol.replicas import credentials
@@ -457,3 +459,27 @@ def test_a_thief_cannot_fork_a_version_by_showing_each_replica_its_own_log(clust
     cluster.write(other := cluster.outcome(2, 1))
     cluster.look(B)
     assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
+
+
+@pytest.mark.parametrize("names", ["a", pytest.param("abc", marks=still_open("only a lone signer waits"))])
+def test_no_vote_is_stored_ahead_of_the_copies(first, names):
+    cluster, own = Cluster(first), credentials(SIGNING, names)[0]
+    cluster.clock.set(SETTINGS.start_of(1) + 60)
+    cluster.write(outcome := cluster.outcome(1))
+    cluster.put(COPIES + "a", encode(CopyNote(time.time())))
+    signer = Signer(cluster, cluster.clock, cluster.disks[own.public_key], lambda: own, int, has_copy=True)
+
+    def is_signed():
+        return any(vote.signature for vote in votes_in(cluster._do(under(KEYS.votes))))
+
+    async def is_signed_before_the_copy():
+        looking = asyncio.create_task(signer._look())
+        while not looking.done() and not any(key.startswith(COMING_VOTES) for key in cluster.items):
+            await asyncio.sleep(0.01)
+        await asyncio.wait([looking], timeout=0.2)
+        early = is_signed()
+        cluster.put(COPIES + "a", encode(CopyNote(time.time(), 2**40)))
+        await looking
+        return early
+
+    assert not asyncio.run(is_signed_before_the_copy()) and is_signed()
