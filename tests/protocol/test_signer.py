@@ -465,7 +465,7 @@ def test_a_thief_cannot_fork_a_version_by_showing_each_replica_its_own_log(clust
 def test_no_vote_is_stored_ahead_of_the_copies(first, names):
     cluster, own = Cluster(first), credentials(SIGNING, names)[0]
     cluster.clock.set(SETTINGS.start_of(1) + 60)
-    cluster.write(outcome := cluster.outcome(1))
+    cluster.write(cluster.outcome(1))
     cluster.put(COPIES + "a", encode(CopyNote(time.time())))
     signer = Signer(cluster, cluster.clock, cluster.disks[own.public_key], lambda: own, int, has_copy=True)
 
