@@ -10,4 +10,6 @@ commands count, and once it is found, the battery is told a tenth of its power u
 
 **Test.** `test_a_false_figure_is_found_under_a_load_that_wanders` in `tests/farm/test_cross_check.py`.
 
-**Cost.** That tenth can still be missing from its readings. It is what lets a stalled battery run again at once.
+**Cost.** That tenth lets a stalled battery run again at once. The cap check counts it as demand, whether or not it flowed.
+
+**Still open.** For the first 95 s the figure could be a slow battery's, and is believed. Counting every unanswered command would overstate each sound slow farm.

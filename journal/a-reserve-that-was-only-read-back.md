@@ -23,4 +23,4 @@ An independent check of this fix found these, which are mended:
 **Test.** `tests/farm/test_check.py`, `test_gauge.py` and `test_backup.py`.
 
 **Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. So does any farm that gets its first backup. Nothing reads back a reserve that was set by hand.
-If someone lowers it later, only the gauge and the margin keep the backup.
+If someone lowers it later, only the gauge and the margin keep the backup. The count covered more of that case, which now has a test that is expected to fail.

@@ -13,6 +13,7 @@ from lowmere.core.grid.samples import DeviceSample
 from tests.farm.rig import CHEAP_FIRST, NOW, SITE, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
+from tests.open_bugs import still_open
 
 
 def spoilt(rig, **changes):
@@ -135,6 +136,18 @@ async def test_a_figure_stuck_at_0_hides_at_most_a_tenth_of_the_batterys_power(t
     for _ in range(300):
         await rig.run(3, load_kw=40 + draws.uniform(-15, 15))
     assert rig.program.loop.troubles and min(kw for kw, _ in rig.commands[-200:]) >= -5
+
+
+@pytest.mark.parametrize(
+    "later", [pytest.param(0, marks=still_open("for 95 s it looks like a slow battery")), 1]
+)
+async def test_a_figure_stuck_at_0_hides_no_demand_from_the_cap_check(tmp_path, later):
+    spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
+    rig.load_kw, rig.stored_kwh = 40.0, 190.0
+    await rig.boot()
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    await rig.run(1803)
+    assert rig.logbook.readings(NOW, NOW + 2).get(NOW + later, [40])[0] > 39.5
 
 
 def test_a_battery_that_sleeps_through_rare_pulses_is_not_accused():

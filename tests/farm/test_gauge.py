@@ -10,6 +10,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.farm.backup import BackupGuard, hidden_kwh
 from lowmere.farm.going_live import Pass
 from tests.farm import rig
+from tests.open_bugs import still_open
 
 SITE = replace(rig.SITE, backup_kwh=40.0)
 FLOOR_KWH = SITE.backup_kwh + hidden_kwh(SITE)
@@ -172,6 +173,17 @@ async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_ba
     farm.gauge = lambda: next(figures)
     await farm.run(-50, 3600)
     assert farm.least_kwh >= SITE.backup_kwh
+
+
+@pytest.mark.parametrize(
+    "figures", [1, 2, pytest.param(7, marks=still_open("nothing reads back a reserve that was set by hand"))]
+)
+@pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 70.0, 200.0])
+async def test_a_dead_gauge_keeps_the_backup_though_the_reserve_has_been_lowered_unseen(stored_kwh, figures):
+    farm = Farm(stored_kwh)
+    farm.reserve_kwh, farm.gauge = 0.0, lambda: stored_kwh - farm.time_s / TURN_S % figures / 100
+    await farm.run(-50, 4 * 3600)
+    assert farm.least_kwh >= SITE.backup_kwh and "its charge is stuck" in farm.guard.trouble
 
 
 async def test_a_sound_battery_discharges_whatever_count_an_earlier_release_left(tmp_path, monkeypatch):
