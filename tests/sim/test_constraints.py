@@ -20,6 +20,7 @@ from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.runtime.tables.cells import BadInput
 from tests.cluster.runs import Run, simulate
 from tests.open_bugs import still_open
+from tests.seeding import drawn
 
 FARMS, ON_BRANCH, BRANCH_KW, EXPORT_KW = 24, 12, 500.0, 700.0
 
@@ -68,7 +69,7 @@ def sunny(metered=False):
 def study(fleet, folder, faults=None):
     (folder / "faults.json").write_text(json.dumps(faults or {}))
     injected = read_faults(folder / "faults.json", fleet, None)
-    Study(fleet, folder / "run", StudyOptions(rounds=4, processes=1), injected).run()
+    Study(fleet, folder / "run", StudyOptions(rounds=4, processes=1, seed=drawn(0)), injected).run()
     return Run(fleet, folder / "run")
 
 

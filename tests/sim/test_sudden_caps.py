@@ -10,6 +10,7 @@ from lowmere.lab.fleet.folder import CapChange
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.runs import Run, congested, simulate
+from tests.seeding import drawn
 
 
 def suddenly_capped(metered: bool):
@@ -34,7 +35,9 @@ def assert_obeyed(run: Run) -> None:
 
 @pytest.mark.parametrize("metered", [False, True])
 def test_a_study_obeys_it(tmp_path, metered):
-    Study(fleet := suddenly_capped(metered), tmp_path, StudyOptions(rounds=3, processes=1)).run()
+    Study(
+        fleet := suddenly_capped(metered), tmp_path, StudyOptions(rounds=3, processes=1, seed=drawn(0))
+    ).run()
     assert_obeyed(Run(fleet, tmp_path))
 
 
