@@ -111,6 +111,16 @@ def test_a_farm_that_sheds_stores_what_it_can_before_it_curtails():
     assert farm.export_kw < -19.9 and farm.solar_kw == pytest.approx(SUN_KW)
 
 
+def test_a_battery_does_not_stand_in_for_the_solar_that_is_shed():
+    farm = SunnyFarm(50.0)
+    farm.inputs = farm.inputs._replace(
+        targets=Targets(keep_kwh=0.0), battery=BatteryParams(100.0, 50.0, 1.0, 0.0)
+    )
+    farm.run(60, export_cut=1.0, export_shed=0.2)
+    farm.run(10, export_cut=1.0, export_shed=-0.02)
+    assert farm.run(60, export_cut=1.0, export_shed=0.2) == (-DEMAND_KW, 0)
+
+
 def test_solar_that_an_import_cap_needs_is_exported_only_with_no_lease():
     farm = SunnyFarm()
     farm.inputs = farm.inputs._replace(bounds=farm.inputs.bounds._replace(needed_export_kw=60.0))

@@ -35,6 +35,14 @@ def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(
     assert 0.9 < from_round_2(study(dataclasses.replace(fleet, caps=(cut,)), tmp_path), "export") < 1
 
 
+@pytest.mark.slow
+def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
+    fleet = sunny_under(100.0, metered=True)
+    fleet.solar_kw[:] /= 10
+    assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
+
+
 def test_a_rise_in_load_beside_a_reversed_meter_is_taken_for_export_for_under_a_minute():
     dispute, draws_kw = SignDispute(), [900.0] * 3 + [1100.0] * 30
     readings = (MeterReading(0, 0, kw, 0, 2, 0, -kw, None) for kw in draws_kw)

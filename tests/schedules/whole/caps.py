@@ -55,7 +55,7 @@ class CapRules:
             sites = (s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}"))
             flows = [farms[site.site_id] for site in sites]
             if name == "export":
-                kw = -np.array([(f.load_kw + f.battery_kw, *[min(f.dark_kw, 0.0)] * 2) for f in flows])
+                kw = -np.array([(f.load_kw + f.battery_kw, min(f.dark_kw, 0.0), f.dark_kw) for f in flows])
             else:
                 kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])
                 kw *= 1 + self._feeder.losses

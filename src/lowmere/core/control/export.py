@@ -29,6 +29,7 @@ PROBE = 0.05  # of the battery's kW: what it adds at each sample to find curtail
 METER_LATE_S, SOLAR_LATE_S = 13.0, 33.0
 EXCUSED_S = 9.0  # of its leave, which is 1% of a quarter-hour: an excess that the shares leave room for
 MAKE_UP_S = 30.0  # over which any more is made up. Faster would swing behind a late meter.
+NO_DISCHARGE_KW = 1e-9  # Only a wish to charge overrides the plan.
 EASE = 0.3  # of what a farm may take back, if its meter does not show the last. More would swing.
 _INCREMENTS, _SAMPLES = 8, 24
 _TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE = range(6)
@@ -48,21 +49,22 @@ EXPORT_FIELDS = [
 
 
 @numba.njit(cache=True)
-def leave_kw(state, uptime_s, export_kw, solar_kw, bounds, signal):  # type: ignore[no-untyped-def]
-    """The most that the farm may export now. It renews the lease, given the measured export and solar."""
+def leave_kw(state, uptime_s, sample, bounds, signal):  # type: ignore[no-untyped-def]
+    """The most that the farm may export now. It renews the lease."""
     if signal.export_cut >= 0 and state.export_signal_s < signal.issued_s:
         increments, unseen_kw = state.export_increments, 0.0
         for row in range(_INCREMENTS - 1, -1, -1):
             unseen_kw += increments[row, 1] * (increments[row, 0] > signal.issued_s - signal.response_s)
             for column in range(2):  # Assigning a whole row takes the compiler 20 MB.
                 increments[row, column] = increments[max(row - 1, 0), column]
+        export_kw = sample.solar_kw - sample.demand_kw - sample.battery_kw
         held_kw, share_kw = _held_kw(state, uptime_s, bounds), bounds.export_share_kw
         is_in_time = uptime_s <= signal.issued_s + INCREMENT_LIFE_S
         added_kw = is_in_time * signal.export_increment * bounds.export_kw
         shed_kw = (is_in_time or signal.export_shed > 0) * signal.export_shed * bounds.export_kw
         state.is_shedding = shed_kw > 0 or held_kw < share_kw
         if state.is_shedding:
-            least_kw = min(export_kw - solar_kw, 0.0)  # It can shed no more than all its solar.
+            least_kw = min(-sample.demand_kw - max(sample.battery_kw, 0.0), 0.0)  # with all its solar shed
             state.export_lease_kw = max(_after_shedding_kw(held_kw, export_kw, shed_kw, share_kw), least_kw)
         else:
             measured_kw = max(export_kw, 0.0)
@@ -103,9 +105,10 @@ def excess_kw(state, sample, solar_limit_kw, leave_kw, battery_kw):  # type: ign
     is_late = state.solar_count > 0 and state.meter_sync_score < 0
     demand_kw = state.steady_demand_kw if is_late else sample.demand_kw
     surplus_kw = sample.solar_kw - demand_kw
+    least_kw = NO_DISCHARGE_KW if leave_kw < 0 else -math.inf  # It would stand in for the solar that is shed.
     if 0 < AT_LIMIT * max(solar_limit_kw, demand_kw + leave_kw) <= sample.solar_kw:
-        return max(surplus_kw, sample.battery_kw + PROBE * battery_kw)
-    return surplus_kw - leave_kw if surplus_kw > leave_kw else -math.inf
+        return max(surplus_kw, sample.battery_kw + PROBE * battery_kw, least_kw)
+    return surplus_kw - leave_kw if surplus_kw > leave_kw else least_kw
 
 
 @numba.njit(cache=True)

@@ -106,7 +106,7 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
         exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
-            exported_kw = leave_kw(state, uptime_s, -grid_kw, solar_kw, inputs.bounds, signal)
+            exported_kw = leave_kw(state, uptime_s, sample, inputs.bounds, signal)
             state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(state, sample, was_limit_kw, exported_kw, inputs.battery.kw)
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
