@@ -4,7 +4,7 @@
 
 **Cause.** The first guess was the live sum's pads, but that noise already follows the seed. Listing both runs' signals showed a different start. A real owner begins before the first step, and its first sum comes at the second. A study's began at the first step, with a sum. So each gave its increments at the other's pauses.
 
-**Fix.** A study's owner starts as a real one does. One tick's sum in each hour can still differ by a level. That has no known cause, and changed no battery's power in the test.
+**Fix.** A study's owner starts as a real one does. Each hour's first sum still differs, since a cluster takes it before farms have stepped. That changed no battery's power in this test, but can on a full feeder with no meters.
 
 **Test.** `test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster` in `tests/sim/test_study.py`, as it first was.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The two cases answer differently. When solar is released, a true import falls, and a true export grows. If both readings grow, the owner goes by the lower meter, for as long as cuts then hold the export under its cap.
 
-**Cost.** Export passes its cap for the few signals that this takes, and again under a new owner. Beside a reversed meter, a rise in load on a feeder that is already over its import cap curtails for up to 50 s.
+**Cost.** Export passes its cap for the few signals that this takes, and again under a new owner. Beside a reversed meter, a rise in load on a feeder that is already over its import cap curtails for up to 50 s, once in an hour. An independent check of the fix saw that at every step in load, before a failed trial was remembered.
 
 **Test.** The first two in `tests/live_loop/test_export_meters.py`.

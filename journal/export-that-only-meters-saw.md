@@ -4,7 +4,7 @@
 
 **Cause.** A meter told only by how much it read over the sum's most, and nothing steered by its bit for the export cap.
 
-**Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. One meter's word is reserved for, and what two say counts as measured, so it can [shed solar](small-export-caps.md). Export that is within the sum's reserve shows only in the bit. While both meters set that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
+**Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. One word of two is reserved for, and what both say counts as measured, so it can [shed solar](small-export-caps.md). A lone meter can shed only the farms' export. For export a meter goes by its highest recent reading: an independent check of the fix saw short dips in load give a sure `over`. Export that is within the sum's reserve shows only in the bit. While both meters set that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
 
 **Cost.** While it seeks in that way, export is 72 to 90% of its cap.
 

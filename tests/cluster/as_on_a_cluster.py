@@ -7,25 +7,20 @@ import pytest
 
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.meter_messages import answer_to
-from lowmere.lab.plant.feeder_load import STEP_S
 
 
 class ClusterOrderedLoop(FeederLoop):
-    """Differs from a study's loop in three ways, and is only for runs in which every farm is connected.
+    """With two meters it may decide after either reading, and gets the step's sum after both.
 
-    It is in charge from a step before the first. It has no sum in the first step, whose poll comes before
-    any sample. And with two meters it may decide after either reading, and gets the step's sum after both.
+    It is only for runs in which every farm is connected.
     """
 
     def __init__(self) -> None:
         super().__init__()
-        self._has_begun, self._late_sum, self._decided = False, None, []
+        self._late_sum, self._decided = None, []
 
     def read_sum(self, now_s, reading):
-        if not self._has_begun:
-            self._has_begun = True
-            self.begin(now_s - STEP_S)
-        elif self.is_metered:
+        if self.is_metered:
             self._late_sum = reading
         else:
             super().read_sum(now_s, reading)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Branch
 from lowmere.core.live.export_meters import SignDispute
 from lowmere.core.live.meters import MeterReading
+from lowmere.core.protocol.meter_messages import Compare, Excess, answer_to
 from lowmere.lab.fleet.folder import CapChange
 from lowmere.lab.plant.feeder_meter import SimulatedMeters
 from lowmere.lab.report.run import read_run
@@ -43,21 +44,28 @@ def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, mo
     assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
 
 
-def test_a_rise_in_load_beside_a_reversed_meter_is_taken_for_export_for_under_a_minute():
-    dispute, draws_kw = SignDispute(), [900.0] * 3 + [1100.0] * 30
+def test_a_dip_in_load_is_no_export_over_the_cap():
+    compare = Compare(0.0, 1000.0, caps_kw=(1000.0, 600.0), least_kw=-500.0)
+    assert answer_to(compare, -300.0, -900.0) == Excess(0) and answer_to(compare, -900.0).over_cap == -1
+
+
+@pytest.mark.parametrize("later_kw", [[1100.0] * 30, [1100.0] + [1500.0] * 5 + [900.0, 1100.0] * 9])
+def test_rises_in_load_beside_a_reversed_meter_are_taken_for_export_for_under_a_minute(later_kw):
+    dispute, draws_kw = SignDispute(), [900.0] * 3 + later_kw
     readings = (MeterReading(0, 0, kw, 0, 2, 0, -kw, None) for kw in draws_kw)
     believed_kw = [dispute.import_kw(10.0 * n, each, (800, 100), 10) for n, each in enumerate(readings)]
     assert np.sum(np.less(believed_kw, 0)) == 5
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("meters", [1, 2])
 @pytest.mark.parametrize("unlisted_kw", [120.0, 500.0])  # within the sum's reserve, and beyond it
 def test_export_that_only_checking_meters_see_is_made_room_for_and_is_within_the_bounds(
-    tmp_path, monkeypatch, unlisted_kw
+    tmp_path, monkeypatch, unlisted_kw, meters
 ):
     fleet, shown = sunny_under(EXPORT_KW, metered=True), []
     sites = tuple(replace(site, branch_id="mill") for site in fleet.feeders[0].sites)
-    feeder = replace(fleet.feeders[0], sites=sites, branches=(Branch("mill", 1600.0),))
+    feeder = replace(fleet.feeders[0], sites=sites, meters=meters, branches=(Branch("mill", 1600.0),))
 
     def run_interval(live, interval, rows, run=LiveFeeder.run_interval):
         row = run(live, interval, rows)

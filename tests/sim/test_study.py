@@ -9,6 +9,7 @@ from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.runs import Run, congested, simulate
+from tests.cluster.test_live_loop import PATIENT
 
 
 def study(fleet, path, faults=Faults(), **options) -> Run:  # noqa: B008
@@ -17,9 +18,10 @@ def study(fleet, path, faults=Faults(), **options) -> Run:  # noqa: B008
 
 
 @pytest.mark.cluster
-def test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster(tmp_path):
+def test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr("lowmere.lab.cluster.simulation._timings", lambda *_: PATIENT)
     fleet = generate(36, 2, 8, 3)
-    real = simulate(fleet, tmp_path / "real", {}, rounds=8, seed=5, upload_window_s=60)
+    real = simulate(fleet, tmp_path / "real", {}, rounds=8, seed=5)
     studied = study(fleet, tmp_path / "study", rounds=8, seed=5)
     assert len(set(real.published().values())) == 16
     assert studied.published() == real.published()

@@ -223,7 +223,7 @@ class MeterSession:
         recent_kw = [each.kw for each in self._past.samples if each.taken_s >= since_s]
         is_possible = max(map(abs, recent_kw), default=math.inf) <= IMPOSSIBLE * compare.cap_kw
         is_usable = is_possible and self._monitor.is_fresh(self._clock.uptime_s())
-        return answer_to(compare, min(recent_kw)) if is_usable else MeterPing()
+        return answer_to(compare, *recent_kw) if is_usable else MeterPing()
 
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:
         """Whether the worker took a reading or an excess. Raises TimeoutError if it doesn't answer."""

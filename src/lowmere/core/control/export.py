@@ -29,7 +29,6 @@ PROBE = 0.05  # of the battery's kW: what it adds at each sample to find curtail
 METER_LATE_S, SOLAR_LATE_S = 13.0, 33.0
 EXCUSED_S = 9.0  # of its leave, which is 1% of a quarter-hour: an excess that the shares leave room for
 MAKE_UP_S = 30.0  # over which any more is made up. Faster would swing behind a late meter.
-NO_DISCHARGE_KW = 1e-9  # Only a wish to charge overrides the plan.
 EASE = 0.3  # of what a farm may take back, if its meter does not show the last. More would swing.
 _INCREMENTS, _SAMPLES = 8, 24
 _TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE = range(6)
@@ -105,10 +104,10 @@ def excess_kw(state, sample, solar_limit_kw, leave_kw, battery_kw):  # type: ign
     is_late = state.solar_count > 0 and state.meter_sync_score < 0
     demand_kw = state.steady_demand_kw if is_late else sample.demand_kw
     surplus_kw = sample.solar_kw - demand_kw
-    least_kw = NO_DISCHARGE_KW if leave_kw < 0 else -math.inf  # It would stand in for the solar that is shed.
     if 0 < AT_LIMIT * max(solar_limit_kw, demand_kw + leave_kw) <= sample.solar_kw:
-        return max(surplus_kw, sample.battery_kw + PROBE * battery_kw, least_kw)
-    return surplus_kw - leave_kw if surplus_kw > leave_kw else least_kw
+        return max(surplus_kw, sample.battery_kw + PROBE * battery_kw, 0.0)
+    # Under a leave below zero, more discharge than this would stand in for the solar that is shed.
+    return surplus_kw - leave_kw if surplus_kw > leave_kw or leave_kw < 0 else -math.inf
 
 
 @numba.njit(cache=True)

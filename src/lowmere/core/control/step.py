@@ -136,7 +136,7 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     state.is_refilling = short_kwh > 0 and (state.is_refilling > 0 or is_used or short_kwh > slack_kwh)
     if state.is_refilling:
         wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)
-    if least_kw > 0:
+    if least_kw > 0 or state.is_shedding:
         filling_kw = (battery.kwh - usable_kwh) / battery.efficiency * 3600 / BACKUP_TAPER_S
         wanted_kw = max(wanted_kw, min(least_kw, filling_kw))
     return bounded_kw(state, sample, wanted_kw, bounds, battery)

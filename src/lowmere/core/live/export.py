@@ -89,12 +89,17 @@ class ExportController:
     def with_meters(self, seen: Measurement, beyond_kw: Sequence[float], meters_over_cap: int) -> Measurement:
         """A sum's measurement, given how much more export each checking meter reads, if it says so.
 
-        One meter's word is reserved for. What two say is measured, and so can shed solar.
+        What two say is measured, and so can shed solar. A meter that answers alone can shed only the
+        farms' export. One of two is only reserved for.
         """
         highest_kw, second_kw = sorted([*beyond_kw, 0.0, 0.0], reverse=True)[:METERS_NEEDED]
-        blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
-        are_over = meters_over_cap >= METERS_NEEDED, seen.draw_kw > self.cap_kw + 2 * seen.noise_kw
-        sure_kw = self._unlisted.kw(*are_over, second_kw, blind_kw)
+        blind_kw, is_alone = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw, len(beyond_kw) == 1
+        are_over = (
+            meters_over_cap >= (1 if is_alone else METERS_NEEDED),
+            seen.draw_kw > self.cap_kw + 2 * seen.noise_kw,
+        )
+        sure_kw = self._unlisted.kw(*are_over, highest_kw if is_alone else second_kw, blind_kw)
+        sure_kw = min(sure_kw, self.cap_kw) if is_alone else sure_kw
         reserve_kw = max(seen.reserve_kw, highest_kw, sure_kw) - sure_kw
         return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=reserve_kw)
 

@@ -140,12 +140,13 @@ def _steps(kw: float, cap_kw: float) -> int:
     return math.ceil(min(kw / cap_kw / EXCESS_STEP, MOST_EXCESS_STEPS)) if kw > 0 else 0
 
 
-def answer_to(compare: Compare, meter_kw: float) -> Excess:
-    """All that a meter tells of a reading, while replicas hold a sum of draws."""
+def answer_to(compare: Compare, *readings_kw: float) -> Excess:
+    """All that a meter tells while replicas hold a sum of draws: only what all its recent readings show."""
+    meter_kw, highest_kw = min(readings_kw), max(readings_kw)
     vouches = None if compare.unguarded_kw is None else bool(meter_kw <= compare.unguarded_kw)
     import_kw, export_kw = compare.caps_kw or (math.inf, None)
-    over_cap = int(meter_kw > import_kw) - int(export_kw is not None and -meter_kw > export_kw)
-    under_kw = 0.0 if compare.least_kw is None else compare.least_kw - meter_kw
+    over_cap = int(meter_kw > import_kw) - int(export_kw is not None and -highest_kw > export_kw)
+    under_kw = 0.0 if compare.least_kw is None else compare.least_kw - highest_kw
     return Excess(excess_steps(meter_kw, compare), vouches, over_cap, _steps(under_kw, compare.cap_kw))
 
 
