@@ -4,6 +4,6 @@
 
 **Cause.** The last owner's alarms are kept for 84 s, but a new one waited 120 s to name a meter that only checks the sum.
 
-**Fix.** It waits a minute from its first sum. A short gap remains if that sum takes over 24 s.
+**Fix.** It waits a minute from its first question to the meters. At first it went by its first sum, and a second check found that the alarm never came back while there was none.
 
 **Test.** `test_a_new_owner_names_a_silent_meter_before_the_last_owners_alarm_ends` in `tests/live_loop/test_checking_meters.py`.

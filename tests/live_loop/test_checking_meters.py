@@ -18,7 +18,7 @@ def _as_on_a_feeder_with_branches(monkeypatch):
 
 
 class Checked(FeederModel):
-    """Each meter answers by its lowest reading of 10 s, times its gain."""
+    """Each meter answers by its readings of 10 s, times its gain."""
 
     def __init__(self, load_kw=250.0, **options):
         self.gains = dict.fromkeys(BOTH, 1.0)
@@ -31,7 +31,7 @@ class Checked(FeederModel):
         total_kw = live._sum.total_kw if (question := live.question(now_s)) else None
         if question := question or live.question_with_no_sum(now_s):
             for meter_id, gain in self.gains.items():
-                told = answer_to(compare := Compare(*question), gain * min(self.draws_kw[-11:]))
+                told = answer_to(compare := Compare(*question), *(gain * np.array(self.draws_kw[-11:])))
                 live.read_excess(now_s, compare.meaning_of(told, total_kw), meter_id)
 
 
@@ -46,6 +46,15 @@ def test_steady_load_that_only_meters_see_is_never_granted_to_batteries(unlisted
         (feeder.change_owner() if turn in (5, 10) else feeder).run(150)
     assert max(feeder.draws_kw) < 1.06 * CAP_KW and feeder.worst_mean < 1
     assert np.mean(feeder.draws_kw[-150:]) > 0.9 * CAP_KW and min(feeder.charged_kw) >= 0
+
+
+@pytest.mark.parametrize("period_s", [3, 4, 8])
+def test_load_that_only_meters_see_is_not_hidden_by_its_short_pauses(period_s):
+    feeder = Checked()
+    for second in range(900):
+        feeder.other_kw = 400.0 * (second % period_s > 0)
+        feeder.run(1)
+    assert 0.85 < feeder.worst_mean < 1
 
 
 def test_an_excess_ends_once_the_meters_have_denied_it_for_two_minutes_and_not_by_their_silence():
@@ -104,10 +113,12 @@ def test_with_no_sum_meters_still_raise_and_end_the_alarm(kind):
     assert case.quarter_hour(status.name)[0] == "may_be_over"
 
 
-def test_a_new_owner_names_a_silent_meter_before_the_last_owners_alarm_ends():
+@pytest.mark.parametrize("has_sums", [True, False])
+def test_a_new_owner_names_a_silent_meter_before_the_last_owners_alarm_ends(has_sums):
     feeder = Checked()
+    feeder.is_mute[:] = not has_sums
     del feeder.gains["main"]
-    feeder.run(int(RELEARN_S) - 10)
+    feeder.run(int(RELEARN_S) - (10 if has_sums else 1))
     assert "meter main has no reading" in feeder.alarm_text
 
 

@@ -22,7 +22,7 @@ from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
-# A meter answers by its lowest recent reading, so it tells too little while batteries step up.
+# A meter answers by the lower half of its last 10 s, so it tells too little while batteries step up.
 EXCESS_HELD_S = 120.0  # of its lower answers, before an excess ends
 CONFIRMED_AFTER = 3  # sums in a row that miss what two meters read
 CONFIRMED_STEP = 0.25  # of the cap: the overload that is then assumed. Finer steps would trace a farm.
@@ -60,6 +60,7 @@ class CheckingMeters:
         self._answers: dict[str, tuple[float, Answer]] = {}  # with its time
         self._excesses: dict[str, list[tuple[float, float]]] = {}  # by meter: the time and kW of those held
         self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
+        self._first_asked_s, self._asked_s = math.inf, -math.inf
         self._missed = 0  # sums in a row
         self.objected_s: float | None = None
         self.confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
@@ -81,6 +82,10 @@ class CheckingMeters:
             if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
                 self._excesses.setdefault(meter_id, []).append((now_s, kw))
 
+    def note_question(self, now_s: float) -> None:
+        """Note that the meters are asked something. Their silence shows nothing otherwise."""
+        self._first_asked_s, self._asked_s = min(self._first_asked_s, now_s), now_s
+
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
         self._answers[meter_id] = now_s, answer
@@ -96,12 +101,13 @@ class CheckingMeters:
         if answer.vouches is False:
             self.objected_s = now_s
 
-    def alarms(self, meter_ids: Collection[str], due_s: float) -> Iterator[Alarm]:
-        """For each meter that has not answered since `due_s`, or that has long told of an excess."""
+    def alarms(self, meter_ids: Collection[str]) -> Iterator[Alarm]:
+        """For each meter that has long given no answer, or has long told of an excess."""
+        due_s = self._asked_s - ALARM_AFTER_S
         for meter_id in sorted(meter_ids):
             answered_s = self._answers[meter_id][0] if meter_id in self._answers else -math.inf
             first_s, last_s = self._excess_spells_s.get(meter_id, (0.0, 0.0))
-            if answered_s <= due_s > -math.inf:
+            if max(answered_s, self._first_asked_s) <= due_s:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
             elif last_s - first_s >= ALARM_AFTER_S:
                 text = f"meter {meter_id} reads more than the farms' sum and its reserves"

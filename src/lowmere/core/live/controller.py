@@ -81,7 +81,7 @@ class FeederController:
         self._recall = Recall()
         self._sent: _Sent | None = None
         self._has_new_reading = False
-        self._began_s = self._first_sum_s = math.inf
+        self._began_s = math.inf
         self._known_s = -math.inf  # at the last tick
 
     # What it is told.
@@ -162,7 +162,8 @@ class FeederController:
             return
         self._sum = reading
         if not self.is_metered:
-            self._recall.metered_since_s, self._first_sum_s = None, min(self._first_sum_s, reading.taken_s)
+            self._recall.metered_since_s = None
+            self._checking.note_question(reading.taken_s)
             seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
             self._summed_flows = self._sums.flows(reading, seen, reserves_kw, self._cap_kw[slot_at(now_s)])
             self._note(now_s, *self._summed_flows)
@@ -440,6 +441,7 @@ class FeederController:
         own, summed_s = self.branch or self._feeder, self._sum.taken_s if self._sum else self._began_s
         if self.is_metered or not (self._is_checked and own and own.cap_kw) or now_s - summed_s < 2 * TICK_S:
             return None
+        self._checking.note_question(now_s)
         branch_id, export_kw = (own.branch_id, None) if isinstance(own, Branch) else ("", own.export_cap_kw)
         caps = self._cap_kw[slot_at(now_s)], export_kw
         return Question(float(IMPOSSIBLE * own.cap_kw), float(own.cap_kw), None, branch_id, caps)
@@ -455,9 +457,7 @@ class FeederController:
             return ()
         text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
         found = [] if self._feeder.branches else [Alarm(AlarmKind.SECOND_METER_MISSING, text)]
-        summed_s = self._sum.taken_s if self._sum else -math.inf  # With no sums, a silence shows nothing.
-        due_s = summed_s - ALARM_AFTER_S if summed_s - self._first_sum_s >= ALARM_AFTER_S else -math.inf
-        return *found, *self._checking.alarms(self._meters.enrolled, due_s)
+        return *found, *self._checking.alarms(self._meters.enrolled)
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
         summed_s = self._sum.taken_s if self._sum else self._began_s
