@@ -7,17 +7,28 @@ from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.protocol.owner.round_config import RoundConfig
+from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, SETTINGS, World
 
 LIAR = "farm-03"
 
 
-def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overruled():
+def with_a_liar() -> World:
     world = World(import_kw=200, export_kw=0)
     liar = world.farms[LIAR]
     liar.battery.history.record(FIRST - WEEK, np.full(WEEK, 200.0), np.zeros(WEEK))
     assert world.play(1).version
     liar.round._gaps = lambda *_: Gaps(bytes([255] * DAY))
+    return world
+
+
+@still_open("a farm that falsely tells of gaps counts twice until it is overruled")
+def test_a_farm_whose_whole_connection_fits_stops_no_round():
+    assert with_a_liar().play(2).version
+
+
+def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overruled():
+    world = with_a_liar()
     refused = world.play(2)
     assert not refused.version and any(LIAR in alarm.text for alarm in refused.verdict.alarms)
     world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, overruled=(LIAR,)))
