@@ -4,7 +4,7 @@
 
 **Cause.** Only changes waited for the copy. Rounds reached it up to 5 s late.
 
-**Fix.** A lone signer first stores its vote where only the copy reads it, and waits up to 5 s for the copy. Waiting after the vote is too late, since the vote is what publishes. A copy of the outcome alone is not enough either: a restored signer can't tell that it may sign that.
+**Fix.** A lone signer first stores its vote where only the copy reads it, and waits up to 30 s for the copy, unless that is failing. At first it went on if the store had no note of a copy, as just after a start; the test caught that on busy cores. Waiting after the vote is too late, since the vote is what publishes. A copy of the outcome alone is not enough either: a restored signer can't tell that it may sign that.
 
 **Test.** `test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round`, in `tests/deployment/test_outside_copy.py`.
 

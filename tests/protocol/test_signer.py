@@ -466,7 +466,6 @@ def test_no_vote_is_stored_ahead_of_the_copies(first, names):
     cluster, own = Cluster(first), credentials(SIGNING, names)[0]
     cluster.clock.set(SETTINGS.start_of(1) + 60)
     cluster.write(cluster.outcome(1))
-    cluster.put(COPIES + "a", encode(CopyNote(time.time())))
     signer = Signer(cluster, cluster.clock, cluster.disks[own.public_key], lambda: own, int, has_copy=True)
 
     def is_signed():

@@ -11,9 +11,11 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.store import layout
-from lowmere.store.client import Client, Item, StoreUnavailable, revision_of, under
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
 
 LOOKS, LOOK_S = 100, 0.05  # The change is in force meanwhile.
+VOTE_LOOKS = 600  # The process that writes the copy may still be starting.
+FAILING_S = 60.0  # A copy that still fails notes that more often.
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
 
@@ -34,11 +36,9 @@ def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
     return {name: note for name, note in notes.items() if abs(time.time() - note.time_s) < FRESH_S}
 
 
-async def until_copied(client: Client, revision: int = 0) -> None:
-    """Waits a few seconds at most, until most of the copies that can be written hold every change so far.
-
-    With `revision`, they must hold that.
-    """
+async def until_copied(client: Client) -> None:
+    """Waits a few seconds at most, until most of the copies that can be written hold every change so far."""
+    revision = None
     for _ in range(LOOKS):
         try:
             items, changes = await client.read(
@@ -49,5 +49,17 @@ async def until_copied(client: Client, revision: int = 0) -> None:
         revision = revision or revision_of(changes)
         working = [each for each in fresh_notes(items).values() if not each.failure]
         if not working or 2 * sum(each.revision >= revision for each in working) > len(working):
+            return
+        await asyncio.sleep(LOOK_S)
+
+
+async def until_one_holds(client: Client, name: str, revision: int) -> None:
+    """Waits, for half a minute at most, until this replica's copy holds the revision or is failing.
+
+    Unlike `until_copied`, it knows that there is a copy. Raises StoreUnavailable.
+    """
+    for _ in range(VOTE_LOOKS):
+        note = fresh_notes(*await client.read(Get(layout.COPIES + name))).get(name)
+        if note and (time.time() - note.time_s < FAILING_S if note.failure else note.revision >= revision):
             return
         await asyncio.sleep(LOOK_S)

@@ -25,7 +25,7 @@ from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store import layout
 from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, unchanged, under, value_of
-from lowmere.store.copy_notes import until_copied
+from lowmere.store.copy_notes import until_one_holds
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.votes import votes_in
@@ -236,7 +236,7 @@ class Signer:
                 # This vote alone publishes the outcome, so the copy holds it before anyone can read it.
                 coming = Put(layout.COMING_VOTES + key, encode(vote))
                 noted = await self._client.txn((), [coming], (), self._deadline_s)
-                await until_copied(self._client, noted.revision)
+                await until_one_holds(self._client, own.replicas.replicas[0].name, noted.revision)
                 writes.append(Delete(coming.key))
             result = await self._client.txn([unchanged(key, ours)], writes, writes[1:], self._deadline_s)
             if not result.succeeded:
