@@ -358,6 +358,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A full disk gave tracebacks, and spoilt a study's folder](a-study-on-a-full-disk.md)
 - [A faster study](a-faster-study.md), and [its mail and plans](a-studys-mail.md)
 - [A study and a simulation of one fleet gave different policies](a-study-that-started-a-step-early.md)
+- [In studies, sound meters on a branch seldom freed its guard](a-studys-meters-objected.md)
 - [Farms with no readings counted towards the eight of a sum](a-sum-of-one-farm.md)
 - [A sum of variances that wraps round](a-sum-that-wraps.md)
 - [After a recovery, the survivor served the old store](a-survivor-past-the-gate.md)

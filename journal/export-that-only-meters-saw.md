@@ -6,6 +6,8 @@
 
 **Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. One word of two is reserved for, and what both say counts as measured, so it can [shed solar](small-export-caps.md). A lone meter can shed only the farms' export. For export a meter goes by its highest recent reading: an independent check of the fix saw short dips in load give a sure `over`. Export that is within the sum's reserve shows only in the bit. While both meters set that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
 
+**What failed.** Going by the last answer alone swung, and held 104% of the cap, since an answer is too low just after a cut. The highest is now kept, and given up as slowly.
+
 **Cost.** While it seeks in that way, export is 72 to 90% of its cap.
 
 **Test.** The last in `tests/live_loop/test_export_meters.py`.

@@ -1,12 +1,9 @@
 """A study's live loop, given its inputs in the order in which a simulated cluster's gets them."""
 
-from collections import deque
-
 import numpy as np
 import pytest
 
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.protocol.meter_messages import answer_to
 
 
 class ClusterOrderedLoop(FeederLoop):
@@ -44,12 +41,4 @@ class ClusterOrderedLoop(FeederLoop):
 
 
 def order_studies_as_a_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
-    """The fleet may have one lone meter. Like a real one, it goes by the lower of its last two readings."""
-    recent_kw = deque(maxlen=2)
-
-    def steps_of_the_lower(compare, kw):
-        recent_kw.append(kw)
-        return answer_to(compare, min(recent_kw))
-
     monkeypatch.setattr("lowmere.lab.study.live_feeder.FeederLoop", ClusterOrderedLoop)
-    monkeypatch.setattr("lowmere.lab.study.live_feeder.answer_to", steps_of_the_lower)

@@ -119,6 +119,14 @@ def test_two_meters_on_a_branch_free_most_of_its_guard_and_one_does_not(tmp_path
     assert least < peak(study(fleet, tmp_path)) < most
 
 
+@pytest.mark.slow
+def test_sound_meters_on_a_branch_do_not_object_to_the_charging_that_they_have_freed(tmp_path):
+    fleet = with_branch_meters(2)
+    fleet.demand_kw[0] = fleet.demand_kw[1]
+    run = read_run(study(fleet, tmp_path).path, fleet)
+    assert np.median(run.accounts().caps(run.powers.added_kw)[1].over_cap) > 0.88
+
+
 @pytest.mark.parametrize("how", [None, "silent", "stuck", "half", "high"])
 def test_a_metered_branch_is_held_while_a_farm_hides_its_load_and_a_meter_fails(tmp_path, how):
     fleet = with_branch_meters(2)

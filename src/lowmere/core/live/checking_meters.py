@@ -61,6 +61,7 @@ class CheckingMeters:
         self._excesses: dict[str, list[tuple[float, float]]] = {}  # by meter: the time and kW of those held
         self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
         self._first_asked_s, self._asked_s = math.inf, -math.inf
+        self._shortfalls: dict[str, list[tuple[float, float]]] = {}  # as `_excesses`, towards export
         self._missed = 0  # sums in a row
         self.objected_s: float | None = None
         self.confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
@@ -93,6 +94,8 @@ class CheckingMeters:
             return
         held = [each for each in self._excesses.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
         self._excesses[meter_id] = held + [(now_s, float(answer.over_sum_kw))] * bool(answer.over_sum_kw)
+        held = [each for each in self._shortfalls.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
+        self._shortfalls[meter_id] = [*held, (now_s, answer.under_sum_kw)]
         first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
         if abs(now_s - last_s) <= ANSWER_LIFE_S:
             self._excess_spells_s[meter_id] = first_s, now_s if answer.over_sum_kw else last_s
@@ -155,8 +158,9 @@ class CheckingMeters:
         return min(kw, seen.unsure_kw + seen.reserve_kw)
 
     def under_sum_kw(self, now_s: float) -> list[float]:
-        """By how much each meter reads less than the sum, if that is under the sum's least; or 0."""
-        return [each.under_sum_kw for each in self._fresh(now_s)]
+        """By how much each fresh meter has lately read less than the sum, if under its least; or 0."""
+        fresh = (name for name, (at_s, _) in self._answers.items() if abs(now_s - at_s) <= ANSWER_LIFE_S)
+        return [max((kw for _, kw in self._shortfalls.get(name, ())), default=0.0) for name in fresh]
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""

@@ -94,12 +94,11 @@ class ExportController:
         """
         highest_kw, second_kw = sorted([*beyond_kw, 0.0, 0.0], reverse=True)[:METERS_NEEDED]
         blind_kw, is_alone = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw, len(beyond_kw) == 1
-        are_over = (
-            meters_over_cap >= (1 if is_alone else METERS_NEEDED),
-            seen.draw_kw > self.cap_kw + 2 * seen.noise_kw,
-        )
-        sure_kw = self._unlisted.kw(*are_over, highest_kw if is_alone else second_kw, blind_kw)
-        sure_kw = min(sure_kw, self.cap_kw) if is_alone else sure_kw
+        told_kw = highest_kw if is_alone else second_kw
+        is_over = meters_over_cap >= (1 if is_alone else METERS_NEEDED)
+        is_shown = seen.draw_kw > self.cap_kw + 2 * seen.noise_kw
+        self._unlisted.note(is_over, is_shown, told_kw, blind_kw)
+        sure_kw = min(self._unlisted.kw, self.cap_kw if is_alone else math.inf)
         reserve_kw = max(seen.reserve_kw, highest_kw, sure_kw) - sure_kw
         return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=reserve_kw)
 

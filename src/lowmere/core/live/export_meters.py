@@ -47,19 +47,22 @@ class SignDispute:
 class UnlistedExport:
     """The export that two meters show, and the live sum does not, such as that of a neighbour's panels.
 
-    Within the sum's reserve they tell only whether the cap is passed, so it is then sought step by step.
+    They tell none of it within the sum's reserve, and too little while the export moves. So the most that
+    they told is given up only slowly, and more is sought step by step while they read over the cap.
     """
 
     def __init__(self) -> None:
-        self._sought_kw, self._unshown = 0.0, 0  # and for how many signals the sum has been under the cap
+        self.kw, self._unshown = 0.0, 0  # and for how many signals the sum has been under the cap
 
-    def kw(self, is_over_cap: bool, is_shown: bool, told_kw: float, reserve_kw: float) -> float:
-        """Call it for each signal, with whether both meters, and the sum, are over the cap.
+    def note(self, is_over_cap: bool, is_shown: bool, told_kw: float, reserve_kw: float) -> None:
+        """Call it for each signal, with whether the meters, and the sum, are over the cap.
 
-        `told_kw` is what both read beyond the sum, if they say.
+        `told_kw` is what they read beyond the sum, if they say.
         """
         self._unshown = 0 if is_shown else self._unshown + 1
-        step_kw, is_missed = reserve_kw / STEPS, is_over_cap and self._unshown > LATE_ANSWERS
-        sought_kw = self._sought_kw + (step_kw if is_missed else -step_kw / EASED_IN)
-        self._sought_kw = min(max(sought_kw, 0.0), reserve_kw)
-        return max(told_kw, self._sought_kw)
+        step_kw, untold_kw = reserve_kw / STEPS, self.kw - told_kw - reserve_kw
+        if is_over_cap and self._unshown > LATE_ANSWERS and untold_kw < 0:
+            self.kw += step_kw
+        else:
+            self.kw -= max(step_kw, untold_kw) / EASED_IN
+        self.kw = max(self.kw, told_kw)

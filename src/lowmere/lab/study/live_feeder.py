@@ -47,6 +47,7 @@ class LiveFeeder:
         self._noise_kw, self._rng = noise_kw, live_sum_rng(seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
         self._absences = Absences()
+        self._last_kw: dict[str, float] = {}  # by meter. Like a real one, it answers by that reading too.
         self._began_s = float(load.first_interval * INTERVAL_S - STEP_S)  # as a simulation's clock does
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
         # Each rounds and dates one of a tick's signals, for all the farms that get it.
@@ -122,7 +123,8 @@ class LiveFeeder:
         for question, total_kw in self.controller.questions(now_s, summed):
             compare = Compare(*question)
             for meter_id, _, kw in readings.get(question.branch_id, ()):
-                answer = compare.meaning_of(answer_to(compare, kw), total_kw)
+                last_kw, self._last_kw[meter_id] = self._last_kw.get(meter_id, kw), kw
+                answer = compare.meaning_of(answer_to(compare, last_kw, kw), total_kw)
                 self.controller.read_excess(now_s, answer, meter_id)
 
     def _take_sum(self, now_s: float, reports_kw: Floats, is_doubted: Bools) -> SumReading | None:
