@@ -8,6 +8,6 @@
 
 **Test.** `test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round`, in `tests/deployment/test_outside_copy.py`.
 
-**Cost.** On a lone replica, each outcome waits for a whole backup to be written.
+**Cost.** On a lone replica, each version waits for a whole backup to be written. At first refusals waited too, eight feeders at a time, and 110 feeders with rounds of 10 s never caught up. Now all feeders share a write.
 
-**Left.** Several replicas don't wait, since that would be added to every round's turnaround. If all are rolled back within 5 s of a round, farms hand its version back, but its evidence is lost.
+**Left.** A refusal can still be lost in that way. Several replicas don't wait, since that would be added to every round's turnaround. If all are rolled back within 5 s of a round, farms hand its version back, but its evidence is lost.

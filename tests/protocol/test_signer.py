@@ -482,3 +482,25 @@ def test_no_vote_is_stored_ahead_of_the_copies(first, names):
         return early
 
     assert not asyncio.run(is_signed_before_the_copy()) and is_signed()
+
+
+def test_a_lone_signers_feeders_all_wait_for_the_same_write_of_the_copy(first):
+    cluster, (own,) = Cluster(first), credentials(SIGNING, "a")
+    cluster.clock.set(SETTINGS.start_of(1) + 60)
+    for feeder_id in (feeder_ids := [f"feeder-{number}" for number in range(30)]):
+        keys, outcome = FeederKeys(feeder_id), replace(cluster.outcome(1), feeder_id=feeder_id)
+        cluster.put(keys.head, encode(head := Head(sign(outcome), first.head.merge_state)))
+        cluster.put(keys.evidence(1), zlib.compress(encode(cluster.evidence(outcome))))
+        cluster.put(keys.digest, encode(Digest.of(head)))
+    signer = Signer(cluster, cluster.clock, cluster.disks[own.public_key], lambda: own, int, has_copy=True)
+
+    async def copy_once():
+        async with asyncio.timeout(20), asyncio.TaskGroup() as tasks:
+            tasks.create_task(signer._look())
+            while len(cluster._do(under(COMING_VOTES))) < len(feeder_ids):
+                await asyncio.sleep(0.01)
+            cluster.put(COPIES + "a", encode(CopyNote(time.time(), 2**40)))
+
+    asyncio.run(copy_once())
+    assert all(votes_in(cluster._do(under(FeederKeys(each).votes)))[0].signature for each in feeder_ids)
+    assert not cluster._do(under(COMING_VOTES))

@@ -14,7 +14,6 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
 
 LOOKS, LOOK_S = 100, 0.05  # The change is in force meanwhile.
-VOTE_LOOKS = 600  # The process that writes the copy may still be starting.
 FAILING_S = 60.0  # A copy that still fails notes that more often.
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
@@ -54,11 +53,11 @@ async def until_copied(client: Client) -> None:
 
 
 async def until_one_holds(client: Client, name: str, revision: int) -> None:
-    """Waits, for half a minute at most, until this replica's copy holds the revision or is failing.
+    """Waits until this replica's copy holds the revision or is failing.
 
     Unlike `until_copied`, it knows that there is a copy. Raises StoreUnavailable.
     """
-    for _ in range(VOTE_LOOKS):
+    while True:
         note = fresh_notes(*await client.read(Get(layout.COPIES + name))).get(name)
         if note and (time.time() - note.time_s < FAILING_S if note.failure else note.revision >= revision):
             return

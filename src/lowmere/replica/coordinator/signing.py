@@ -37,6 +37,7 @@ QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at
 SELDOM = 20
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
+COPY_S = 30.0  # for the outside copy, whose writer may still be starting
 AT_ONCE = 8  # the most feeders that are voted on at one time
 
 
@@ -139,6 +140,7 @@ class Signer:
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
         self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
+        self._polling = asyncio.Lock()
         self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, list, digest's and vote's revision
         self._deadline_s = DEADLINE_S
         self._wakeup = asyncio.Event()
@@ -192,8 +194,16 @@ class Signer:
 
     async def _try_to_vote(self, feeder_id: str) -> bool:
         try:
-            async with self._vote_slots:
-                await self._vote(feeder_id)
+            copied = b""
+            while True:
+                async with self._vote_slots:
+                    if not (coming := await self._vote(feeder_id, copied)):
+                        break
+                # It holds no slot meanwhile, so one write of the copy serves every feeder.
+                (copied, revision), (only, *_) = coming, self._credentials().replicas.replicas
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(COPY_S), self._polling:
+                        await until_one_holds(self._client, only.name, revision)
         except StoreUnavailable:
             return False
         except (Malformed, OSError) as error:
@@ -202,7 +212,8 @@ class Signer:
             self._trouble = str(error)
         return True
 
-    async def _vote(self, feeder_id: str) -> None:
+    async def _vote(self, feeder_id: str, copied: bytes) -> tuple[bytes, int] | None:
+        """Stores our vote; or returns its signature, and the revision that the copy must hold first."""
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         last = self._record.feeders.get(feeder_id)
@@ -210,7 +221,7 @@ class Signer:
         gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(expected)]
         digests, heads, items, early = (await self._client.txn((), gets, (), self._deadline_s)).items
         if not digests or recovery_epoch != self._recovery_epoch():
-            return
+            return None
         (digest,), after_s = digests, self._clock.now_s()
         position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
         named, head = decode(digest.value, Digest), value_of(heads, Head, None)
@@ -232,22 +243,26 @@ class Signer:
         else:
             key = keys.vote(own.public_key)
             writes: list[Put | Delete] = [Put(key, encode(vote))]
-            if self._has_copy and vote.signature and own.replicas.majority == 1:
-                # This vote alone publishes the outcome, so the copy holds it before anyone can read it.
+            is_version = head and vote.signature and decode(head.outcome.body, Outcome).published
+            if self._has_copy and is_version and own.replicas.majority == 1:
+                # This vote alone publishes the version, so the copy holds it before anyone can read it.
                 coming = Put(layout.COMING_VOTES + key, encode(vote))
-                noted = await self._client.txn((), [coming], (), self._deadline_s)
-                await until_one_holds(self._client, own.replicas.replicas[0].name, noted.revision)
+                if vote.signature != copied:
+                    return vote.signature, (
+                        await self._client.txn((), [coming], (), self._deadline_s)
+                    ).revision
                 writes.append(Delete(coming.key))
             result = await self._client.txn([unchanged(key, ours)], writes, writes[1:], self._deadline_s)
             if not result.succeeded:
                 self._wakeup.set()
-                return
+                return None
             revision = result.revision
             if vote.refusal not in ("", NOTHING_TO_SIGN):
                 message = "not signing the last outcome of feeder %s: %s"
                 log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
         if vote.signature or vote.refusal:
             self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
+        return None
 
     async def _evidence_of(self, head: Head, keys: layout.FeederKeys, read: list[Item]) -> Evidence | None:
         """The evidence of the head's round, if it can be decoded. It is usually among what was `read`."""
