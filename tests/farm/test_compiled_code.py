@@ -23,6 +23,7 @@ class FarmApp:
 for name, contents in {
     "lowmere.core.protocol.farm.local": {"warm_up": lambda: print(double(1), file=open("warm-ups", "a"))},
     "lowmere.farm.app": {"FarmApp": FarmApp},
+    "lowmere.farm.going_live": {"read_pass": lambda _: None},
     "lowmere.farm.config": {
         "driver_of": print,
         "read_farm_config": lambda _: types.SimpleNamespace(site=types.SimpleNamespace(site_id="farm")),
