@@ -15,5 +15,13 @@ replicas it never fails a change or a start: a change waits up to 5 s for most c
 **Test.** "three with no settings" in `tests/deployment/test_outside_copy.py`, which was expected to fail. The seeded property in `tests/store/test_catching_up.py` now has `init`'s settings for three replicas too.
 
 **Cost.** Every replica rewrites a whole backup after each change and round. A replica's workers start only once there is a quorum and it has read the store.
+I timed six changes on three replicas and four busy cores, with random bytes standing in for a month's history:
+
+| co-op | copy | a change, without and with it | the API's memory |
+|---|---|---|---|
+| 900 farms on one feeder | 10 MB | 0.03 s; 0.25 to 0.45 s | 143 MB; 231 MB |
+| 110 feeders of nine | 116 MB | 0.02 s; 4.6 to 5.4 s, which is the limit of the wait | 144 MB; 416 MB |
+
+The change is in force meanwhile. At the second size it is often confirmed before the copies hold it.
 
 **Left.** If every *machine* is rolled back whole, the state folders go too. No record of the later changes is then left on any replica, so only `outside_copy` can help. That test is expected to fail.
