@@ -10,6 +10,7 @@ commands count, and once it is found, the battery is told a tenth of its power u
 
 **Test.** `test_a_false_figure_is_found_under_a_load_that_wanders` in `tests/farm/test_cross_check.py`.
 
-**Cost.** That tenth lets a stalled battery run again at once. The cap check counts it as demand, whether or not it flowed.
+**Cost.** That tenth lets a stalled battery run again at once.
 
-**Still open.** For the first 95 s the figure could be a slow battery's, and is believed. Counting every unanswered command would overstate each sound slow farm.
+**Still open.** For the first 95 s the figure could be a slow battery's, and is believed. After that, the tenth is missing from the demand.
+Counting it as demand was tried and undone: an independent check found that a sound battery on its own reserve then filed 160 kW for a true 150.

@@ -18,7 +18,7 @@ An independent check of this fix found these, which are mended:
 | A reserve that was reset to 0% was taken for one that can't be read, and the backup was spent | The pass says whether the driver reads it |
 | A backup that was added after the check rested on a register that nobody had tried | No discharge until a check has |
 | The check set the reserve to `farm.toml`'s backup, under a higher one that was listed | It goes by the higher |
-| A reserve that acts 5 s late, or that the inverter charges up to, failed | The check waits, and counts that charging as proof |
+| A reserve that acts 5 s late, or that the inverter charges up to, failed | The check waits, and allows that charging. Taking it for proof passed an inverter that also discharged, so the discharge is still tried |
 
 **Test.** `tests/farm/test_check.py`, `test_gauge.py` and `test_backup.py`.
 

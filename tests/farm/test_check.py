@@ -283,6 +283,15 @@ async def test_a_reserve_that_acts_late_or_is_refilled_at_once_passes():
         assert "reserve    it" in await checked(installation)
 
 
+async def test_a_reserve_that_is_refilled_when_idle_must_still_refuse_a_discharge():
+    class ToppingUp(Installation):
+        def true_kw(self, ago_s=0.0):
+            return super().true_kw(ago_s) or 30.0 * (self.reserve_kwh > self.stored_kwh)
+
+    with pytest.raises(Failed, match="keeps no reserve"):
+        await checked(ToppingUp(holds_reserve=False))
+
+
 def test_it_keeps_a_backup_that_the_co_op_has_listed_above_the_configs(tmp_path, monkeypatch):
     installation, config = Installation(), farm_toml(tmp_path)
     monkeypatch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)

@@ -109,8 +109,10 @@ class Bench:
         )
         return DeviceSample(grid_kw, solar_kw, battery_kw, stored_kwh)
 
-    async def command(self, setpoint_kw: float, hold_s: float = COMMAND_TIMEOUT_S) -> DeviceSample:
-        """Send a command, and read a moment later."""
+    async def command(
+        self, setpoint_kw: float, hold_s: float = COMMAND_TIMEOUT_S, may_refill: bool = False
+    ) -> DeviceSample:
+        """Send a command, and read a moment later. One that `may_refill` its reserve chooses the power."""
         sent_s = self.clock.uptime_s()
         try:
             await self.driver.command(setpoint_kw, hold_s)
@@ -121,7 +123,7 @@ class Bench:
         self._count(sample, self.clock.uptime_s() - sent_s)
         if abs(sample.battery_kw) > self.tolerance_kw:
             self._ran_s = self.clock.uptime_s()
-        if setpoint_kw and abs(sample.battery_kw) > IMPLAUSIBLE * self.power_kw:
+        if setpoint_kw and not may_refill and abs(sample.battery_kw) > IMPLAUSIBLE * self.power_kw:
             raise Failed(
                 f"told {setpoint_kw:.1f} kW, the battery read {sample.battery_kw:,.1f} kW: "
                 "check the units of the setpoint and of the battery's figure"

@@ -36,7 +36,7 @@ async def try_reserve(bench: Bench, ask: Callable[[str], bool] | None) -> None:
     if kept_kwh and not covers_backup(kept_kwh, site):
         raise Failed(f"the inverter's reserve is {kept_kwh:g} kWh: it must be at least {site.backup_kwh:g}")
     bench.is_reserve_read = kept_kwh > 0
-    await _charges_unasked(bench, METER_LAG_S)
+    await _rest(bench, METER_LAG_S)
 
 
 async def set_reserve(bench: Bench, wanted_kwh: float, idle: DeviceSample) -> float:
@@ -70,26 +70,23 @@ async def _set_by_hand(bench: Bench, kwh: float, ask: Callable[[str], bool] | No
         await bench.command(0.0)
 
 
-async def _charges_unasked(bench: Bench, seconds: float) -> bool:
+async def _rest(bench: Bench, seconds: float) -> None:
     """Hold the battery idle for so long, unless it charges. A new reserve may take that long to act."""
     until_s = bench.clock.uptime_s() + seconds
     while bench.clock.uptime_s() < until_s:
         if (await bench.command(0.0)).battery_kw > bench.tolerance_kw:
-            return True
-    return False
+            return
 
 
 async def _see_no_discharge(bench: Bench) -> None:
-    if await _charges_unasked(bench, METER_LAG_S):
-        bench.say("reserve    it charged towards its reserve, though told to be idle")
-        return
+    await _rest(bench, METER_LAG_S)
     until_s = bench.clock.uptime_s() + bench.response_s + METER_LAG_S  # Its figure may be that late too.
     while bench.clock.uptime_s() < until_s:
-        if (sample := await bench.command(-bench.power_kw)).battery_kw < -bench.tolerance_kw:
+        if (sample := await bench.command(-bench.power_kw, may_refill=True)).battery_kw < -bench.tolerance_kw:
             await bench.command(0.0)
             raise Failed(
                 f"it discharged at {sample.stored_kwh:.0f} kWh, with its reserve set above that: check the "
                 "reserve's unit. An inverter that keeps no reserve under remote control can't have a backup"
             )
-    await _charges_unasked(bench, bench.response_s)  # A late battery has yet to refuse the last commands.
+    await _rest(bench, bench.response_s)  # A late battery has yet to refuse the last commands.
     bench.say("reserve    it refused to discharge below its reserve")

@@ -161,8 +161,7 @@ class ControlLoop:
             self._recorder = PartRecorder(means)  # The next part starts after this sample.
             return
         writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
-        hidden_kw = self.battery.response.may_hide_discharge * max(-self.command.setpoint_kw, 0.0)
-        part, assumed = self._recorder.part(self._clock.now_s(), means, sample, hidden_kw)
+        part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
         writer.note(IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run))
         if sample.battery_kw and not (self._shadow or true_prices(writer.outlook, means.interval)):
             is_begun = writer.guesses and writer.guesses[-1].interval == means.interval

@@ -38,7 +38,7 @@ class IntervalRecord(NamedTuple):
     stored_kwh: float
     shadow: bool  # Taken in shadow mode, so the battery's power and the saving are simulated.
     is_clock_confirmed: bool = True  # by the coordinator's, when it was taken
-    # On top of the means: sun behind a silent inverter, an uncommanded charge, and a discharge not shown.
+    # On top of the means: the sun behind a silent inverter, and what an uncommanded battery charged.
     assumed: Flows = Flows()
     run: str = ""  # of the controller. A computer with no clock battery may start at the same time twice.
 
@@ -57,29 +57,21 @@ class PartRecorder:
         self._began_s: float | None = None
         self.sampled_s = 0.0  # for which the last sample stands
         self._measured = np.zeros(2)  # demand and solar, in kW times seconds
-        self._hidden_kws = 0.0
 
-    def part(
-        self, now_s: float, means: IntervalMean, sample: DeviceSample, hidden_kw: float
-    ) -> tuple[IntervalMean, Flows]:
-        """The part so far and what is assumed on top of it, given the means that `sample` has just joined.
-
-        `hidden_kw` is discharge that the sample may not show.
-        """
+    def part(self, now_s: float, means: IntervalMean, sample: DeviceSample) -> tuple[IntervalMean, Flows]:
+        """The part so far and what is assumed on top of it, given the means that `sample` has just joined."""
         if means[:2] != self._last[:2]:
             self._start = self._last = IntervalMean(*means[:2])
-            self._began_s, self._measured, self._hidden_kws = None, np.zeros(2), 0.0
+            self._began_s, self._measured = None, np.zeros(2)
         self._began_s = now_s if self._began_s is None else self._began_s
         sampled_kw = np.array([sample.demand_kw, sample.solar_kw])
         self.sampled_s = means.covered_s - self._last.covered_s
         self._measured += self.sampled_s * sampled_kw
-        self._hidden_kws += self.sampled_s * hidden_kw
         self._last = means
         covered_s, *energies, saving = (_totals(means) - _totals(self._start)).tolist()
         counted_kw = np.divide(energies, covered_s) if covered_s else np.array(means.mean)
         measured_kw = self._measured / covered_s if covered_s else sampled_kw
         mean = Flows(*np.append(measured_kw, counted_kw[2]).tolist())
-        counted_kw[0] += self._hidden_kws / (covered_s or 1)
         assumed = Flows(*(counted_kw[:2] - measured_kw).round(6).tolist())
         return IntervalMean(means.interval, self._began_s, covered_s, mean, saving), assumed
 

@@ -99,17 +99,12 @@ class BatteryResponse:
         """Whether a trickle of charging must wait for the meter's figure to change."""
         return self._charged_s >= TRICKLE_S
 
-    @property
-    def may_hide_discharge(self) -> bool:
-        """Whether the battery's figure has long stayed idle, though it was told to discharge."""
-        return bool(self._last and self._stalls[1].is_found(self._last[0]))
-
     def allowed_kw(self, wanted_kw: float, site: Site) -> float:
         """The next setpoint: `wanted_kw`, or less if no figure shows the battery running that way."""
         if self._is_unseen(is_charging=wanted_kw > 0):
             self._withheld_kw = wanted_kw
             return 0.0
-        if self.may_hide_discharge and wanted_kw < -_plain_kw(site):
+        if self._last and self._stalls[1].is_found(self._last[0]) and wanted_kw < -_plain_kw(site):
             self._withheld_kw = wanted_kw + _plain_kw(site)
             return -_plain_kw(site)  # Discharge that no figure shows would be filed as a lower demand.
         is_trickle = 0 < wanted_kw <= max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)
