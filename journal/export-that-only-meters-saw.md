@@ -8,6 +8,8 @@
 
 **What failed.** Going by the last answer alone swung, and held 104% of the cap, since an answer is too low just after a cut. The highest is now kept, and given up as slowly.
 
-**Cost.** While it seeks in that way, export is 72 to 90% of its cap.
+**Cost.** Beside such solar, quarter-hours are at 60 to 95% of the export cap.
+
+**Open.** An independent check of the fix found 178% again while one of two meters had no sign, or read low. Shedding on one meter's word was tried first: a reversed meter then shed all solar on a feeder that imports, and a step in load overloaded it. Telling the two apart needs a trial like [that for the sign](an-export-that-read-as-import.md).
 
 **Test.** The last in `tests/live_loop/test_export_meters.py`.

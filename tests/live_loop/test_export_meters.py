@@ -15,6 +15,7 @@ from lowmere.lab.plant.feeder_meter import SimulatedMeters
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.live_feeder import LiveFeeder
+from tests.open_bugs import still_open
 from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
 from tests.sim.test_small_export_caps import sunny_under
 
@@ -42,6 +43,14 @@ def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, mo
     fleet = sunny_under(100.0, metered=True)
     fleet.solar_kw[:] /= 10
     assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
+
+
+@pytest.mark.slow
+@still_open("no solar is shed while one of two meters denies the export")
+def test_unlisted_export_is_made_room_for_beside_a_meter_with_no_sign(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: abs(kw - 300) if meter else kw - 300)
+    run = study(sunny_under(EXPORT_KW, metered=True), tmp_path)
+    assert from_round_2(run, "export") + 300 / EXPORT_KW < 1
 
 
 def test_a_dip_in_load_is_no_export_over_the_cap():

@@ -10,6 +10,7 @@ from lowmere.client.session import Session
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.limits import check, summed
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.live.export import Lease
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
@@ -47,10 +48,6 @@ def _trust_the_disk(trust, verify=Trust.verify_saved_outcome) -> None:
     trust.heard_uptime_s = 0.0 if trust.outcome else None
 
 
-def _withhold_only_absences(week, now, absences, withheld=summed._withheld):
-    return withheld(week, now, absences) * week.is_sound.any(0)
-
-
 def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_sum):
     return replace(standing(last, outlook, *rest), checked_cap_kw=pack(caps_kw(outlook)))
 
@@ -80,7 +77,7 @@ PLANTED = {
     "an_emptied_farm_counts_as_if_it_had_readings": Bug(
         "a_large_farm_loses_its_disk_under_a_cap_that_only_the_others_fit",
         "AWARDS_FIT",
-        (summed, "_withheld", _withhold_only_absences),
+        (summed, "Gaps", lambda *_: Gaps()),
     ),
     "a_round_with_no_sum_frees_farms_from_a_new_cap": Bug(
         "the_first_rounds_under_a_new_cap_have_no_sum",
