@@ -4,7 +4,7 @@
 
 **Cause.** The range proof does not show that a draw lacks what its farm has withheld, so the farm was both summed and reserved for.
 
-**Fix.** When one farm's withheld time is all that refuses a round, a notice says which farm. An overruled farm that tells of any gap is left out of the sum, and so counts once.
+**Fix.** When one farm's withheld time is all that refuses a round, a notice says which farm. An overruled farm that tells of any gap is left out of the sum, and so counts once. It stays in if the sum needs it: an independent check found that overruling an honest farm had left a feeder of eight with none.
 An honest farm with an empty disk says the same, so the owner can't act by itself. Until the operator does, rounds are refused, as for [any farm that declares too much](an-absent-farms-load-refuses-the-round.md).
 Scaling each value's range by the withheld part would need no operator. It was not built: keepers would have to learn every farm's absences, and the liar could still stop rounds in that other way.
 

@@ -4,10 +4,17 @@
 
 **Cause.** Only a time of day with no reading at all was reserved for, so two light days stood for seven. The farm's peaks came from the same guess, and replaced the true ones. An empty disk did the same after a day.
 
-**Fix.** A farm tells which times lack an hour or more of readings. A new farm's gaps only shrink, so if they grow, readings were lost (`CheckState.lost_until`). For a week the gaps are then reserved for, and the farm's peaks can rise but not fall.
+**Fix.** A farm tells which times lack an hour or more of readings. A gap that it did not have before means that readings were lost (`CheckState.lost_until`). For a week the gaps are then reserved for, and the farm's peaks can rise but not fall.
 
 The first fix had the farm withhold every gap of a day or more, and held its peaks meanwhile. An independent check broke it three ways. A disk of 16 hours ago still passed. New farms with four days of history hid an overload from the discharge. And a new farm's corrected import could not lower its false peak.
+The second went by the number of missing readings. Another check made up for lost days with older ones, and passed it.
 
-**Tests.** `test_an_overload_stays_refused_when_the_farm_behind_it_keeps_only_its_light_days` and the three after it, in `tests/limits/test_missing_readings.py`.
+**Tests.** `test_an_overload_stays_refused_when_the_farm_behind_it_keeps_only_its_light_days` and the four after it, in `tests/limits/test_missing_readings.py`.
 
-**Cost.** For that week the lost time counts twice, in the mean and in the reserve, which can refuse rounds on a nearly full feeder, also after a power cut of an hour or more. An import of the history ends that. A farm that loses an hour in every week never lowers its peaks.
+**Cost.** For that week the lost time counts twice, in the mean and in the reserve, which can refuse rounds on a nearly full feeder, also after a power cut of an hour or more. An import of the history ends that. A farm that loses an hour in every week never lowers its peaks, and a false peak that is corrected in that week stays until the farm is overruled.
+
+## Still open: a peak of today
+
+A farm whose new peak was today, within its listing, has rounds refused while it is in the sum. If it is switched off or loses its disk, it counts at its peaks of before midnight, and a version is published. An independent check showed that at 938 of 900 kW.
+Declaring the peak at once would show its hour (P5). Counting every absent farm at its connection for the hours since midnight is left to try, and would refuse many more rounds.
+`test_an_overload_stays_refused_when_the_farm_whose_peak_was_today_is_switched_off` is expected to fail.

@@ -33,3 +33,10 @@ def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overr
     assert not refused.version and any(LIAR in alarm.text for alarm in refused.verdict.alarms)
     world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, overruled=(LIAR,)))
     assert world.play(3).version
+
+
+def test_an_overruled_farm_with_a_gap_stays_in_a_sum_that_needs_it():
+    world = World(8)
+    world.farms[LIAR].battery.history.record(FIRST - WEEK, *np.full((2, DAY), np.nan))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, overruled=(LIAR,)))
+    assert world.play(1).version

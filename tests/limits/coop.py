@@ -92,7 +92,7 @@ class Coop:
         declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
         curtails = farm.site.site_id not in self.not_curtailing
         return LocalUpdate(
-            INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails, unread=declared.unread
+            INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails, gap_end=declared.gap_end
         )
 
     def _bids(self, row, candidate):

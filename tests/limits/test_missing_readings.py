@@ -48,6 +48,15 @@ def test_so_it_does_when_the_farm_loses_only_last_night():
     assert not coop.run().published and not coop.run(away=[0]).published
 
 
+def test_and_when_a_new_farms_lost_days_are_made_up_for_by_older_ones():
+    coop = Coop(changed([0], import_kw=2000), steady_kw(97))
+    coop.demand_kw[0, : 4 * DAY] = np.nan
+    coop.demand_kw[0, WEEK - 12 : WEEK - 4] *= 18
+    assert not coop.run().published
+    coop.demand_kw[0], coop.demand_kw[0, WEEK - 13 : WEEK + 4] = coop.demand_kw[1], np.nan
+    assert not coop.run().published
+
+
 def test_a_new_farms_false_peak_goes_once_its_import_is_corrected():
     coop = Coop()
     coop.demand_kw[0, : 2 * DAY] = np.nan
@@ -63,6 +72,13 @@ def test_peaks_that_were_held_for_lost_days_fall_once_the_farm_has_a_week_again(
     coop.run().demand_kw[0, :WEEK] = np.nan
     coop.now += WEEK
     assert coop.run().run(away=[0]).published
+
+
+@still_open("an absent farm counts at its peaks of before midnight")
+def test_an_overload_stays_refused_when_the_farm_whose_peak_was_today_is_switched_off():
+    coop = Coop(changed([0], import_kw=2000), steady_kw(97))
+    coop.demand_kw[0, WEEK : WEEK + 8] *= 18
+    assert not coop.run(hours=3).run(away=[0]).published
 
 
 @pytest.mark.parametrize("kept", [0, DAY // 2])

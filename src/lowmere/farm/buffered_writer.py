@@ -211,9 +211,10 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
-        fields["unread"] = message.contribution.unread or 0
+        fields["gap_end"] = message.contribution.gap_end or 0
     if isinstance(message, MaskedShare):
-        fields |= {name: list(figures) for name, figures in asdict(fields.pop("gaps")).items()}
+        gaps = fields.pop("gaps")
+        fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):

@@ -33,7 +33,7 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     # Whether it is live, and its solar inverter obeys limits. It is left out unless true, so the last
     # release's updates keep their digests.
     curtails: bool | msgspec.UnsetType = msgspec.UNSET
-    unread: int | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; likewise left out if 0
+    gap_end: int | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; likewise left out if 0
 
 
 def flaw(update: LocalUpdate) -> str | None:

@@ -215,7 +215,7 @@ def _parts(
     held, withheld = state.held_allowance(), np.zeros((len(inside), DAY))
     for row in np.flatnonzero(inside):
         if (told := gaps.get(farms.site_ids[row], Gaps())) != Gaps():
-            has_lost = outlook.now < state.lost_until(farms.site_ids[row], sum(told.unread), outlook.now)
+            has_lost = outlook.now < state.lost_until(farms.site_ids[row], told.gap_end, outlook.now)
             withheld[row] = told.unread_part if has_lost else told.withheld_part
 
     def part(

@@ -22,6 +22,7 @@ class Gaps(Struct, frozen=True, array_like=True):
 
     withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # `withheld_part`, in 255ths
     unread: Annotated[bytes, Meta(max_length=DAY)] = b""  # days in `long_gaps`, which the others stand for
+    gap_end: int = 0  # as in its `Declaration`, which may have come too late
 
     @property
     def withheld_part(self) -> Floats:

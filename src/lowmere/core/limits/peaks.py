@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, pack
-from lowmere.core.grid.history import MeterHistory, Week
+from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import DAY_PARTS
 
@@ -24,7 +24,7 @@ class Declaration(NamedTuple):
     peaks: bytes = b""  # its usual peaks: the highest of the week's mean demand in each of DAY_PARTS, packed
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
     has_sun: bool = True  # whether it generated anything in that week. If not, it has nothing to export.
-    unread: int = 0  # intervals of the last seven days that are in `long_gaps`
+    gap_end: int = 0  # the `last_gap_end` of the last seven days
 
 
 def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
@@ -35,7 +35,6 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
         (each.is_sound.any(0) * (possible_demand_kw(site, each) - each.solar_kw)).max()
         for each in (week, latest)
     )
-    unread = int(long_gaps(latest).sum())
     if latest.known < DAY and load_kw <= import_kw:
         return Declaration()
     usual_kw = possible_demand_kw(site, week).mean(0)
@@ -50,7 +49,8 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
             highest_kw = highest_kw.clip(max=CONNECTION_SLACK * import_kw)
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
-    return Declaration(pack(np.minimum(peaks_kw, highest_kw)), float(highest_kw), has_sun, unread)
+    peaks = pack(np.minimum(peaks_kw, highest_kw))
+    return Declaration(peaks, float(highest_kw), has_sun, last_gap_end(latest, now))
 
 
 def long_gaps(week: Week) -> Bools:
@@ -59,6 +59,12 @@ def long_gaps(week: Week) -> Bools:
     gap = np.cumsum(~is_missing)
     is_long: Bools = is_missing & (np.bincount(gap, is_missing)[gap] >= INTERVALS_PER_HOUR)
     return is_long.reshape(-1, DAY)
+
+
+def last_gap_end(week: Week, now: int) -> int:
+    """The interval after the last of the `long_gaps` in the week before `now`; 0 if there is none."""
+    places = np.flatnonzero(long_gaps(week))
+    return now - WEEK + int(places[-1]) + 1 if len(places) else 0
 
 
 def possible_demand_kw(site: Site, week: Week) -> Floats:

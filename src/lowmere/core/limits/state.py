@@ -35,7 +35,7 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # by farm, as in `Declaration`
     highest_kw: dict[str, float] = {}
-    # By farm with long gaps: the intervals that it last lacked, and until when they count as lost.
+    # By farm with long gaps: when its last one ended, and until when they count as lost.
     unread: dict[str, tuple[int, int]] = {}
     # By farm, the kWh and kW that it may be charging by: the largest listed since it was last in a sum.
     batteries: dict[str, tuple[float, float]] = {}
@@ -64,13 +64,13 @@ class CheckState(msgspec.Struct, frozen=True):
         """By slot, the highest fallback allowance that any farm can hold."""
         return _highest(*self.daily_fallbacks.values())
 
-    def lost_until(self, site_id: str, unread: int, now: int) -> int:
-        """Until when a farm that now lacks `unread` intervals counts as having lost them, as on an old disk.
+    def lost_until(self, site_id: str, gap_end: int, now: int) -> int:
+        """Until when a farm's gaps count as lost readings, as on an old disk, if its last ends at `gap_end`.
 
-        That is for a week after its gaps have grown. Those of a new farm only shrink.
+        That is for a week after a new one appears. Those that a farm joined with are no loss.
         """
-        was, until = self.unread.get(site_id, (0 if site_id in self.peaks else WEEK, 0))
-        return now + WEEK if unread > was else until * bool(unread)
+        was, until = self.unread.get(site_id, (0 if site_id in self.peaks else gap_end, 0))
+        return now + WEEK if gap_end > was else until * bool(gap_end)
 
     def declaring(self, feeder: Feeder, declared: Mapping[str, Declaration], now: int = 0) -> "CheckState":
         """The state with these declarations, and only the installed farms. An impossible one is ignored.
@@ -85,9 +85,9 @@ class CheckState(msgspec.Struct, frozen=True):
         has_sun = dict.fromkeys(self.sunless, False)
         unread = dict(self.unread)
         for site_id, each in compress(new.items(), np.ravel(is_possible)):
-            peaks[site_id], highest_kw[site_id], has_sun[site_id], count = each
-            count = min(max(count, 0), WEEK)
-            unread[site_id] = count, (until := self.lost_until(site_id, count, now))
+            peaks[site_id], highest_kw[site_id], has_sun[site_id], gap_end = each
+            gap_end = min(max(gap_end, 0), now)
+            unread[site_id] = gap_end, (until := self.lost_until(site_id, gap_end, now))
             if now < until:
                 peaks[site_id] = pack(np.maximum(unpack(each.peaks), unpack(self.peaks[site_id])))
                 highest_kw[site_id] = max(each.highest_kw, self.highest_kw.get(site_id, 0.0))

@@ -15,7 +15,14 @@ from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.limits.peaks import HIGHEST_GRAIN, USUAL_GRAIN, long_gaps, possible_demand_kw, rounded_up
+from lowmere.core.limits.peaks import (
+    HIGHEST_GRAIN,
+    USUAL_GRAIN,
+    last_gap_end,
+    long_gaps,
+    possible_demand_kw,
+    rounded_up,
+)
 from lowmere.core.limits.scales import BID_SPAN, BLOCK, DAY_PARTS
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
@@ -95,7 +102,10 @@ def farms_gaps(week: Week, now: int, absences: Iterable[tuple[float, float]]) ->
     It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
     """
     figures = np.ceil(255 * _withheld(week, now, absences).mean(0)), long_gaps(week).sum(0)
-    return Gaps(*(bytes(each[slots_from(-now)].astype(np.uint8)) if each.any() else b"" for each in figures))
+    withheld, unread = (
+        bytes(each[slots_from(-now)].astype(np.uint8)) if each.any() else b"" for each in figures
+    )
+    return Gaps(withheld, unread, last_gap_end(week, now))
 
 
 def _undeclared_kw(demand_kw: Floats, withheld: Floats, now: int) -> Floats:

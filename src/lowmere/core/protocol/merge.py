@@ -73,7 +73,7 @@ class CheckedMerge:
             self._rule.strategy, active.parameters, in_order, known.rule_state
         )
         declared = {
-            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.unread or 0)
+            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.gap_end or 0)
             for site_id, each in updates.items()
         }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))

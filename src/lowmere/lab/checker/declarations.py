@@ -38,7 +38,7 @@ class Declarations:
                 self._usual_kw[site_id], self._highest_kw[site_id] = np.zeros(DAY_PARTS), 0.0
             elif figures_kw:
                 self._usual_kw[site_id], self._highest_kw[site_id] = figures_kw[0][:-1], figures_kw[0].max()
-                if not any(each.unread for each in updates):  # Such a one may lower no peak.
+                if not any(each.gap_end for each in updates):  # Such a one may lower no peak.
                     self._may_be_beyond.discard(site_id)
             is_lost = not updates and self._observed.may_have_lost(site_id, round)
             if is_lost or any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in figures_kw):

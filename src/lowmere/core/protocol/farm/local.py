@@ -146,7 +146,7 @@ def local_update(
         import_kw = site.connection_kw[0]
         declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
     tariff = prices(outlook, now - DAY, 2 * DAY)
-    figures = declared._asdict() | {"unread": declared.unread or UNSET}
+    figures = declared._asdict() | {"gap_end": declared.gap_end or UNSET}
     no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step

@@ -130,9 +130,12 @@ class SecAggSession:
         sections, has_branches = self._config.sections, bool(self._config.feeder.branches)
         # Nothing proves that a draw lacks what its farm says it withheld, so a liar could count twice (P7).
         overruled = self.gaps(self.draws.keys() & self._config.feeder.overruled)
-        left_out = {*failed, *(site_id for site_id, gaps in overruled.items() if gaps != Gaps())}
+        left_out, doubted = set(failed), {site_id for site_id, gaps in overruled.items() if gaps != Gaps()}
         for section in range(self._config.feeder.section_count):
             proved = [each for each in self.sites if sections[each] == section and each not in left_out]
+            others = self.gaps(each for each in proved if each not in doubted) if doubted else {}
+            if len(others) - len(exposed_farms(others)) >= MIN_SUM:  # Otherwise silence would do as much.
+                left_out, proved = left_out | doubted.intersection(proved), list(others)
             exposed = exposed_farms(self.gaps(proved)) if len(proved) >= MIN_SUM else set()
             left_out.update(proved if has_branches and len(proved) - len(exposed) < MIN_SUM else exposed)
             self.exposed |= exposed
