@@ -10,6 +10,7 @@ from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 
 @pytest.fixture(autouse=True)
@@ -55,6 +56,15 @@ def test_load_that_only_meters_see_is_not_hidden_by_its_short_pauses(period_s):
         feeder.other_kw = 400.0 * (second % period_s > 0)
         feeder.run(1)
     assert 0.85 < feeder.worst_mean < 1
+
+
+@still_open("a checking meter answers by the lower half of each tick")
+def test_load_that_only_meters_see_is_not_hidden_by_pauses_in_step_with_the_ticks():
+    feeder = Checked()
+    for second in range(900):
+        feeder.other_kw = 600.0 * (second % 10 < 6)
+        feeder.run(1)
+    assert feeder.worst_mean < 1
 
 
 def test_an_excess_ends_once_the_meters_have_denied_it_for_two_minutes_and_not_by_their_silence():
