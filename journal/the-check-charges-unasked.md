@@ -17,3 +17,4 @@ discharge. It is charged only if the farm has never been live, or gave its last 
 **Test.** `test_at_no_moment_has_it_added_to_a_quarter_hours_draw` in `tests/farm/test_check.py`, on 40 seeds.
 
 **Cost.** The check takes longer, and under a light load it charges at a lower power. With a reversed setpoint its first discharge is a charge of some seconds, which is how that is found.
+An inverter that charges up to a raised reserve by itself was 0.16 kWh ahead for a time, in one run; the check then gives that back.
