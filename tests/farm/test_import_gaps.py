@@ -91,6 +91,18 @@ def test_before_exports_first_figure_only_the_hours_that_import_are_stored(tmp_p
     assert found == approx({n: NET[n] for n in HOURS if n >= 72 or IMPORT[n]}, abs=0.01)
 
 
+def test_a_meter_that_leaves_no_export_empty_loses_no_hour_without_import(tmp_path):
+    lines = columns(Import=IMPORT, Export=[0.5 if n == 12 else "" for n in HOURS])
+    assert list(read(tmp_path, lines)) == list(HOURS)
+
+
+@pytest.mark.parametrize("days", [(0, 1, 2), (1, 2, 3, 4, 5, 6)])
+def test_a_battery_that_is_unavailable_is_never_taken_for_an_idle_one(tmp_path, days):
+    drawn = [kw + charge for kw, charge in zip(USE, CHARGE, strict=True)]
+    lines = home_assistant(grid_consumption=drawn, battery_in=lacking(CHARGE, days, "unavailable"))
+    assert read(tmp_path, lines) == approx({n: USE[n] for n in HOURS if n // 24 not in days}, abs=0.01)
+
+
 def test_meters_that_fail_on_different_days_are_not_taken_for_day_and_night_rates(tmp_path):
     lines = columns(Parlour=lacking(USE, (1, 2)), Yard=lacking(USE, (4, 5)))
     found = read(tmp_path, lines, demand_columns=("Parlour kWh", "Yard kWh"))

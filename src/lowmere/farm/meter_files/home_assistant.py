@@ -5,6 +5,7 @@ import numpy as np
 from lowmere.core.grid.arrays import Floats
 from lowmere.farm.meter_files.rows import (
     LONGEST_STEP_S,
+    LOST,
     BadMeterFile,
     ImportOptions,
     MeterRows,
@@ -40,7 +41,10 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
         kwh = {kind: np.zeros(len(columns)) for kind in TYPES}
         for cells, values in zip(sensors, figures, strict=True):
             _spread(values, times_s)
-            kwh[cells[1]] += values if cells[1] == "grid_consumption" else np.nan_to_num(values)
+            is_lost = [cells[1] != "solar_production" and cells[n].lower() in LOST for n in columns]
+            kwh[cells[1]] += np.where(
+                cells[1] == "grid_consumption" or is_lost, values, np.nan_to_num(values)
+            )
         for kind in types - {"grid_consumption"}:  # One sensor may take over from another of its type.
             flow = np.fmax.reduce(figures[[cells[1] == kind for cells in sensors]])
             for column, figure in zip(columns, flow.tolist(), strict=True):

@@ -152,6 +152,8 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
     values = figures[np.searchsorted(numbers, series.numbers)]
     if kind != "solar" and (values == 0).sum() < OFTEN * np.isnan(values).sum():
         return  # This meter leaves a cell empty where nothing flowed.
+    if kind == "export":  # A farm that imports nothing is most likely exporting.
+        series.values[0, np.isnan(values) & np.equal(*series.values)] = np.nan
     highest = np.fmax.reduce(values, initial=0.0)
     for first, end in np.flatnonzero(np.diff(np.isnan(values), prepend=False, append=False)).reshape(-1, 2):
         is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S

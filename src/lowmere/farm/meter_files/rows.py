@@ -130,8 +130,7 @@ def net_of_grid(imported: float, exported: float, solar: float | None) -> tuple[
     """Demand and solar from the grid's two directions. With no solar figure, export stands in for it."""
     if exported < 0:
         raise ValueError("export is below zero; it must count what left the farm as positive")
-    if math.isnan(exported):  # A farm that imports nothing is most likely exporting.
-        imported, exported = imported or math.nan, 0.0
+    exported = 0.0 if math.isnan(exported) else exported
     if solar is None or math.isnan(solar):
         return imported, exported
     return imported + max(solar - exported, 0.0), max(solar, exported)
