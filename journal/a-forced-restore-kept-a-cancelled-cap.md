@@ -9,3 +9,5 @@
 **Test.** That of a forced restore in `tests/store/test_restored_prices.py`.
 
 **Cost.** None. An entry that names no tariff, from an earlier release or a file of several, still keeps them all.
+
+**Left.** A cancelled cap stays if a later one on its feeder has the same size. Telling them apart by their times could lift a true cap after a wrong clock.

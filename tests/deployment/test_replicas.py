@@ -173,5 +173,6 @@ def test_an_add_or_a_removal_that_was_cut_short_is_finished_by_running_it_again(
         folder.mkdir(exist_ok=True)
         shutil.copy(*tmp_path.glob("retired/new-*/replica.toml"), folder)
         settled(coop)
+        assert "no replica called" in refused(coop, "remove", "new", "--stolen")  # It would hold nothing.
         coop.ask("replicas", "remove", "new")
         assert coop.operator.read_text() == three and not (folder / "replica.toml").exists()

@@ -90,13 +90,15 @@ async def state_of(store: Etcd) -> dict[str, bytes]:
     return {key: value for key, value in values.items() if key != KEYS.orders and b"restore of" not in value}
 
 
-@pytest.mark.parametrize("replicas", [1, 3])
+@pytest.mark.parametrize(
+    ("replicas", "make"), [(1, configs_from_init), (3, configs_from_init), (3, with_copies)]
+)
 @pytest.mark.parametrize("seed", range(12))
 async def test_any_image_that_is_killed_anywhere_ends_at_the_last_confirmed_state(
-    tmp_path, monkeypatch, seed, replicas
+    tmp_path, monkeypatch, seed, replicas, make
 ):
     monkeypatch.setattr("lowmere.store.restore.BATCH_KEYS", 1)
-    configs = [with_a_witness(each) for each in configs_from_init(tmp_path, replicas)]
+    configs = [with_a_witness(each) for each in make(tmp_path, replicas)]
     chance, store = random.Random(seed), (await founded()).client
     copies, images = [OutsideCopy(each, store, CLOCK) for each in configs], [Etcd()]
     for _ in range(chance.randrange(4, 14)):
@@ -362,3 +364,14 @@ async def test_a_share_that_hangs_in_mid_read_is_given_up_among_three(tmp_path, 
     with (tmp_path / "a").open("r+b", buffering=0) as share, pytest.raises(TimeoutError, match="storage"):
         share.write(b"l")
         await asyncio.wait_for(catch_up(with_copies(tmp_path, 3)[0], Etcd(), CLOCK, 0), 20)
+
+
+async def test_a_restored_head_has_its_votes_and_not_the_old_disks_digest(tmp_path, head):
+    (config,), store = with_copies(tmp_path), (await founded()).client
+    store.put(KEYS.digest, b"of no head")
+    image = copy.deepcopy(store)
+    store.put(KEYS.head, head)
+    store.put(vote := KEYS.vote(bytes(32)), b"a vote")
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    await catch_up(config, image, CLOCK, 0)
+    assert {KEYS.head, vote} <= image.items.keys() and KEYS.digest not in image.items

@@ -189,7 +189,8 @@ def remove(
 
     coop = CoopFolder(api.config)
     peers = _peers(listed := _catch_up(coop, api, shun=name))
-    if name not in peers and (removed := coop.admitted_peer(name)):  # An earlier try was cut short.
+    is_done = name not in peers and (not stolen or coop.lists.list_cache.replicas.holds_charging)
+    if is_done and (removed := coop.admitted_peer(name)):  # An earlier try was cut short.
         coop.point_at(None, instead_of=server_of(removed, 1))
         coop.retire(name)
         return _say(api, f"{name} was removed already, and is no longer in {api.config}.")

@@ -122,7 +122,8 @@ class OutsideCopy:
                 await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
                 return
             values = await read_store(self._client)
-            values |= {each.key.removeprefix(layout.COMING_VOTES): each.value for each in latest[-1]}
+            coming = latest[-1] if len(current_peers(self._config.member)) == 1 else []
+            values |= {each.key.removeprefix(layout.COMING_VOTES): each.value for each in coming}
             if [gap] != await self._client.read(Get(layout.GAP)):
                 raise StoreUnavailable("a restore has begun")
             backup = Backup(self._config.member.cluster_id, self._clock.now_s(), values)

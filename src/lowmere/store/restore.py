@@ -145,7 +145,10 @@ async def restore(
             saved |= _with_later_prices(later, saved) | _with_later_caps(later, saved)
             saved = {key: later[key] for key in later if key.startswith(layout.TARIFF_TERMS)} | saved
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
-        for batch in _batches(writes):
+        # A signer that found the digest of an older head would put a refusal in place of its restored vote.
+        heads = (each.key for each in writes if each.key.startswith(layout.HEADS))
+        digests = [Delete(layout.FeederKeys(layout.feeder_of(key)).digest) for key in heads]
+        for batch in _batches([*digests, *writes]):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
         gap = RecoveryMarker(first_round, hold.recovery_epoch, "", no_rises_until_s)
         is_unsure = is_whole or copy_of or last.is_restoring or hold.recovery_epoch > last.recovery_epoch
@@ -297,7 +300,7 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
     for key in (key for key in saved if key.startswith(layout.HEADS)):
         feeder = layout.FeederKeys(layout.feeder_of(key))
         if has_an_older_head(feeder, live, saved):
-            keys += [feeder.tip, key]
+            keys += [*(each for each in saved if each.startswith(feeder.votes)), feeder.tip, key]
     # Workers start on a feeder once these two name it.
     keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
     keys += [key for key in saved if key.startswith(layout.EVIDENCE) and _hides(live.get(key), saved[key])]
