@@ -6,6 +6,7 @@
 
 **Fix.** The reason says first that a branch does not fit. And the check keeps each branch's last sum. That alone would break P3, since the farms' traces have moved on. But a day replaces only one reading in seven, and the fault model bounds the new one.
 So the last sum, plus a seventh of that bound for each day since, is still above the true mean (`core/limits/sections.py`). It decides only whether to refuse. Charging goes by the usual peaks, as before.
+An import can replace a whole week, and an independent check got a version published that way. So a farm marks its imports, and the last sum ends with a new mark.
 Taking every farm at its connection was tried first. On the test's branch that came to 945 of 800 kW after one hour, and so gained nothing.
 
 **Tests.** Those on a branch in `tests/limits/test_missing_readings.py`, with a seeded one that the bound is never under the true mean.

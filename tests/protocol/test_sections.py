@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.messages import MaskedShare
@@ -11,6 +12,7 @@ from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.owner.stragglers import LINGER_S
 from lowmere.core.protocol.records import Attempted, Summed, Verified
 from tests.protocol.test_relays import RelayedWorld
+from tests.protocol.world import FIRST, World
 
 
 def with_sections(*counts):
@@ -57,3 +59,22 @@ def test_one_silent_farm_on_a_small_branch_holds_the_check_no_longer_than_any_ot
     asked_s = world.now
     assert len(world.run(until=Summed).sites) == 2 * count - 1
     assert world.now - asked_s == pytest.approx(LINGER_S)
+
+
+def test_a_branchs_last_sum_says_nothing_once_its_farms_import_other_readings():
+    def take_peak(site_id, slot, mark):
+        demand_kw = np.where(np.arange(WEEK) % DAY == slot, 95.0, 20.0) + np.arange(WEEK) % 2
+        world.farms[site_id].battery.recall(FIRST - WEEK, demand_kw, np.zeros(WEEK), mark)
+
+    world = World(40, import_kw=100, export_kw=0)
+    sites = (replace(site, branch_id="east" * (row < 8)) for row, site in enumerate(world.sites.values()))
+    feeder = replace(world.terms.feeder, sites=tuple(sites), branches=(Branch("east", 600.0),))
+    world.terms, branch = RoundConfig.of(world.terms.settings, feeder), list(world.sites)[:8]
+    for slot, site_id in enumerate(branch, 32):
+        take_peak(site_id, slot, b"first")
+    assert world.play(1).version
+    world.network = lambda site_id, said: [said] * (site_id != "farm-00")
+    assert world.play(2).version
+    for site_id in branch[1:]:
+        take_peak(site_id, 33, b"second")
+    assert not world.play(3).version

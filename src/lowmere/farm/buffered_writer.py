@@ -212,6 +212,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
         fields["gap_end"] = message.contribution.gap_end or 0
+        fields["imports"] = message.contribution.imports or 0
     if isinstance(message, MaskedShare):
         gaps = fields.pop("gaps")
         fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}

@@ -34,6 +34,7 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     # release's updates keep their digests.
     curtails: bool | msgspec.UnsetType = msgspec.UNSET
     gap_end: int | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; likewise left out if 0
+    imports: int | msgspec.UnsetType = msgspec.UNSET  # a number that changes when the farm imports readings
 
 
 def flaw(update: LocalUpdate) -> str | None:

@@ -27,7 +27,7 @@ class Sections:
 
     def __init__(self, feeder: Feeder, state: CheckState, farms: FarmBounds, inside: Bools, now: int) -> None:
         self.numbers = np.array(feeder.sections, int)  # by farm
-        self._branches, self._last = feeder.branches, state.section_sums
+        self._branches, self._last, self._imports = feeder.branches, state.section_sums, state.imports
         self._farms, self._inside, self._now = farms, inside, now
         self._export_kw = farms.export_kw * ~np.isin(farms.site_ids, state.sunless)
 
@@ -70,5 +70,5 @@ class Sections:
         return float(peak_kw.sum() + one_kw + self._export_kw[farms].sum())
 
     def _crc(self, farms: Bools) -> int:
-        site_ids = "\n".join(compress(self._farms.site_ids, farms))
-        return zlib.crc32(site_ids.encode() + pack(self._export_kw[farms]))
+        marks = "\n".join(f"{i} {self._imports.get(i, 0)}" for i in compress(self._farms.site_ids, farms))
+        return zlib.crc32(marks.encode() + pack(self._export_kw[farms]))

@@ -25,7 +25,7 @@ class SectionSum(msgspec.Struct, frozen=True):
     """The last sum of a branch's farms, or of those on no branch. Arrays are packed, by slot."""
 
     taken: int  # interval
-    farms_crc: int  # of their ids, and what each could export
+    farms_crc: int  # of their ids, their imports, and what each could export
     most_kw: bytes  # their mean load, with the reserve for all that the sum lacked
     usual_kw: bytes  # their usual peaks
 
@@ -54,6 +54,7 @@ class CheckState(msgspec.Struct, frozen=True):
     export_shares: dict[str, float] = {}  # by farm, the highest that it may hold; 1 if it is left out
     last_sums: dict[str, LastSum] = {}  # the feeder's under "", and each branch's under its id
     section_sums: dict[str, SectionSum] = {}  # with branches, each one's, and the other farms' under ""
+    imports: dict[str, int] = {}  # with branches, each farm's last `LocalUpdate.imports`
     disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
     # The merge's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
@@ -105,6 +106,11 @@ class CheckState(msgspec.Struct, frozen=True):
         curtails = dict.fromkeys(self.curtailing, True) | dict(declared)
         ids = (site.site_id for site in feeder.installed_sites)
         return replace(self, curtailing=tuple(filter(curtails.get, ids)))
+
+    def with_imports(self, feeder: Feeder, declared: Mapping[str, int]) -> "CheckState":
+        """The state with these farms' marks of their imported readings. Only `section_sums` needs them."""
+        marks, sites = self.imports | dict(declared), feeder.installed_sites if feeder.branches else ()
+        return replace(self, imports={site.site_id: marks.get(site.site_id, 0) for site in sites})
 
     def lacks_batteries_of(self, feeder: Feeder) -> bool:
         """Whether a battery has been added or enlarged since the last round, if there was one."""

@@ -83,6 +83,7 @@ class CheckedMerge:
             self._feeder, declared, outlook.now
         )
         known = known.with_curtailing(self._feeder, {i: each.curtails is True for i, each in updates.items()})
+        known = known.with_imports(self._feeder, {i: each.imports or 0 for i, each in updates.items()})
         wants_saving = not known_saving(known.saving, outlook)
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)
 

@@ -90,6 +90,9 @@ class FarmRound:
                 battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
             )
             step = replace(step, curtails=True) if battery.inverter.curtails else step
+            if trust.imports:
+                mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
+                step = replace(step, imports=int.from_bytes(mark[:4]))
             self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
         return Reaction(reply=self._update)
 
