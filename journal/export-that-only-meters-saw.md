@@ -10,6 +10,6 @@
 
 **Cost.** Beside such solar, quarter-hours are at 60 to 95% of the export cap.
 
-**Open.** An independent check of the fix found 178% again while one of two meters had no sign, or read low. Shedding on one meter's word was tried first: a reversed meter then shed all solar on a feeder that imports, and a step in load overloaded it. Telling the two apart needs a trial like [that for the sign](an-export-that-read-as-import.md).
+**Open.** Independent checks of the fix found two more cases. Export stays over its cap while one of two checking meters reads low. And where meters steer, a reversed one sheds solar on a feeder that imports: its worst quarter-hour was 698 of 700 kW. Shedding nothing while the other meter shows an import was tried and undone, since a meter with no sign then left export at 178%. Telling the two apart needs a trial like [that for the sign](an-export-that-read-as-import.md).
 
 **Test.** The last in `tests/live_loop/test_export_meters.py`.

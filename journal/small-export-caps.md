@@ -9,7 +9,7 @@
 
 **Fix.** The margin goes by the larger of the two caps. The signal's bit that withheld shares is replaced by *shed*, the mirror of discharge: each farm gives up a part of its export connection, down to all of its solar, and its battery takes that first. It begins only when a whole cut has left the feeder over its cap, or when the shares are known not to fit it. It uses at most a quarter of any import cap's room in one signal.
 
-**What failed.** Shedding that ended with each quarter-hour was eased by the live sum's noise and never taken up again in time: 106%. Shedding by all of the import cap's room swung between 100 kW each way. A charged battery at first covered the load that shed solar had left, which undid it, so a farm that sheds below zero now discharges only as far as its leave allows, unless the import asks for more. One reversed meter shed all solar, so none is shed while the other shows an import.
+**What failed.** Shedding that ended with each quarter-hour was eased by the live sum's noise and never taken up again in time: 106%. Shedding by all of the import cap's room swung between 100 kW each way. A charged battery at first covered the load that shed solar had left, which undid it, so a farm that sheds below zero now discharges only as far as its leave allows, unless the import asks for more.
 
 **Left.** Three of the 220. Two are [gaps in a trace](a-gap-that-counts-as-export.md). In the third, 2.6 kW over for one quarter-hour, [an import cap may have needed the sun](absent-farms-held-an-older-need.md).
 

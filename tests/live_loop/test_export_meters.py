@@ -20,6 +20,14 @@ from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
 from tests.sim.test_small_export_caps import sunny_under
 
 
+def on_one_branch(meters):
+    """Its meters then only check the live sum."""
+    fleet = sunny_under(EXPORT_KW, metered=True)
+    sites = tuple(replace(site, branch_id="mill") for site in fleet.feeders[0].sites)
+    feeder = replace(fleet.feeders[0], sites=sites, meters=meters, branches=(Branch("mill", 1600.0),))
+    return dataclasses.replace(fleet, feeders=(feeder,))
+
+
 def with_readings(monkeypatch, changed):
     """`changed` takes the meter's number and the true kW."""
 
@@ -38,6 +46,7 @@ def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(
 
 
 @pytest.mark.slow
+@still_open("one reversed meter can't be told from one with no sign")
 def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch):
     with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
     fleet = sunny_under(100.0, metered=True)
@@ -46,11 +55,17 @@ def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, mo
 
 
 @pytest.mark.slow
-@still_open("no solar is shed while one of two meters denies the export")
 def test_unlisted_export_is_made_room_for_beside_a_meter_with_no_sign(tmp_path, monkeypatch):
     with_readings(monkeypatch, lambda meter, kw: abs(kw - 300) if meter else kw - 300)
     run = study(sunny_under(EXPORT_KW, metered=True), tmp_path)
     assert from_round_2(run, "export") + 300 / EXPORT_KW < 1
+
+
+@pytest.mark.slow
+@still_open("no solar is shed on the word of one of two checking meters")
+def test_unlisted_export_is_made_room_for_beside_a_checking_meter_that_reads_low(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: (kw - 300) / (1 + meter))
+    assert from_round_2(study(on_one_branch(meters=2), tmp_path), "export") + 300 / EXPORT_KW < 1
 
 
 def test_a_dip_in_load_is_no_export_over_the_cap():
@@ -72,9 +87,7 @@ def test_rises_in_load_beside_a_reversed_meter_are_taken_for_export_for_under_a_
 def test_export_that_only_checking_meters_see_is_made_room_for_and_is_within_the_bounds(
     tmp_path, monkeypatch, unlisted_kw, meters
 ):
-    fleet, shown = sunny_under(EXPORT_KW, metered=True), []
-    sites = tuple(replace(site, branch_id="mill") for site in fleet.feeders[0].sites)
-    feeder = replace(fleet.feeders[0], sites=sites, meters=meters, branches=(Branch("mill", 1600.0),))
+    shown = []
 
     def run_interval(live, interval, rows, run=LiveFeeder.run_interval):
         row = run(live, interval, rows)
@@ -83,7 +96,7 @@ def test_export_that_only_checking_meters_see_is_made_room_for_and_is_within_the
 
     with_readings(monkeypatch, lambda _, kw: kw - unlisted_kw)
     monkeypatch.setattr(LiveFeeder, "run_interval", run_interval)
-    run = study(dataclasses.replace(fleet, feeders=(feeder,)), tmp_path)
+    run = study(on_one_branch(meters), tmp_path)
     run = read_run(run.path, run.fleet)
     export_kw = unlisted_kw - run.accounts().draw_kw(run.powers.added_kw)[0]
     assert (export_kw <= shown).all()

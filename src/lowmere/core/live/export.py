@@ -80,10 +80,8 @@ class ExportController:
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
         reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
-        # No solar is shed on one meter's word, while the other shows an import.
-        unsure_kw = (reading.kw - reading.lowest_kw) * (reading.kw > SPARED * self._rating_kw)
         return Measurement(
-            reading.oldest_s, export_kw, unsure_kw, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
+            reading.oldest_s, export_kw, 0.0, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
         )
 
     def with_meters(self, seen: Measurement, beyond_kw: Sequence[float], meters_over_cap: int) -> Measurement:
