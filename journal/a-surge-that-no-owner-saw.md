@@ -12,4 +12,4 @@ Counting a gap at the most that the feeder can draw was not built. After 100 s i
 
 **Cost.** Two small messages for each meter after a gap. A meter's program of release 0.5.0 reconnects instead of answering.
 
-**What stays open.** Where the live sum steers, nothing has measured the gap. Farms' reports of it would be a new kind of sum. A meter that posts to the API has a past only as far as a running replica took its readings.
+**What stays open.** Where the live sum steers, only checking meters can have measured the gap, and they are not asked. Farms' reports of it would be a new kind of sum. A meter that posts to the API has a past only as far as a running replica took its readings.
