@@ -208,6 +208,15 @@ def test_a_farm_at_thirty_times_its_listed_connection_causes_no_breach():
     assert feeder.live.intervals[FIRST + 1].bounds.most >= np.mean(feeder.draws_kw[900:1800])
 
 
+@pytest.mark.parametrize("listed_kw", [0.0, 1.0])
+def test_a_small_site_far_beyond_its_listing_stops_no_charging_once_it_has_declared_its_peak(listed_kw):
+    feeder = unmetered(load_kw=400.0)
+    feeder.import_kw[0], feeder.load_kw[0], feeder._usual_kw[0] = listed_kw, 15.0, 15.0
+    feeder.change_owner()
+    assert feeder.run(1500)[600:].mean() > 0.9 - GUARD and feeder.charged_kw[-1] > 150
+    assert feeder.worst_mean < 1
+
+
 def test_beside_a_farm_at_nearly_twice_its_connection_the_others_charge_until_it_draws_far_more():
     feeder = unmetered(load_kw=400.0)
     feeder.load_kw[0] = 1.9 * feeder.import_kw[0]

@@ -2,8 +2,9 @@
 
 A farm tells only that its load is beyond, and whether that has passed twice its connection in the last day
 (P5). It counts at twice its connection, or after such a load at the most that any fuse would carry. Past that
-too, it marks its meter as doubted, and counts as over the cap by itself. Any of these may stop all charging,
-since the cap comes before P7, until the operator has decided.
+too, it marks its meter as doubted. It then counts as over the cap by itself until a round has its peak, and
+at twice that peak afterwards. Any of these may stop all charging, since the cap comes before P7, until the
+operator has decided.
 """
 
 from collections.abc import Collection, Iterable
@@ -28,7 +29,10 @@ def most_beyond_kw(bounds: FarmBounds, feeder: Feeder) -> Floats:
     A farm that was caught cheating could as well hide any load, so its word adds nothing to what it declared.
     """
     far_kw = np.maximum((MOST_CONNECTIONS - 1) * bounds.import_kw, bounds.beyond_kw)
-    told_kw = (FAR_BEYOND - 1) * bounds.import_kw, far_kw, far_kw + MOST_DRAW * feeder.cap_kw
+    peak_kw = bounds.import_kw + bounds.beyond_kw
+    is_declared = peak_kw >= MOST_CONNECTIONS * bounds.import_kw
+    huge_kw = far_kw + np.where(is_declared, (FAR_BEYOND - 1) * peak_kw, MOST_DRAW * feeder.cap_kw)
+    told_kw = (FAR_BEYOND - 1) * bounds.import_kw, far_kw, huge_kw
     most_kw = np.where(bounds.is_disproved, bounds.beyond_kw, told_kw)
     return np.where([each in feeder.overruled for each in bounds.site_ids], 0.0, most_kw)
 
