@@ -19,6 +19,7 @@ from lowmere.store.catalogue import put_tariff
 from lowmere.store.client import Delete, Get, Put, value_of
 from lowmere.store.restore import restore
 from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded
+from tests.open_bugs import still_open
 
 
 def day_of(*prices: float) -> Prices:
@@ -48,7 +49,10 @@ async def test_a_later_price_goes_wherever_the_backups_rates_or_market_give_one(
     assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == left
 
 
-async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_what_is_later():
+@pytest.mark.parametrize(
+    "later_kw", [400, pytest.param(500, marks=still_open("caps are known by their size"))]
+)
+async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_what_is_later(later_kw):
     async def price(call, tariff_id, is_kept=True):
         terms, day = TariffTerms("UTC", 0.25, 0.125), replace(day_of(0.5), tariff_id=tariff_id)
         values = {layout.tariff_terms(tariff_id): terms, layout.tariff(7, tariff_id): day}
@@ -65,10 +69,10 @@ async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_wh
     older = copy.deepcopy(lost)
     await cancel_cap(on(lost), "feeder", (await list_caps(on(lost), "feeder"))[0].id)
     await price(on(lost), "night", is_kept=False)
-    await add_cap(on(older), "feeder", NewTemporaryCap(400))
+    await add_cap(on(older), "feeder", NewTemporaryCap(later_kw))
     added = await price(on(older), "weekend")
     await restore(older, await backup_of(on(lost)), "me", NOW_S, force=True)
-    assert [cap.cap_kw for cap in await list_caps(on(older), "feeder")] == [400]
+    assert [cap.cap_kw for cap in await list_caps(on(older), "feeder")] == [later_kw]
     assert (dropped | added) & older.items.keys() == added
 
 
