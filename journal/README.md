@@ -369,6 +369,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Farms beyond their listings cancelled others' spikes](a-swing-that-was-cancelled.md)
 - ["Why this allowance?" had a table that disagreed with its sentence](a-table-that-disagreed-with-its-sentence.md)
 - [A takeover in mid-rise](a-takeover-in-mid-rise.md)
+- [A simulation counted a takeover's time twice](a-takeover-that-was-counted-twice.md)
 - [A replica with a wrong clock judged a tariff by it](a-tariff-judged-by-a-wrong-clock.md)
 - [A test that compared two rounds' limits](a-test-that-compared-two-rounds-limits.md)
 - [A test that counted heartbeats](a-test-that-counted-heartbeats.md)

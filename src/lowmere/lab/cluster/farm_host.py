@@ -47,6 +47,7 @@ class FarmHost:
         self._runner, self._clock = runner, SimulatedClock(assign.now_s)
         self._next_step_s = assign.now_s
         self._searched_s: Counter[str] = Counter()  # by farm: for how long it has looked for its owner
+        self._ownerless_s: Counter[str] = Counter()  # by feeder: simulated time, until the last step
         self._standing_changed = asyncio.Event()
         history = History(assign.history, index)
         farms = [
@@ -110,7 +111,10 @@ class FarmHost:
         return battery_kw
 
     async def _await_connections(self, step: control.RunStep) -> None:
-        """Let up to a step of real time pass while farms look for their owner, as their timeouts are real."""
+        """Let real time pass while farms look for their owner, as their timeouts are real.
+
+        They get a step, and the simulated time that went by faster than that while there was no owner.
+        """
 
         def is_searching(farm: SimulatedFarm) -> bool:
             return farm.link.is_looking_for(step.fences.get(farm.feeder_id), step.faulty)
@@ -120,11 +124,14 @@ class FarmHost:
             {farm.site_id: self._searched_s[farm.site_id] + STEP_S for farm in searching}
         )
         if awaited := [farm for farm in searching if self._searched_s[farm.site_id] <= LONGEST_SEARCH_S]:
+            owed_s = STEP_S + max(self._ownerless_s[farm.feeder_id] for farm in awaited)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(STEP_S):
+                async with asyncio.timeout(min(owed_s, LONGEST_SEARCH_S)):
                     while awaited := list(filter(is_searching, awaited)):
                         self._standing_changed.clear()
                         await self._standing_changed.wait()
+        ownerless = {farm.feeder_id for farm in self._farms.values()}.difference(step.fences)
+        self._ownerless_s = Counter({each: self._ownerless_s[each] + STEP_S for each in ownerless})
 
     def _on_standing(self, standing: control.FarmStanding) -> None:
         if connection := self._farms[standing.site_id].link.to_owner:

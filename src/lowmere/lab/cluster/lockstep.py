@@ -10,8 +10,8 @@ Only the time and counts of messages go through the runner. The messages use the
 
 While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
 sound owner, simulated time is slowed, so that a takeover can outlast a grant. While farms look for the new
-owner it goes at the real speed, as their timeouts do. It stands still while a replaced owner's lease runs
-out, since that is in real seconds. Every wait has a limit, so no fault can stop time.
+owner it waits for their timeouts, which are in real seconds. So is a replaced owner's lease, and time stands
+still while that runs out. Every wait has a limit, so no fault can stop time.
 """
 
 import asyncio
