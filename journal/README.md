@@ -740,4 +740,5 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
 - [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
 - [With no sum, four sound meters raised no alarm](meters-with-no-sum-to-check.md)
+- [One meter's word on export was believed too much, and too little](one-meters-word-on-export.md)
 - [A new replica list on a stalled disk stopped the battery](other-writes-on-a-stalled-disk.md)

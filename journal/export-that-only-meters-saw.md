@@ -4,12 +4,10 @@
 
 **Cause.** A meter told only by how much it read over the sum's most, and nothing steered by its bit for the export cap.
 
-**Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. One word of two is reserved for, and what both say counts as measured, so it can [shed solar](small-export-caps.md). A lone meter can shed only the farms' export. For export a meter goes by its highest recent reading: an independent check of the fix saw short dips in load give a sure `over`. Export that is within the sum's reserve shows only in the bit. While both meters set that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
+**Fix.** Under an export cap, a meter also tells by how much it reads under the sum's least. That widens the bounds. It counts as measured, so it can [shed solar](small-export-caps.md), even [on one meter's word](one-meters-word-on-export.md). For export a meter goes by its highest recent reading: an independent check of the fix saw short dips in load give a sure `over`. Export that is within the sum's reserve shows only in the bit. While a meter sets that, the owner adds a fifth of the reserve in each signal, and gives it back thirty times as slowly.
 
 **What failed.** Going by the last answer alone swung, and held 104% of the cap, since an answer is too low just after a cut. The highest is now kept, and given up as slowly.
 
 **Cost.** Beside such solar, quarter-hours are at 60 to 95% of the export cap.
-
-**Open.** Independent checks of the fix found two more cases. Export stays over its cap while one of two checking meters reads low. And where meters steer, a reversed one sheds solar on a feeder that imports: its worst quarter-hour was 698 of 700 kW. Shedding nothing while the other meter shows an import was tried and undone, since a meter with no sign then left export at 178%. Telling the two apart needs a trial like [that for the sign](an-export-that-read-as-import.md).
 
 **Test.** The last in `tests/live_loop/test_export_meters.py`.

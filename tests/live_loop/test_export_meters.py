@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Branch
-from lowmere.core.live.export_meters import SignDispute
+from lowmere.core.live.export_meters import LoneExport, SheddingTrials, SignDispute
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.protocol.meter_messages import Compare, Excess, answer_to
 from lowmere.lab.fleet.folder import CapChange
@@ -15,14 +15,13 @@ from lowmere.lab.plant.feeder_meter import SimulatedMeters
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.live_feeder import LiveFeeder
-from tests.open_bugs import still_open
 from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
 from tests.sim.test_small_export_caps import sunny_under
 
 
-def on_one_branch(meters):
+def on_one_branch(meters, export_cap_kw=EXPORT_KW):
     """Its meters then only check the live sum."""
-    fleet = sunny_under(EXPORT_KW, metered=True)
+    fleet = sunny_under(export_cap_kw, metered=True)
     sites = tuple(replace(site, branch_id="mill") for site in fleet.feeders[0].sites)
     feeder = replace(fleet.feeders[0], sites=sites, meters=meters, branches=(Branch("mill", 1600.0),))
     return dataclasses.replace(fleet, feeders=(feeder,))
@@ -46,12 +45,21 @@ def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(
 
 
 @pytest.mark.slow
-@still_open("one reversed meter can't be told from one with no sign")
-def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch):
+@pytest.mark.parametrize("steer", [True, False])
+def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch, steer):
     with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
-    fleet = sunny_under(100.0, metered=True)
+    fleet = sunny_under(100.0, metered=True) if steer else on_one_branch(2, 100.0)
     fleet.solar_kw[:] /= 10
     assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
+
+
+@pytest.mark.slow
+def test_one_reversed_meter_leaves_leases_to_farms_whose_neighbours_use_their_solar(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
+    fleet = sunny_under(100.0, metered=True)
+    fleet.solar_kw[4:], fleet.demand_kw[4:] = 0.0, 2 * fleet.demand_kw[4:]
+    curtailed_kw = read_run(study(fleet, tmp_path).path, fleet).powers.curtailed_kw
+    assert curtailed_kw[:, 4:].mean() < fleet.solar_kw.mean() / 10  # Their shares are a 25th of it.
 
 
 @pytest.mark.slow
@@ -62,10 +70,41 @@ def test_unlisted_export_is_made_room_for_beside_a_meter_with_no_sign(tmp_path, 
 
 
 @pytest.mark.slow
-@still_open("no solar is shed on the word of one of two checking meters")
 def test_unlisted_export_is_made_room_for_beside_a_checking_meter_that_reads_low(tmp_path, monkeypatch):
     with_readings(monkeypatch, lambda meter, kw: (kw - 300) / (1 + meter))
     assert from_round_2(study(on_one_branch(meters=2), tmp_path), "export") + 300 / EXPORT_KW < 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("faulty", [abs, np.negative, lambda kw: kw / 2], ids=["no sign", "reversed", "half"])
+def test_unlisted_export_beyond_the_cap_is_made_room_for_on_one_checking_meters_word(
+    tmp_path, monkeypatch, faulty
+):
+    with_readings(monkeypatch, lambda meter, kw: faulty(kw - 400) if meter else kw - 400)
+    run = study(on_one_branch(2, 100.0), tmp_path)
+    assert from_round_2(run, "export") + 400 / 100 < 1
+    assert "more export than the farms' sum" in str(run.rows("rounds")[-1]["alarms"])
+
+
+def believed_through(exports_kw):
+    """Whether a meter is believed at each signal, if solar is shed whenever it is."""
+    trials, believed = SheddingTrials(), []
+    for signal, kw in enumerate(exports_kw):
+        trials.note_reading(now_s := 10.0 * signal, LoneExport("m", kw), (1000, 100), 10)
+        believed.append(not trials.is_set_aside(now_s, "m", kw))
+        if believed[-1] and now_s >= trials.released_until_s:
+            trials.note_shedding(now_s)
+    return believed
+
+
+def test_a_burst_of_sun_in_every_other_trial_sets_no_meter_aside():
+    assert all(believed_through([300, 500, 500, 90] * 9))
+
+
+def test_a_meter_that_was_set_aside_is_tried_again_after_an_hour_or_once_it_shows_more():
+    believed = believed_through([300, 500] * 2 + [300] * 360)
+    assert not any(believed[3:-1]) and believed[-1]
+    assert believed_through([300, 500] * 2 + [650])[-1]
 
 
 def test_a_dip_in_load_is_no_export_over_the_cap():

@@ -51,6 +51,14 @@ class Answer(NamedTuple):
     cap_kw: float = 0.0  # that cap, when it was asked
     is_about_a_sum: bool = True  # or else there was none, and only `over_cap` counts
     under_sum_kw: float = 0.0  # as `over_sum_kw`, towards export
+    sum_kw: float = 0.0  # that it reads under
+
+
+class Shortfall(NamedTuple):
+    """What a meter tells while it reads under the sum's least. Otherwise both are 0."""
+
+    under_sum_kw: float  # the most lately
+    export_kw: float  # by its last answer
 
 
 class CheckingMeters:
@@ -97,9 +105,10 @@ class CheckingMeters:
         held = [each for each in self._shortfalls.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
         self._shortfalls[meter_id] = [*held, (now_s, answer.under_sum_kw)]
         first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
+        differs = answer.over_sum_kw or answer.under_sum_kw
         if abs(now_s - last_s) <= ANSWER_LIFE_S:
-            self._excess_spells_s[meter_id] = first_s, now_s if answer.over_sum_kw else last_s
-        elif answer.over_sum_kw:
+            self._excess_spells_s[meter_id] = first_s, now_s if differs else last_s
+        elif differs:
             self._excess_spells_s[meter_id] = now_s, now_s
         if answer.vouches is False:
             self.objected_s = now_s
@@ -113,8 +122,10 @@ class CheckingMeters:
             if max(answered_s, self._first_asked_s) <= due_s:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
             elif last_s - first_s >= ALARM_AFTER_S:
-                text = f"meter {meter_id} reads more than the farms' sum and its reserves"
-                yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some load is not summed")
+                is_export = any(kw for _, kw in self._shortfalls.get(meter_id, ()))
+                more, what = ("more export", "solar") if is_export else ("more", "load")
+                text = f"meter {meter_id} reads {more} than the farms' sum and its reserves"
+                yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some {what} is not summed")
 
     def over_cap(self, now_s: float, cap_kw: float, side: int) -> list[str]:
         """The meters that read over this cap: on import if `side` is 1, and on export if it is -1."""
@@ -126,7 +137,7 @@ class CheckingMeters:
 
     def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
         """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
-        if under_kw := max(self.under_sum_kw(now_s), default=0.0):
+        if under_kw := max((each.under_sum_kw for each in self.shortfalls(now_s).values()), default=0.0):
             read_kw, (least_kw, most_kw) = summed.kw - side * under_kw, summed.bounds
             summed = summed._replace(bounds=Bounded(min(least_kw, read_kw), max(most_kw, read_kw)))
         if not (meters := self.over_cap(now_s, cap_kw, side)):
@@ -157,10 +168,16 @@ class CheckingMeters:
             self._missed, self.confirmed = 0, (now_s, kw)
         return min(kw, seen.unsure_kw + seen.reserve_kw)
 
-    def under_sum_kw(self, now_s: float) -> list[float]:
-        """By how much each fresh meter has lately read less than the sum, if under its least; or 0."""
-        fresh = (name for name, (at_s, _) in self._answers.items() if abs(now_s - at_s) <= ANSWER_LIFE_S)
-        return [max((kw for _, kw in self._shortfalls.get(name, ())), default=0.0) for name in fresh]
+    def shortfalls(self, now_s: float) -> dict[str, Shortfall]:
+        """By each meter with a fresh answer."""
+        return {
+            meter_id: Shortfall(
+                max((kw for _, kw in self._shortfalls.get(meter_id, ())), default=0.0),
+                last.under_sum_kw - last.sum_kw,
+            )
+            for meter_id, (at_s, last) in self._answers.items()
+            if abs(now_s - at_s) <= ANSWER_LIFE_S
+        }
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""

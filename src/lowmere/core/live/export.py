@@ -9,7 +9,7 @@ ends is reserved for in the same signal.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,17 +20,19 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_shares
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
+from lowmere.core.live.checking_meters import Shortfall
 from lowmere.core.live.constraint import slot_at
-from lowmere.core.live.export_meters import SignDispute, UnlistedExport
+from lowmere.core.live.export_meters import LoneExport, SheddingTrials, SignDispute, UnlistedExport
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR
-from lowmere.core.live.meters import METERS_NEEDED, MeterReading
+from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
 SPARED = 0.05  # of an import cap: what curtailment leaves free, for the noise in its reading
 PACE = 0.25  # of an import cap's room, or lack of it: what one signal moves, since readings show it late
+ANSWER_LAG_S = 2 * PERIOD_S  # A checking meter answers the last sum, by the readings before that.
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
 
 
@@ -52,7 +54,8 @@ class ExportController:
         self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
         self._used = 1.0  # the part of that which batteries were last measured to take
         self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
-        self.dispute, self._unlisted = SignDispute(), UnlistedExport()
+        self.dispute, self.trials = SignDispute(), SheddingTrials()
+        self._unlisted: dict[str, UnlistedExport] = {}  # by checking meter
         self._sheds_in = -1  # the last interval in which the shares failed to hold the cap
 
     def follow(self, feeder: Feeder, state: CheckState) -> None:
@@ -79,26 +82,39 @@ class ExportController:
         counted_s = response_s + rounding_s(now_s, reading.oldest_s)
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
+        alone = LoneExport(reading.lowest_id, export_kw) if min(reading.kw, export_kw) > 0 else None
+        lag_s = now_s - reading.oldest_s + response_s
+        self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
+        if alone and self.trials.is_set_aside(now_s, *alone) and not self.dispute.is_export(now_s):
+            export_kw = -reading.kw
         reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
         return Measurement(
             reading.oldest_s, export_kw, 0.0, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
         )
 
-    def with_meters(self, seen: Measurement, beyond_kw: Sequence[float], meters_over_cap: int) -> Measurement:
-        """A sum's measurement, given how much more export each checking meter reads, if it says so.
-
-        What two say is measured, and so can shed solar. A meter that answers alone can shed only the
-        farms' export. One of two is only reserved for.
-        """
-        highest_kw, second_kw = sorted([*beyond_kw, 0.0, 0.0], reverse=True)[:METERS_NEEDED]
-        blind_kw, is_alone = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw, len(beyond_kw) == 1
-        told_kw = highest_kw if is_alone else second_kw
-        is_over = meters_over_cap >= (1 if is_alone else METERS_NEEDED)
-        is_shown = seen.draw_kw > self.cap_kw + 2 * seen.noise_kw
-        self._unlisted.note(is_over, is_shown, told_kw, blind_kw)
-        sure_kw = min(self._unlisted.kw, self.cap_kw if is_alone else math.inf)
-        reserve_kw = max(seen.reserve_kw, highest_kw, sure_kw) - sure_kw
-        return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=reserve_kw)
+    def with_meters(
+        self,
+        now_s: float,
+        seen: Measurement,
+        told: Mapping[str, Shortfall],
+        over_cap: Sequence[str],
+        response_s: float,
+    ) -> Measurement:
+        """A sum's measurement, given what the checking meters tell, and which read over the cap."""
+        is_alone = len(over_cap) == 1 and over_cap[0] in told
+        alone = LoneExport(over_cap[0], told[over_cap[0]].export_kw) if is_alone else None
+        lag_s = now_s - seen.taken_s + response_s + ANSWER_LAG_S
+        self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
+        blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
+        is_shown, sure_kw, most_kw = seen.draw_kw > self.cap_kw + 2 * seen.noise_kw, 0.0, seen.reserve_kw
+        for meter_id in told.keys() | self._unlisted.keys():
+            beyond_kw, export_kw = told.get(meter_id, (0.0, 0.0))
+            unlisted = self._unlisted.pop(meter_id, UnlistedExport())
+            if not self.trials.is_set_aside(now_s, meter_id, export_kw):
+                unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw)
+                sure_kw, most_kw = max(sure_kw, unlisted.kw), max(most_kw, beyond_kw, unlisted.kw)
+                self._unlisted[meter_id] = unlisted
+        return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=most_kw - sure_kw)
 
     def by_sum(self, now_s: float, reading: SumReading, response_s: float) -> Measurement:
         """The export by a sum of draws. An absent farm's last report may have been an import."""
@@ -149,6 +165,7 @@ class ExportController:
         if shed > 0 and (is_expected or self._is_clearly_over(seen, intervals, interval)):
             self._sheds_in = interval
         shed = shed if self._sheds_in == interval else min(shed, 0.0)
+        shed = -1.0 if now_s < self.trials.released_until_s else shed
         return Lease(float(cut), float(increment), float(shed))
 
     def _is_clearly_over(self, seen: Measurement, intervals: Intervals, interval: int) -> bool:

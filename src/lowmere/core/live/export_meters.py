@@ -1,12 +1,20 @@
-"""What the export's loop concludes from meters that contradict each other, or the live sum."""
+"""What the export's loop concludes from meters that contradict each other, or the live sum.
+
+As for import, it goes by the witness that shows the most: either meter, or the farms' sum. But shedding for
+a reversed meter would never end. So a meter that alone shows an export is believed only while shedding helps.
+"""
 
 import math
+from typing import NamedTuple
 
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.meter_monitor import METER_ERROR
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.regulator import PERIOD_S
 
 CLEAR_RISE = 0.1  # of the import cap: more than two meters' noise
 REFUTED_S = 3600.0
+TRIAL_S = 4 * PERIOD_S  # after the response time, for curtailment to show in the readings
 LATE_ANSWERS = 3  # signals for which meters may still tell of an excess that the sum has shown
 STEPS, EASED_IN = 5, 30  # signals: in which hidden export is sought, and in which one such step is given back
 
@@ -40,26 +48,93 @@ class SignDispute:
             is_shown = is_over and is_mirrored and gap_kw > self._least_gap_kw + CLEAR_RISE * import_cap_kw
             self._tried_at_kw = gap_kw + CLEAR_RISE * import_cap_kw if is_shown else math.inf
         if is_shown:
-            self._least_gap_kw, self._exports_until_s = math.inf, now_s + response_s + 4 * PERIOD_S
-        return reading.lowest_kw if now_s < self._exports_until_s else reading.kw
+            self._least_gap_kw, self._exports_until_s = math.inf, now_s + response_s + TRIAL_S
+        return reading.lowest_kw if self.is_export(now_s) else reading.kw
+
+    def is_export(self, now_s: float) -> bool:
+        """Whether released solar has lately made both readings grow."""
+        return now_s < self._exports_until_s
+
+
+class LoneExport(NamedTuple):
+    """An export that only one meter shows."""
+
+    meter_id: str
+    kw: float
+
+
+class SheddingTrials:
+    """Sets a meter aside if an export over the cap, which it alone shows, does not fall when solar is shed.
+
+    A change in load can spoil a trial. So after one failure the solar is released and shed again, and it
+    takes a second in a row. The meter is tried again after an hour, or once it shows clearly more.
+    """
+
+    def __init__(self) -> None:
+        self._trial: tuple[LoneExport, float] | None = None  # and when shedding for it began
+        self._untried: LoneExport | None = None
+        self._failed: dict[str, tuple[float, float]] = {}  # by meter: up to what time and kW it is set aside
+        self._passed_s: dict[str, float] = {}
+        self.released_until_s = -math.inf
+
+    def is_set_aside(self, now_s: float, meter_id: str, export_kw: float) -> bool:
+        """Whether a meter is not believed when it shows this export."""
+        until_s, most_kw = self._failed.get(meter_id, (-math.inf, 0.0))
+        return now_s < until_s and export_kw < most_kw
+
+    def note_reading(
+        self, now_s: float, shown: LoneExport | None, caps_kw: tuple[float, float], lag_s: float
+    ) -> None:
+        """Call it before each signal. The caps are the larger and the export's. A signal shows in `lag_s`."""
+        rating_kw, cap_kw = caps_kw
+        shown = shown if shown and shown.kw > cap_kw and not self.is_set_aside(now_s, *shown) else None
+        if self._trial and now_s >= self._trial[1] + lag_s:
+            (tried, began_s), self._trial = self._trial, None
+            if not shown or shown.meter_id != tried.meter_id:
+                self._failed.pop(tried.meter_id, None)
+            else:
+                self._judge(now_s, (tried, began_s), shown.kw, CLEAR_RISE * rating_kw, lag_s)
+        has_passed = shown and now_s < self._passed_s.get(shown.meter_id, -math.inf) + INTERVAL_S
+        self._untried = None if self._trial or has_passed else shown
+
+    def note_shedding(self, now_s: float) -> None:
+        """Note that the signal sheds solar."""
+        if self._untried:
+            self._trial = self._untried, now_s
+
+    def _judge(
+        self, now_s: float, trial: tuple[LoneExport, float], export_kw: float, clear_kw: float, lag_s: float
+    ) -> None:
+        """A slow fall ends the trial with no finding, and the next begins."""
+        (meter_id, was_kw), began_s = trial
+        fall_kw, is_due = was_kw - export_kw, now_s >= began_s + lag_s + TRIAL_S
+        if fall_kw > clear_kw:
+            self._failed.pop(meter_id, None)
+            self._passed_s[meter_id] = now_s
+        elif fall_kw < -clear_kw or (is_due and fall_kw < 2 * METER_ERROR * export_kw):
+            self._failed[meter_id] = now_s + REFUTED_S * (meter_id in self._failed), export_kw + clear_kw
+            self.released_until_s = now_s + lag_s
+        elif not is_due:
+            self._trial = trial
 
 
 class UnlistedExport:
-    """The export that two meters show, and the live sum does not, such as that of a neighbour's panels.
+    """The export that a meter shows, and the live sum does not, such as that of a neighbour's panels.
 
-    They tell none of it within the sum's reserve, and too little while the export moves. So the most that
-    they told is given up only slowly, and more is sought step by step while they read over the cap.
+    It tells none of it within the sum's reserve, and too little while the export moves. So the most that
+    it told is given up only slowly, and more is sought step by step while it reads over the cap.
     """
 
     def __init__(self) -> None:
         self.kw, self._unshown = 0.0, 0  # and for how many signals the sum has been under the cap
 
     def note(self, is_over_cap: bool, is_shown: bool, told_kw: float, reserve_kw: float) -> None:
-        """Call it for each signal, with whether the meters, and the sum, are over the cap.
+        """Call it for each signal, with whether the meter, and the sum, are over the cap.
 
-        `told_kw` is what they read beyond the sum, if they say.
+        `told_kw` is what it reads beyond the sum, if it says.
         """
         self._unshown = 0 if is_shown else self._unshown + 1
+        told_kw = told_kw if is_over_cap else min(told_kw, self.kw)  # Only that word is put to the test.
         step_kw, untold_kw = reserve_kw / STEPS, self.kw - told_kw - reserve_kw
         if is_over_cap and self._unshown > LATE_ANSWERS and untold_kw < 0:
             self.kw += step_kw

@@ -47,6 +47,7 @@ class MeterReading(NamedTuple):
     frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
     lowest_kw: float  # the one that shows the most export
     span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
+    lowest_id: str = ""  # the meter of `lowest_kw`
 
 
 class MeterFindings(Struct, frozen=True, omit_defaults=True):
@@ -141,7 +142,7 @@ class FeederMeters:
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
         times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
-        unused_kw = []
+        unused_kw, used_ids = [], []
         for meter_id, monitor in self._monitors.items():
             if (fault := monitor.fault(now_s)) is None:
                 self._sound_s[meter_id] = now_s
@@ -153,6 +154,7 @@ class FeederMeters:
                 continue
             times_s.append(monitor.measured_s)
             figures_kw.append(monitor.kw)
+            used_ids.append(meter_id)
         self.reading = None
         if times_s:
             kw = max(figures_kw)
@@ -165,6 +167,7 @@ class FeederMeters:
                 frozen_kw,
                 min(figures_kw),
                 Bounded(min(figures_kw + unused_kw), max(figures_kw + unused_kw)),
+                used_ids[figures_kw.index(min(figures_kw))],
             )
         return self.reading
 
