@@ -1,6 +1,7 @@
 """OpenADR 3 events become the right caps, and the client lists all of them or none."""
 
 import random
+from base64 import b64encode
 from functools import partial
 from types import SimpleNamespace
 
@@ -110,7 +111,7 @@ async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure
     events, tokens, on_page = [event([300], id=str(number)) for number in range(120)], [], []
 
     async def log_in(request):
-        if (await request.post())["client_secret"] != "right":
+        if (await request.post()).get("client_secret") != "right":
             raise web.HTTPBadRequest
         tokens.append(f"token-{len(events)}")
         return web.json_response({"access_token": tokens[-1]})
@@ -142,6 +143,27 @@ async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure
         secret.write_text("wrong")
         with pytest.raises(ServerFailure, match="its secret with 400"):
             await ven.events([])
+        await ven.close()
+
+
+@pytest.mark.parametrize("refusal", [web.HTTPBadRequest, web.HTTPUnauthorized])
+async def test_the_client_logs_in_to_a_token_server_that_takes_only_http_basic(tmp_path, refusal):
+    async def log_in(request):
+        is_basic = request.headers.get("Authorization") == f"Basic {b64encode(b'a%3Ab:c%2Bd').decode()}"
+        if not is_basic or dict(await request.post()) != {"grant_type": "client_credentials"}:
+            raise refusal
+        return web.json_response({"access_token": "t"})
+
+    async def list_events(request):
+        return web.json_response([event([300])] * (request.headers["Authorization"] == "Bearer t"))
+
+    app, secret = web.Application(), tmp_path / "secret"
+    app.add_routes([web.post("/auth/token", log_in), web.get("/events", list_events)])
+    secret.write_text("c+d")
+    async with Server(app) as server:
+        login = {"program_id": "7", "client_id": "a:b", "client_secret": str(secret)}
+        ven = Ven3(OpenAdrConfig(str(server.make_url("/")), "co-op", **login))
+        assert len((await ven.events([])).events) == 1
         await ven.close()
 
 

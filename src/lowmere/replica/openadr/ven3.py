@@ -1,10 +1,12 @@
 """The OpenADR 3 client (the VEN): it logs in by OAuth 2, and lists one programme's events."""
 
+from base64 import b64encode
 from collections.abc import Mapping
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote_plus
 
 import aiohttp
 
@@ -15,6 +17,7 @@ from lowmere.replica.openadr.events3 import read_event
 PAGE = 50  # the most events that the standard lets one request ask for
 MOST_EVENTS = 5000
 
+GRANT, LOGIN = "client_credentials", "`openadr.client_id` and its secret"
 ACTIVE = "active", "true"
 REFUSALS = HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.UNPROCESSABLE_ENTITY
 
@@ -112,14 +115,16 @@ class Ven3:
         return await self._page(query, skip)
 
     async def _log_in(self, secret: str) -> None:
-        url = self._config.token_url or f"{self._url}/auth/token"
-        form = {
-            "grant_type": "client_credentials",
-            "client_id": self._config.client_id,
-            "client_secret": secret,
-        }
-        async with self._session.post(url, data=form, allow_redirects=False) as response:
-            self._token = (await _json(response, "`openadr.client_id` and its secret"))["access_token"]
+        """OpenADR puts the secret in the form, but an OAuth server need take only HTTP Basic (RFC 6749)."""
+        url, client_id = self._config.token_url or f"{self._url}/auth/token", self._config.client_id or ""
+        post, grant = partial(self._session.post, url, allow_redirects=False), {"grant_type": GRANT}
+        async with post(data=grant | {"client_id": client_id, "client_secret": secret}) as response:
+            if response.status not in (*REFUSALS, HTTPStatus.UNAUTHORIZED):
+                self._token = (await _json(response, LOGIN))["access_token"]
+                return
+        basic = b64encode(f"{quote_plus(client_id)}:{quote_plus(secret)}".encode()).decode()
+        async with post(data=grant, headers={"Authorization": f"Basic {basic}"}) as response:
+            self._token = (await _json(response, LOGIN))["access_token"]
 
 
 async def _json(response: aiohttp.ClientResponse, what: str) -> Any:
