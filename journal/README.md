@@ -169,7 +169,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A replica with a full disk was called ready](a-full-disk-called-ready.md)
 - [A gap just before a routine cancelled today's rise](a-gap-before-a-routine.md)
 - [A gap in one column was imported as 0](a-gap-in-one-column.md)
-- [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
+- [A study counted a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
 - [A lone replica on its first image ignored its outside copy](a-gate-before-serving.md)
 - [Behind a frozen gateway, the battery ran blind](a-gateway-that-froze-every-figure.md)
 - [A restart between a gauge's reports let the backup be spent](a-gauge-across-a-restart.md)
@@ -733,6 +733,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A cap that was removed took its last records with it](a-removed-cap-took-its-records.md)
 - [A low meter hid part of each rise from the proof](a-rise-between-two-meters-readings.md)
 - [A takeover dropped a silent meter's alarm](a-silent-meters-alarm-at-a-takeover.md)
+- [A token server that takes only HTTP Basic was never logged in to](a-token-server-that-takes-only-basic.md)
 - [The proof cleared load that absent farms drew](absent-farms-in-the-proof.md)
 - [A meter's excess was granted again](an-excess-that-was-granted-again.md)
 - [Two meters saw an overload, and batteries stayed idle](an-overload-inside-the-reserves.md)

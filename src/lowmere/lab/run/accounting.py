@@ -97,7 +97,8 @@ class Accounting:
         """Every cap, given what batteries and curtailment add to each site. The feeders' own come first.
 
         An import cap is breached where they caused an excess or made it worse. Solar can be curtailed, so
-        any export beyond a cap is a breach.
+        any export beyond a cap is a breach. But none is guessed for a gap in the trace of a farm that
+        curtails: it limits its solar then, and the trace has no sun from which to record that.
         """
         own = [
             Held(feeder.feeder_id, "import", kw, cap_kw, kw > np.maximum(cap_kw, idle_kw) + SLACK_KW)
@@ -192,7 +193,8 @@ class Accounting:
             breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
             yield Held(feeder_id, f"branch {branch_id}", kw, cap_kw, breached)
         if any(layout.export_cap_kw is not None for layout in layouts):
-            kw = -self.idle_kw[number] - added_kw[self.rows[number]].sum(0)
+            least_kw = np.where(self._curtails[:, None] & ~self.metered, 0.0, -np.inf)
+            kw = -np.maximum(self.load_kw + added_kw, least_kw)[self.rows[number]].sum(0)
             cap_kw = self._export_cap_kw(number)
             yield Held(feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
 
