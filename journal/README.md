@@ -709,6 +709,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Sites that are not installed yet](uninstalled-sites.md)
 - [One farm could fill a worker's memory](unproven-connections.md)
 - [Reporting a round that is unsigned](unsigned-rounds-reported.md)
+- [A farm took room that had since gone to others](unused-room-was-taken-later.md)
 - [The updates showed a named farm's hourly draw](updates-in-the-clear.md)
 - [`verify` passed a record that was not whole](verifying-a-damaged-record.md)
 - [Viewers see the draw as quarter-hours' means](viewers-see-means.md)

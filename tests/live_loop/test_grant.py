@@ -71,7 +71,15 @@ def test_a_signal_asks_for_no_charging_that_the_plan_does_not_want_and_unused_in
     farm = Farm(Targets())
     assert [farm.hear(increment=0.1) for _ in range(5)] == [0] * 5
     farm.inputs = farm.inputs._replace(targets=HUNGRY)
-    assert farm.run(5)[-1] == approx(10)
+    assert not farm.run(5).any() and farm.hear(increment=0.1) == approx(10)
+
+
+@pytest.mark.parametrize(("increment", "later_kw"), [(0.1, 5), (0.99, 5), (1.0, AWARD_KW)])
+def test_room_that_a_farm_did_not_take_at_once_is_gone_unless_all_batteries_fit(increment, later_kw):
+    farm = Farm(load_kw=LOAD_KW + AWARD_KW - 5)
+    assert farm.hear(increment=increment, seconds=2) == approx(5, abs=0.01)
+    farm.load_kw = LOAD_KW
+    assert farm.run(22).max() == approx(later_kw, abs=0.01)
 
 
 def test_a_repeated_or_earlier_signal_adds_nothing():

@@ -21,6 +21,16 @@ def test_charging_rises_after_the_owner_has_gone_only_by_room_that_its_last_sign
     assert (max(feeder.charged_kw[-296:]) > before_kw) == (late_s < INCREMENT_LIFE_S)
 
 
+def test_farms_that_miss_signals_do_not_take_room_that_has_since_gone_to_others():
+    feeder = FeederModel(600.0, 0.0, 1100.0)
+    feeder.want[:] = 0
+    feeder.run(303)
+    feeder.is_deaf[:10], feeder.want[10:] = True, 1
+    feeder.run(15)
+    feeder.want[:] = 1
+    assert 0.95 < feeder.run(120).max() < 1.01
+
+
 def slow_batteries(deaf_s, response_s=33.0, seed=0):
     """The draw of a settled feeder whose batteries answer in 30 s, and whose farms miss some signals."""
     feeder = FeederModel(600.0, 0.0, farms=10, delay_s=30, response_s=response_s, seed=seed)

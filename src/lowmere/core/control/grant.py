@@ -11,7 +11,9 @@ battery's kW, and `measured` its power in the samples that the owner's reading m
 The owner counts the same measured power and the same increments, so the grants add up to no more than its
 reading plus the headroom that it shares out. Power that a battery did not take, because it stalled or was
 full, is no longer its own. Cuts and discharge build on measured power too, so repeating them does not
-compound while a slow battery has yet to answer.
+compound while a slow battery has yet to answer. What a farm does not take of a grant at once is gone, since
+the owner will share it out again, in signals that this farm may miss. So charging rises only at a signal,
+unless the last had room for every battery's full power.
 
 LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
 slowly, so that an owner which still steers the others sees the rise coming. It first waits for `pause_s`, if
@@ -85,6 +87,8 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
     is_new = state.signal_s < signal.issued_s  # though it may have lapsed while the farm had no sound sample
     if is_new:
         _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)
+    elif signal.increment < 1:
+        state.grant_kw = min(state.grant_kw, max(setpoint_kw, 0.0))
     if is_new or uptime_s < state.lapses_s:
         state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
     if uptime_s >= state.lapses_s:
