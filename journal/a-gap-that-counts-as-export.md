@@ -1,13 +1,13 @@
-# A study counted a gap in a sunny farm's trace as export
+# A study counts a gap in a sunny farm's trace as export
 
 **How it showed.** Two of 220 random studies by the developers breached a small export cap, on feeders with no meter, while one farm's trace had a gap.
 
-**Cause.** Scores fill a gap with the load on either side, and record no curtailment, since the trace has no sun to curtail. A real farm whose meter is silent limits its solar to its share, so the breach was the study's own.
+**Cause.** Scores fill a gap with the load on either side, and record no curtailment, since the trace has no sun to curtail. A real farm whose meter is silent limits its solar to its share, so the breach is the study's own.
 
-**Fix.** A guess is no measurement. Under an export cap, no export is guessed for a gap at a farm that curtails. A guessed import still counts, and so does all of a farm that is listed as not curtailing. `study`, `report`, `verify` and `lowmere.research` share that count.
+**Fix, in the simulators only.** Simulated meters already saw that export, and other farms shed it. The simulated live sum is now shown it too, for farms that curtail. The feeder then exports what a real one would, though the wrong farms lose that solar.
 
-**Not chosen.** Recording curtailment in the gap would make a run's dispatch throw away more sun than its fleet has. Showing the guess to the simulated live sum would have other farms shed solar for an export that no real feeder has.
+**What failed.** Leaving the gap out of the count of breaches was tried and undone: it made Lowmere's count kinder than one from the run's own files. Recording curtailment in the gap would throw away more sun than the fleet has, which any check of those files refuses.
 
-**Cost.** The count leaves out the share that such a farm may really export. A count from a run's files that fills gaps, as the `draw_kw` of `lowmere.research` does, can still be over the cap in those quarter-hours.
+**Open.** Nothing is shed for a gap that is within the sum's noise, and others may have too little to shed. One of the 220 studies still has a quarter-hour of 10.6 kW under a cap of 10.
 
-**Test.** The last two in `tests/sim/test_small_export_caps.py`.
+**Test.** The last two in `tests/sim/test_small_export_caps.py`. The first of them is expected to fail.

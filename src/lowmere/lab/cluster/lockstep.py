@@ -216,7 +216,7 @@ class Lockstep:
 
     def _tell_time(self, workers: Collection[WorkerProcess], now_s: float) -> None:
         """Await their answers before any reading or report is sent, or it could come from their future."""
-        load_steps_kw = {each.feeder_id: each.load.step_kw(now_s) for each in self._feeders.values()}
+        load_steps_kw = {each.feeder_id: each.load.unreported_kw(now_s) for each in self._feeders.values()}
         for worker in workers:
             self._server.tell_worker(worker, control.StepTime(now_s, load_steps_kw))
 

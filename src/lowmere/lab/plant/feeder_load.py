@@ -3,6 +3,9 @@
 Traces hold only quarter-hour means, so each site's load is steady. The feeder's meters and its live sum also
 see one step in each interval. It comes at a moment drawn from the seed, is as large as the change in the
 feeder's load to the next interval, and is shifted so that it adds nothing to the mean.
+
+A gap in a trace is filled from both sides. A real farm with no reading limits its solar, but a gap has no sun
+to curtail. So under an export cap the live sum is shown that export, as meters are, and other farms shed it.
 """
 
 import hashlib
@@ -13,7 +16,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Faults
-from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import first_interval_of
 
@@ -31,8 +34,11 @@ def seeded(*subject: object) -> np.random.Generator:
 class FeederLoad:
     """One feeder's draw with idle batteries, at any moment of a run."""
 
-    def __init__(self, feeder_id: str, seed: int, first_interval: int, mean_kw: Floats) -> None:
-        """`mean_kw` is by interval, from `first_interval`, which begins round 1."""
+    def __init__(
+        self, feeder_id: str, seed: int, first_interval: int, mean_kw: Floats, gaps_kw: Floats | float = 0.0
+    ) -> None:
+        """`mean_kw` and the export in gaps are by interval, from `first_interval`, which begins round 1."""
+        self._gaps_kw = np.broadcast_to(gaps_kw, mean_kw.shape).tolist()
         self.first_interval, self._mean_kw = first_interval, mean_kw.tolist()
         self._rise_kw = np.diff(mean_kw, append=mean_kw[-1]).tolist()
         self._rises_at = seeded("load", seed, feeder_id).integers(STEPS, size=len(mean_kw)).tolist()
@@ -44,6 +50,10 @@ class FeederLoad:
         rises_at = self._rises_at[column]
         return float(self._rise_kw[column] * (rises_at / STEPS - (into_s // STEP_S < rises_at)))
 
+    def unreported_kw(self, now_s: float) -> float:
+        """What a live sum of draws is shown besides the farms' reports."""
+        return self.step_kw(now_s) - float(self._gaps_kw[int(now_s) // INTERVAL_S - self.first_interval])
+
     def idle_kw(self, now_s: float) -> float:
         """The whole load, with that step."""
         return float(self._mean_kw[int(now_s) // INTERVAL_S - self.first_interval]) + self.step_kw(now_s)
@@ -51,8 +61,11 @@ class FeederLoad:
 
 def feeder_loads(fleet: Fleet, faults: Faults) -> dict[str, FeederLoad]:
     """Each feeder's load, by its id."""
-    idle_kw, first = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR).idle_kw, first_interval_of(fleet, 1)
-    return {
-        feeder.feeder_id: FeederLoad(feeder.feeder_id, faults.seed, first, mean_kw)
-        for feeder, mean_kw in zip(fleet.feeders, idle_kw, strict=True)
-    }
+    accounts, first = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), first_interval_of(fleet, 1)
+    sun_kw = np.nan_to_num(fleet.solar_kw[:, HISTORY : HISTORY + accounts.intervals])
+    by_site_kw = (-accounts.load_kw - sun_kw).clip(0) * (accounts.curtails[:, None] & ~accounts.metered)
+    loads = {}
+    for feeder, mean_kw, rows in zip(fleet.feeders, accounts.idle_kw, accounts.rows, strict=True):
+        gaps_kw = by_site_kw[rows].sum(0) * (feeder.export_cap_kw is not None)
+        loads[feeder.feeder_id] = FeederLoad(feeder.feeder_id, faults.seed, first, mean_kw, gaps_kw)
+    return loads

@@ -73,7 +73,7 @@ class Accounting:
         self.batteries = np.array([(b.kwh, b.kw, b.efficiency, b.wear_per_kwh) for b in batteries], float)
         is_idle = [not site.installed for site in sites]  # Nothing steers a battery that it is listed with.
         self.batteries[is_idle, :2] = self.backup_kwh[is_idle] = 0.0
-        self._curtails = np.array([site.installed and site.curtails for site in sites])
+        self.curtails = np.array([site.installed and site.curtails for site in sites])
         self.rows = [np.array([fleet.row(site.site_id) for site in each.sites]) for each in fleet.feeders]
         self.cap_kw = np.array([_caps_kw(fleet, f.feeder_id, f.cap_kw, intervals) for f in fleet.feeders])
         self.idle_kw = self._by_feeder(self.load_kw)
@@ -97,8 +97,7 @@ class Accounting:
         """Every cap, given what batteries and curtailment add to each site. The feeders' own come first.
 
         An import cap is breached where they caused an excess or made it worse. Solar can be curtailed, so
-        any export beyond a cap is a breach. But none is guessed for a gap in the trace of a farm that
-        curtails: it limits its solar then, and the trace has no sun from which to record that.
+        any export beyond a cap is a breach.
         """
         own = [
             Held(feeder.feeder_id, "import", kw, cap_kw, kw > np.maximum(cap_kw, idle_kw) + SLACK_KW)
@@ -117,7 +116,7 @@ class Accounting:
         draw_kw, curtailed_kw = self.load_kw + battery_kw, np.zeros(battery_kw.shape)
         for number, rows in enumerate(self.rows):
             over_kw = -draw_kw[rows].sum(0) - self._export_cap_kw(number)
-            curtailed_kw[rows] = _spread(over_kw, (-draw_kw[rows]).clip(0) * self._curtails[rows, None])
+            curtailed_kw[rows] = _spread(over_kw, (-draw_kw[rows]).clip(0) * self.curtails[rows, None])
         return Powers(battery_kw, np.zeros(battery_kw.shape), curtailed_kw)
 
     def savings(self, powers: Powers) -> Floats:
@@ -161,7 +160,7 @@ class Accounting:
             over_kw = -self.idle_kw[number] - np.maximum(self._exportable_kw(number), exported_kw)
             more_kw = np.minimum(over_kw, powers.battery_kw[rows].sum(0))
             for most_kw in powers.battery_kw[rows], np.inf:
-                export_kw = -(self.load_kw[rows] + curtailed_kw[rows]) * self._curtails[rows, None]
+                export_kw = -(self.load_kw[rows] + curtailed_kw[rows]) * self.curtails[rows, None]
                 curtailed_kw[rows] += (lost_kw := _spread(more_kw, np.minimum(export_kw, most_kw).clip(0)))
                 more_kw -= lost_kw.sum(0)
         return curtailed_kw
@@ -172,7 +171,7 @@ class Accounting:
         if feeder.has_two_meters or (share := export_share(feeder)) is None:
             return cap_kw
         rows, export_kw = self.rows[number], np.array([site.connection_kw[1] for site in feeder.sites])
-        shares_kw = np.where(self._curtails[rows], share * export_kw, np.inf)
+        shares_kw = np.where(self.curtails[rows], share * export_kw, np.inf)
         by_shares_kw = np.minimum(-self.load_kw[rows], shares_kw[:, None]).sum(0)
         by_leases_kw = cap_kw - hidden_export_kw(feeder, farm_bounds(feeder, CheckState()))
         exportable_kw: Floats = np.clip(by_shares_kw, by_leases_kw, cap_kw)
@@ -193,8 +192,7 @@ class Accounting:
             breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
             yield Held(feeder_id, f"branch {branch_id}", kw, cap_kw, breached)
         if any(layout.export_cap_kw is not None for layout in layouts):
-            least_kw = np.where(self._curtails[:, None] & ~self.metered, 0.0, -np.inf)
-            kw = -np.maximum(self.load_kw + added_kw, least_kw)[self.rows[number]].sum(0)
+            kw = -self.idle_kw[number] - added_kw[self.rows[number]].sum(0)
             cap_kw = self._export_cap_kw(number)
             yield Held(feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
 

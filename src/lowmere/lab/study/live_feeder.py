@@ -140,7 +140,7 @@ class LiveFeeder:
         if now_s <= self._began_s + STEP_S:  # A real owner's pads are first used one tick later.
             return None
         if reading:
-            step_kw = self._load.step_kw(now_s) * (ranges.quantity == Quantity.DRAW)
+            step_kw = self._load.unreported_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)
             self.controller.read_sum(now_s, reading)
             self.to_tell += self._absences.note(self.controller.site_ids, reading)
