@@ -169,7 +169,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A replica with a full disk was called ready](a-full-disk-called-ready.md)
 - [A gap just before a routine cancelled today's rise](a-gap-before-a-routine.md)
 - [A gap in one column was imported as 0](a-gap-in-one-column.md)
-- [A study counted a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
+- [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
 - [A lone replica on its first image ignored its outside copy](a-gate-before-serving.md)
 - [Behind a frozen gateway, the battery ran blind](a-gateway-that-froze-every-figure.md)
 - [A restart between a gauge's reports let the backup be spent](a-gauge-across-a-restart.md)
@@ -738,6 +738,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The proof cleared load that absent farms drew](absent-farms-in-the-proof.md)
 - [A meter's excess was granted again](an-excess-that-was-granted-again.md)
 - [Two meters saw an overload, and batteries stayed idle](an-overload-inside-the-reserves.md)
+- [Batteries with no sun stood by while export was over its cap](batteries-with-no-sun-stood-by.md)
 - [A reading that waited through a pause counted as new](the-age-of-a-reading.md)
 - [A farm could not be rolled back across a change of format](rolling-a-farm-back.md)
 - [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)

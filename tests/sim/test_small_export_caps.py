@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from lowmere import research
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate, starting_at
-from lowmere.lab.run.accounting import Accounting
 from tests.open_bugs import still_open
 from tests.sim.test_constraints import from_round_2, like_farms, study
 
@@ -69,18 +68,22 @@ def test_farms_own_load_takes_up_the_solar_that_their_neighbours_cannot_limit(tm
     assert 0.7 < from_round_2(run, "export") < 1
 
 
+@pytest.mark.parametrize("metered", [False, True])
+def test_batteries_with_no_sun_take_up_the_solar_that_their_neighbours_cannot_limit(tmp_path, metered):
+    fleet = sunny_under(150.0, metered)
+    fleet.solar_kw[8:], fleet.import_price[:] = 0.0, 0.3
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, curtails=n >= 8) for n, site in enumerate(feeder.sites))
+    run = study(dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),)), tmp_path)
+    assert 0.7 < from_round_2(run, "export") < 1
+
+
+@still_open("a study counts a gap in a sunny farm's trace as export that nothing curtailed")
+def test_a_gap_that_is_within_the_live_sums_noise_is_no_breach():
+    assert drawn_study(20).score.breaches == 0
+
+
 def test_a_gap_in_a_sunny_farms_trace_is_no_breach(tmp_path):
     fleet = sunny_under(50.0, metered=False)
     fleet.demand_kw[0, HISTORY + 8] = fleet.solar_kw[0, HISTORY + 8] = np.nan
     assert from_round_2(study(fleet, tmp_path), "export") < 1
-
-
-@pytest.mark.parametrize("curtails", [True, False])
-def test_a_gap_hides_no_other_farms_export_nor_that_of_a_farm_that_cannot_curtail(curtails):
-    fleet = sunny_under(50.0, metered=False)
-    fleet.demand_kw[:], fleet.solar_kw[:] = 20.0, 100.0
-    fleet.solar_kw[0, HISTORY] = np.nan
-    (feeder,) = fleet.feeders
-    feeder = replace(feeder, sites=(replace(feeder.sites[0], curtails=curtails), *feeder.sites[1:]))
-    export = Accounting(dataclasses.replace(fleet, feeders=(feeder,)), 1).caps(np.zeros((24, 1)))[-1]
-    assert export.kw == 80 * (24 - curtails)

@@ -9,8 +9,8 @@
 The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share.
 
 Shedding is to export what discharge is to import. It begins only once the feeder is measured over its cap
-with every lease ended. It can take the leave under the share, and under zero: the farm's own load then takes
-up solar that a neighbour can't limit.
+with every lease ended. It can take the leave under the share, and under zero: the farm's own load and battery
+then take up solar that a neighbour can't limit.
 
 Solar is limited only by what the battery is measured to take, so a battery that is full or stalls causes no
 export. Discharge doesn't lower the limit: the battery only covers load that the sun leaves.
@@ -63,8 +63,7 @@ def leave_kw(state, uptime_s, sample, bounds, signal):  # type: ignore[no-untype
         shed_kw = (is_in_time or signal.export_shed > 0) * signal.export_shed * bounds.export_kw
         state.is_shedding = shed_kw > 0 or held_kw < share_kw
         if state.is_shedding:
-            least_kw = min(-sample.demand_kw - max(sample.battery_kw, 0.0), 0.0)  # with all its solar shed
-            state.export_lease_kw = max(_after_shedding_kw(held_kw, export_kw, shed_kw, share_kw), least_kw)
+            state.export_lease_kw = _after_shedding_kw(held_kw, export_kw, shed_kw, share_kw)
         else:
             measured_kw = max(export_kw, 0.0)
             base_kw = (1 - signal.export_cut) * measured_kw if signal.export_cut else measured_kw + unseen_kw
@@ -130,6 +129,7 @@ def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ig
 
     recent_leave_kw = _recent(state, _LEAVE, uptime_s - METER_LATE_S)[1]
     over_kw = sample.solar_kw - sample.demand_kw - max(sample.battery_kw, 0.0) - recent_leave_kw
+    over_kw = min(over_kw, sample.solar_kw)  # It owes nothing for a leave that it can't reach.
     state.exported_over_kws = max(state.exported_over_kws + over_kw * seconds, 0.0)
     if sample.now_s % INTERVAL_S < seconds:  # A quarter-hour that has ended can't be made up for.
         state.exported_over_kws = 0.0
