@@ -1,6 +1,5 @@
 """Every column of a meter's file is read, named as ignored, or refused with its cause."""
 
-import contextlib
 import random
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -11,7 +10,6 @@ from pytest import approx
 from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
-from tests.open_bugs import still_open
 
 HOUR = timedelta(hours=1)
 TIMES = [datetime(2024, 10, 25, tzinfo=UTC) + n * HOUR for n in range(96)]  # across a change of the clocks
@@ -157,10 +155,19 @@ def test_demand_is_a_gap_where_it_needs_a_solar_figure_that_is_missing_by_day(re
     assert hourly(found)[0] == approx([USE[n] + SUN[n] for n in range(96) if n not in lost])
 
 
-@still_open("a few rises in a row can be real use")
-def test_a_running_total_of_a_few_rows_is_not_taken_for_readings(read):
-    with contextlib.suppress(UserError):
-        assert max(hourly(read(table(["Usage (kWh)"], [500 + 10 * n for n in range(96)])[:7]))[0]) < 500
+@pytest.mark.parametrize("first", [0, 500])
+@pytest.mark.parametrize("count", range(3, 11))
+def test_a_running_total_of_a_few_rows_is_not_taken_for_readings(read, count, first):
+    lines = table(["Usage (kWh)"], totals := [first + 10 * n for n in range(96)])[: count + 1]
+    with pytest.raises(UserError, match=r"running total.*--insist"):
+        read(lines)
+    assert hourly(read(lines, insist=True))[0] == approx(totals[:count])
+
+
+@pytest.mark.parametrize(("name", "count"), [("Usage (kWh)", 2), ("demand_kw", 2), ("demand_kw", 8)])
+def test_one_rise_or_a_short_rise_in_power_is_read_with_a_warning(read, name, count):
+    assert "running total" in read(table([name], [20 + n for n in range(96)])[: count + 1]).ignored
+    assert not read(table([name], [20 - n % 2 for n in range(96)])[: count + 1]).ignored
 
 
 def test_an_array_that_is_built_later_leaves_the_first_ones_sun(read):

@@ -46,7 +46,7 @@ class MeterFile(NamedTuple):
     has_solar: bool
     stamped_at_end: bool
     unfit: tuple[str, ...] = ()  # the shared options that it was read without, as they are typed
-    ignored: str = ""  # a sentence that names the columns that were not read, if there are any
+    ignored: str = ""  # sentences on the columns that were not read, and on doubts that were set aside
 
 
 class _Series(NamedTuple):
@@ -69,7 +69,9 @@ def read_meter_file(
         series = _in_order(rows)
         lengths_s = _lengths_s(series, rows.stamped_at_end)
         _refuse_other_lengths(series.numbers, lengths_s, rows)
-        for name, values in () if options.insist else zip(("demand", "solar"), series.values, strict=True):
+        names = () if options.insist else ("demand", "solar")
+        columns = list(zip(names, series.values, rows.units, strict=False))
+        for name, values, _ in columns:
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
         for (kind, _), flow in rows.flows.items():
             _mark_gaps(series, kind, *np.frombuffer(flow).reshape(-1, 2).T)
@@ -78,11 +80,13 @@ def read_meter_file(
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
             raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
+        warnings = [_doubt_short_total(*column) for column in columns]
     except BadMeterFile as error:
         raise UserError(f"{path}: {error}; nothing was imported") from None
     except BadInput as error:
         raise UserError(f"{error}; nothing was imported") from None
     ignored = f"these columns were not read: {listed(rows.ignored)}." if rows.ignored else ""
+    ignored = " ".join(filter(None, [ignored, *warnings]))
     step_s = float(np.nanmedian(lengths_s))
     return MeterFile(readings, step_s, rows.has_solar, rows.stamped_at_end, unfit, ignored)
 
@@ -177,6 +181,17 @@ def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:
             f"{name} falls seldom or only once an hour, like a meter's running total; "
             f"give each row's own use. {_INSIST}"
         )
+
+
+def _doubt_short_total(name: str, values: Floats, unit: str) -> str:
+    """A warning for a column too short to tell from a total. An energy that rises twice is refused."""
+    rises = np.diff(values[~np.isnan(values)])
+    if len(rises) >= LEAST_RISES or (rises > 0).sum() < max(1, RISES_PER_RESET * (rises < 0).sum()):
+        return ""
+    doubt = f"{name} rises, and its {len(rises) + 1} values are too few to tell from a meter's running total"
+    if unit.endswith("h") and (rises > 0).sum() > 1:
+        raise BadMeterFile(f"{doubt}; give a longer file, with each row's own use. {_INSIST}")
+    return f"{doubt}."
 
 
 def _checked_kw(series: _Series, lengths_s: Floats, units: tuple[str, str], peak_kw: float) -> Floats:
