@@ -12,5 +12,9 @@ commands count, and once it is found, the battery is told a tenth of its power u
 
 **Cost.** That tenth lets a stalled battery run again at once.
 
-**Still open.** For the first 95 s the figure could be a slow battery's, and is believed. After that, the tenth is missing from the demand.
-Counting it as demand was tried and undone: an independent check found that a sound battery on its own reserve then filed 160 kW for a true 150.
+**The recorded demand.** The hidden discharge was filed as a lower demand: 35.7 kW for 40 in the first quarter-hour, and 38.5 in the next. Counting every unanswered command as demand
+was tried and undone: an independent check found that a sound battery on its own reserve then filed 160 kW for a true 150. Now the commands count, back to the start of the
+quarter-hour, once the meter has followed steps that the figure did not. Both read 40.0: see `test_a_figure_stuck_at_0_hides_no_demand_from_the_cap_check`.
+
+**Still open.** Under a load that never settles, the meter can't show steps of a tenth, so that tenth is missing from the demand, with the fault reported.
+Trying the battery less often would hide less, but a stalled one must run within 30 s of its recovery. Discharge in the quarter-hour before the meter's proof stays missing too.

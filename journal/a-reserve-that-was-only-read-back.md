@@ -7,7 +7,7 @@ documents, and listed by an independent review.
 
 **Fix.** `farm check` raises the reserve above the charge, and must see the battery refuse to discharge. If the driver can't set it, the installer is
 asked to, and then to leave it at the backup. The pass records that level. A battery discharges only while the reserve that the inverter last reported,
-or else that of the pass, covers its backup. The lease, the count and their file are deleted. The margin stays, and so does a stop for a figure that sticks.
+or else that of the pass, covers its backup. While the inverter confirms its reserve, nothing is counted.
 
 A first fix kept the count for drivers that can't set a reserve, so as not to bar them, and left both faults there. Asking the installer bars only an inverter that keeps none.
 
@@ -22,5 +22,5 @@ An independent check of this fix found these, which are mended:
 
 **Test.** `tests/farm/test_check.py`, `test_gauge.py` and `test_backup.py`.
 
-**Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. So does any farm that gets its first backup. Nothing reads back a reserve that was set by hand.
-If someone lowers it later, only the gauge and the margin keep the backup. The count covered more of that case, which now has a test that is expected to fail.
+**Cost.** Such a farm can't be checked from a script, and needs a new check if its backup is raised. So does any farm that gets its first backup. Nothing reads back a reserve that was set by hand,
+so [the charge is still counted there](a-reserve-that-was-lowered-unseen.md).

@@ -18,25 +18,21 @@ from tests.farm.rig import CHEAP_FIRST, SITE, USUAL_KW, Rig
 BACKUP_KWH = 40.0
 MARGIN_KWH = 50 * 375 / 3600 / 0.95 + 2  # 375 s of full discharge, and 1% of the battery
 RESTARTS = ["none", "stop", "crash", "lost disk"]
-either_inverter = pytest.mark.parametrize("has_reserve", [True, False], ids=["reserve", "by hand"])
+either_inverter = pytest.mark.parametrize("has_reserve", [True, False], ids=["reserve", "no reserve"])
 
 
 @pytest.fixture
 def farm(tmp_path, monkeypatch):
     """Boots a farm with a live meter. It has no outcome, so it discharges towards its share.
 
-    Without `has_reserve` the driver can't reach the reserve, so the installer has set it during the check.
+    Without `has_reserve`, the check saw one that was set by hand, and someone has since taken it away.
     """
 
     async def boot(stored_kwh, has_reserve=True, load_kw=120.0, is_checked=True):
         monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=BACKUP_KWH))
         rig = Rig(tmp_path)
         rig.load_kw, rig.stored_kwh, rig.has_reserve = load_kw, stored_kwh, has_reserve
-        if is_checked:
-            rig.passed, rig.reserve_kwh = (
-                Pass("", BACKUP_KWH / 200, has_reserve),
-                BACKUP_KWH * (not has_reserve),
-            )
+        rig.passed = Pass("", BACKUP_KWH / 200, has_reserve) if is_checked else None
         show(rig)
         await rig.boot()
         return rig
@@ -120,7 +116,7 @@ async def test_a_late_or_coarse_gauge_does_not_spend_the_backup(farm, has_reserv
 
 
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 70.0, 200.0])
-async def test_with_a_reserve_by_hand_a_stuck_gauge_stops_the_discharge_until_it_moves(farm, stored_kwh):
+async def test_with_no_reserve_a_stuck_gauge_stops_the_discharge_until_it_moves(farm, stored_kwh):
     rig = await farm(stored_kwh, has_reserve=False)
     show(rig, stored_kwh=stored_kwh)
     await rig.run(4 * 3600 if stored_kwh > 100 else 3600)
@@ -133,7 +129,7 @@ async def test_with_a_reserve_by_hand_a_stuck_gauge_stops_the_discharge_until_it
 
 
 @pytest.mark.parametrize("how", RESTARTS)
-async def test_with_a_reserve_by_hand_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
+async def test_with_no_reserve_restarts_behind_a_stuck_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     show(rig, stored_kwh=55.0)
     for _ in range(4):
@@ -143,7 +139,7 @@ async def test_with_a_reserve_by_hand_restarts_behind_a_stuck_gauge_keep_the_bac
 
 
 @pytest.mark.parametrize("how", ["stop", "crash"])
-async def test_with_a_reserve_by_hand_restarts_behind_a_flickering_gauge_keep_the_backup(farm, how):
+async def test_with_no_reserve_restarts_behind_a_flickering_gauge_keep_the_backup(farm, how):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(28):
         show(rig, stored_kwh=55.0 + 2 * (turn % 2))
@@ -152,7 +148,7 @@ async def test_with_a_reserve_by_hand_restarts_behind_a_flickering_gauge_keep_th
     assert rig.stored_kwh >= BACKUP_KWH
 
 
-async def test_with_a_reserve_by_hand_a_dead_gauge_that_wanders_keeps_the_backup(farm):
+async def test_with_no_reserve_a_dead_gauge_that_wanders_keeps_the_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(24):
         show(rig, stored_kwh=55.0 + 2 * (turn % 3))
@@ -161,7 +157,7 @@ async def test_with_a_reserve_by_hand_a_dead_gauge_that_wanders_keeps_the_backup
 
 
 @pytest.mark.parametrize("flicker_kwh", [0.1, -0.1, 2.0])
-async def test_with_a_reserve_by_hand_a_stuck_gauge_that_flickers_keeps_the_backup(farm, flicker_kwh):
+async def test_with_no_reserve_a_stuck_gauge_that_flickers_keeps_the_backup(farm, flicker_kwh):
     rig = await farm(55.0, has_reserve=False)
     for turn in range(24):
         show(rig, stored_kwh=55.0 + flicker_kwh * (turn % 2))
@@ -169,7 +165,7 @@ async def test_with_a_reserve_by_hand_a_stuck_gauge_that_flickers_keeps_the_back
     assert rig.stored_kwh >= BACKUP_KWH and "its charge is stuck" in rig.program.loop.troubles["battery"]
 
 
-async def test_with_a_reserve_by_hand_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
+async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_backup(farm):
     rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
     await rig.run(2700)
@@ -178,28 +174,31 @@ async def test_with_a_reserve_by_hand_an_inverter_whose_figures_both_freeze_keep
 
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 200.0])
 @pytest.mark.parametrize("power", [{}, {"battery_kw": 0.0}], ids=["live power", "frozen power"])
-async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power, caplog):
+async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power):
     rig = await farm(stored_kwh, has_reserve=False)
     await rig.run(30)
     show(rig, stored_kwh=rig.stored_kwh, **power)
     await rig.run(3600)
-    assert "its charge is stuck" in caplog.text or (power and "its power is frozen" in caplog.text)
     await restart(rig, "lost disk")
     await rig.run(1800)
-    assert rig.stored_kwh >= BACKUP_KWH
+    for _ in range(20 * bool(power)):  # A frozen power figure slows the discharge to a trickle.
+        if "its charge is stuck" not in rig.program.loop.troubles["battery"]:
+            await rig.run(3600)
+    assert rig.stored_kwh >= BACKUP_KWH and rig.battery_kw == 0
+    assert "its charge is stuck" in rig.program.loop.troubles["battery"]
 
 
-async def test_many_crashes_behind_frozen_figures_spend_nothing_with_no_known_reserve(farm):
-    rig = await farm(70.0, has_reserve=False, is_checked=False)
+async def test_many_crashes_behind_frozen_figures_share_one_trial(farm):
+    rig = await farm(70.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=70.0)
     for _ in range(40):
         await rig.run(30)
         await restart(rig, "crash")
-    assert rig.stored_kwh == 70
+    assert 66.5 < rig.stored_kwh < 69
 
 
-async def test_commands_that_seem_to_fail_spend_nothing_with_no_known_reserve(farm):
-    rig = await farm(55.0, has_reserve=False, is_checked=False)
+async def test_commands_that_seem_to_fail_count_against_a_frozen_gauge(farm):
+    rig = await farm(55.0, has_reserve=False)
     show(rig, battery_kw=0.0, stored_kwh=55.0)
 
     async def obey_in_silence(battery_kw, hold_s):
@@ -208,32 +207,7 @@ async def test_commands_that_seem_to_fail_spend_nothing_with_no_known_reserve(fa
 
     rig.command = obey_in_silence
     await rig.run(2700)
-    assert rig.stored_kwh == 55
-
-
-async def test_a_backup_that_is_raised_past_a_reserve_set_by_hand_stops_the_discharge_and_says_why(farm):
-    rig = await farm(150.0, has_reserve=False)
-    await rig.run(30)
-    assert rig.battery_kw < -40
-    rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=60.0), 0, 1))
-    await rig.run(30)
-    assert rig.battery_kw == 0 and "only 40 kWh of a backup of 60" in rig.program.loop.troubles["battery"]
-
-
-async def test_a_reserve_that_no_check_has_tried_is_not_believed_from_its_register(farm):
-    rig = await farm(150.0)
-    rig.passed = Pass("")  # as when the farm had no backup
-    await rig.boot()
-    await rig.run(30)
-    assert rig.battery_kw == 0 and "farm check" in rig.program.loop.troubles["battery"]
-
-
-async def test_a_reserve_that_the_inverter_reports_too_low_stops_the_discharge_until_it_is_raised(farm):
-    rig = await farm(150.0)
-    for reported_kwh in 10.0, BACKUP_KWH, 0.0, BACKUP_KWH:
-        rig.set_reserve = AsyncMock(return_value=reported_kwh)
-        await rig.run(90)
-        assert (rig.battery_kw < 0) == (not rig.program.loop.troubles) == (reported_kwh == BACKUP_KWH)
+    assert 50 < rig.stored_kwh < 55
 
 
 async def test_a_stall_that_ends_behind_frozen_figures_does_not_spend_the_backup(farm):
@@ -353,3 +327,62 @@ async def test_a_backup_of_the_whole_battery_fills_it_and_is_released_afterwards
     rig.set_reserve = confirm
     await rig.run(63)
     assert rig.reserve_kwh == (0 if has_reserve else 12)
+
+
+async def test_many_crashes_behind_frozen_figures_spend_nothing_with_no_known_reserve(farm):
+    rig = await farm(70.0, has_reserve=False, is_checked=False)
+    show(rig, battery_kw=0.0, stored_kwh=70.0)
+    for _ in range(40):
+        await rig.run(30)
+        await restart(rig, "crash")
+    assert rig.stored_kwh == 70
+
+
+async def test_commands_that_seem_to_fail_spend_nothing_with_no_known_reserve(farm):
+    rig = await farm(55.0, has_reserve=False, is_checked=False)
+    show(rig, battery_kw=0.0, stored_kwh=55.0)
+
+    async def obey_in_silence(battery_kw, hold_s):
+        rig.battery_kw = battery_kw
+        raise OSError("does not answer")
+
+    rig.command = obey_in_silence
+    await rig.run(2700)
+    assert rig.stored_kwh == 55
+
+
+async def test_a_backup_that_is_raised_past_a_reserve_set_by_hand_stops_the_discharge_and_says_why(farm):
+    rig = await farm(150.0, has_reserve=False)
+    await rig.run(30)
+    assert rig.battery_kw < -40
+    rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=60.0), 0, 1))
+    await rig.run(30)
+    assert rig.battery_kw == 0 and "only 40 kWh of a backup of 60" in rig.program.loop.troubles["battery"]
+
+
+async def test_a_reserve_that_no_check_has_tried_is_not_believed_from_its_register(farm):
+    rig = await farm(150.0)
+    rig.passed = Pass("")  # as when the farm had no backup
+    await rig.boot()
+    await rig.run(30)
+    assert rig.battery_kw == 0 and "farm check" in rig.program.loop.troubles["battery"]
+
+
+async def test_a_reserve_that_the_inverter_reports_too_low_stops_the_discharge_until_it_is_raised(farm):
+    rig = await farm(150.0)
+    for reported_kwh in 10.0, BACKUP_KWH, 0.0, BACKUP_KWH:
+        rig.set_reserve = AsyncMock(return_value=reported_kwh)
+        await rig.run(90)
+        assert (rig.battery_kw < 0) == (not rig.program.loop.troubles) == (reported_kwh == BACKUP_KWH)
+
+
+@pytest.mark.parametrize("true_kwh", [90.0, 150.0, 185.0, 200.0])
+async def test_a_count_that_is_far_too_low_mends_itself_in_two_cycles(farm, true_kwh):
+    rig = await farm(45.0, has_reserve=False, load_kw=USUAL_KW)
+    await rig.run(30)
+    rig.stored_kwh = true_kwh  # as when its gauge is recalibrated
+    for hour in range(14):
+        is_cheap = hour % 7 < 4
+        rig.publish(hour + 1, prices=CHEAP_FIRST if is_cheap else 0.4 - CHEAP_FIRST)
+        await rig.run(3600, load_kw=USUAL_KW if is_cheap else 120.0)
+    assert BACKUP_KWH <= rig.stored_kwh < BACKUP_KWH + 2 * MARGIN_KWH and not rig.program.loop.troubles

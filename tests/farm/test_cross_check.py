@@ -138,7 +138,16 @@ async def test_a_figure_stuck_at_0_hides_at_most_a_tenth_of_the_batterys_power(t
     assert rig.program.loop.troubles and min(kw for kw, _ in rig.commands[-200:]) >= -5
 
 
-@still_open("it looks like a slow battery, or one that rests on its own reserve")
+@still_open("the meter can't tell it from a battery that rests on its own reserve")
+async def test_a_figure_stuck_at_0_hides_no_demand_under_a_load_that_never_settles(tmp_path):
+    spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
+    rig.load_kw, rig.stored_kwh, draws = 120.0, 190.0, random.Random(0)
+    await rig.boot()
+    for load_kw in (loads_kw := [120 + draws.uniform(-15, 15) for _ in range(601)]):
+        await rig.run(3, load_kw)
+    assert rig.logbook.readings(NOW, NOW + 2)[NOW + 1][0] > np.mean(loads_kw[300:]) - 0.5
+
+
 @pytest.mark.parametrize("later", [0, 1])
 async def test_a_figure_stuck_at_0_hides_no_demand_from_the_cap_check(tmp_path, later):
     spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
@@ -146,7 +155,7 @@ async def test_a_figure_stuck_at_0_hides_no_demand_from_the_cap_check(tmp_path, 
     await rig.boot()
     rig.publish(prices=0.4 - CHEAP_FIRST)
     await rig.run(1803)
-    assert rig.logbook.readings(NOW, NOW + 2).get(NOW + later, [40])[0] > 39.5
+    assert rig.logbook.readings(NOW, NOW + 2)[NOW + later][0] == approx(40, abs=0.5)
 
 
 async def test_a_battery_that_rests_on_its_own_reserve_adds_nothing_to_the_demand(tmp_path):

@@ -1,4 +1,7 @@
-"""The backup guard alone, over days of seeded use, with dead and sound gauges and a reserve set by hand."""
+"""The backup guard alone, over days of seeded use, with dead and sound gauges.
+
+Its check saw a reserve that was set by hand. Unless a test says so, someone has since taken that away.
+"""
 
 import math
 import random
@@ -7,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.samples import DeviceSample
-from lowmere.farm.backup import BackupGuard, hidden_kwh
+from lowmere.farm.backup import BackupGuard
+from lowmere.farm.charge_count import hidden_kwh
 from lowmere.farm.going_live import Pass
 from tests.farm import rig
 from tests.open_bugs import still_open
@@ -20,23 +24,26 @@ TURN_S = 10
 class Farm:
     """A battery that is driven as far as the guard lets it go. `gauge` gives the figure."""
 
-    def __init__(self, stored_kwh, efficiency=SITE.battery.efficiency, reserve_kwh=SITE.backup_kwh):
-        self.stored_kwh, self.efficiency, self.reserve_kwh = stored_kwh, efficiency, reserve_kwh
+    def __init__(self, folder, stored_kwh, efficiency=SITE.battery.efficiency, reserve_kwh=0, checked_kwh=40):
+        self.reserve_kwh, self.passed = reserve_kwh, Pass("", checked_kwh / 200)
+        self.folder, self.stored_kwh, self.efficiency = folder, stored_kwh, efficiency
         self.time_s, self.battery_kw, self.least_kwh = 1e9, 0.0, stored_kwh
         self.given_kwh, self.withheld_kwh, self.troubles = 0.0, 0.0, set()
         self.gauge, self.offset_kw = lambda: self.stored_kwh, 0.0
         self.crash()
 
     def crash(self):
-        self.guard, self.battery_kw = BackupGuard(None, Pass("", self.reserve_kwh / 200)), 0.0
+        self.guard, self.battery_kw, self.told_kw = BackupGuard(None, self.passed, self.folder), 0.0, 0.0
 
     async def run(self, wanted_kw, seconds):
         for _ in range(int(seconds / TURN_S)):
             figure_kwh = min(max(self.gauge(), 0.0), 200.0)
             sample = DeviceSample(60 + self.battery_kw, 0.0, self.battery_kw + self.offset_kw, figure_kwh)
-            is_empty = self.guard.cautious(self.time_s, sample, SITE).stored_kwh <= 40
+            self.guard.sampled(self.time_s, self.time_s, sample, self.told_kw, False, SITE)
+            is_empty = self.guard.cautious(sample, SITE).stored_kwh <= 40
             is_stopped = is_empty if wanted_kw < 0 else figure_kwh >= 200
-            told_kw = 0.0 if is_stopped else wanted_kw
+            told_kw = self.told_kw = 0.0 if is_stopped else wanted_kw
+            await self.guard.save(SITE)
             self.battery_kw = min(told_kw, 0.0) if self.stored_kwh >= 200 else told_kw
             if self.stored_kwh + told_kw * TURN_S / 3600 / self.efficiency < self.reserve_kwh:
                 self.battery_kw = 0.0
@@ -56,6 +63,11 @@ class Farm:
             await self.run(draw.choice([-50, -50, -20, -5, 0, 10, 50, 50]), 60 * 180 ** draw.random())
             if draw.random() < 0.3:
                 self.crash()
+
+
+@pytest.fixture(autouse=True)
+def no_fsync(monkeypatch):
+    monkeypatch.setattr("lowmere.farm.backup.write_atomically", lambda path, data: path.write_bytes(data))
 
 
 def held(farm, every_s, figure):
@@ -93,10 +105,10 @@ def dead_gauge(kind, farm, draw):
 @pytest.mark.parametrize(
     "kind", ["stuck", "flickering", "wandering", "swinging", "falling again and again", "anything"]
 )
-@pytest.mark.parametrize("reserve_kwh", [0, 20, 40])
-async def test_a_gauge_that_dies_never_spends_the_backup(kind, seed, reserve_kwh):
+@pytest.mark.parametrize(("reserve_kwh", "checked_kwh"), [(0, 40), (0, 0), (20, 20), (40, 40)])
+async def test_a_gauge_that_dies_never_spends_the_backup(tmp_path, kind, seed, reserve_kwh, checked_kwh):
     draw = random.Random(f"{kind} {seed}")
-    farm = Farm(draw.uniform(45, 200), reserve_kwh=reserve_kwh)
+    farm = Farm(tmp_path, draw.uniform(45, 200), reserve_kwh=reserve_kwh, checked_kwh=checked_kwh)
     await farm.use(draw, draw.choice([0.01, 3]))
     farm.gauge = dead_gauge(kind, farm, draw)
     await farm.use(draw, 12)
@@ -107,30 +119,33 @@ async def test_a_gauge_that_dies_never_spends_the_backup(kind, seed, reserve_kwh
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("efficiency", [0.92, 0.95, 0.96])
 @pytest.mark.parametrize(("every_s", "step_kwh"), [(TURN_S, 0.01), (TURN_S, 2), (290, 0.01), (290, 2)])
-async def test_a_sound_gauge_keeps_its_discharge_and_raises_no_alarm(every_s, step_kwh, efficiency, seed):
+async def test_a_sound_gauge_keeps_its_discharge_and_raises_no_alarm(
+    tmp_path, every_s, step_kwh, efficiency, seed
+):
     draw = random.Random(f"{every_s} {step_kwh} {efficiency} {seed}")
-    farm = Farm(draw.uniform(48, 200), efficiency)
+    farm = Farm(tmp_path, draw.uniform(48, 200), efficiency)
     farm.gauge = held(farm, every_s, lambda: round(farm.stored_kwh / step_kwh) * step_kwh)
     await farm.use(draw, 24)
     assert farm.least_kwh >= SITE.backup_kwh and not farm.troubles
-    assert farm.withheld_kwh <= 50 * every_s / 3600 + 0.02 * farm.given_kwh  # It may wait for a report.
+    first_wait_kwh = 50 * every_s / 3600  # After its first trial, it waits for one report.
+    assert farm.withheld_kwh <= first_wait_kwh + 0.02 * farm.given_kwh
 
 
 @pytest.mark.parametrize("efficiency", [0.9, 0.98])
-async def test_nothing_is_withheld_from_a_battery_that_is_not_as_listed(efficiency):
-    farm = Farm(100.0, efficiency)
+async def test_the_count_does_not_drift_from_a_battery_that_is_not_as_listed(tmp_path, efficiency):
+    farm = Farm(tmp_path, 100.0, efficiency)
     for _ in range(10):
         await farm.run(50, 4 * 3600)
         await farm.run(-50, 4 * 3600)
     assert farm.withheld_kwh == 0
     farm.gauge = lambda: 100 + farm.time_s % 70
     await farm.run(-50, 3600)
-    assert farm.least_kwh >= SITE.backup_kwh
+    assert farm.least_kwh >= SITE.backup_kwh and "its charge is stuck" in farm.guard.trouble
 
 
 @pytest.mark.parametrize("starts_at_zero", [False, True])
-async def test_a_charge_taken_while_the_controller_was_off_is_used(starts_at_zero):
-    farm = Farm(60.0)
+async def test_a_charge_taken_while_the_controller_was_off_is_used(tmp_path, starts_at_zero):
+    farm = Farm(tmp_path, 60.0)
     await farm.run(-50, 3600)
     farm.time_s, farm.stored_kwh = farm.time_s + 4 * 3600, 200.0
     farm.crash()
@@ -141,8 +156,8 @@ async def test_a_charge_taken_while_the_controller_was_off_is_used(starts_at_zer
 
 
 @pytest.mark.parametrize("crashes_again", [False, True])
-async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(crashes_again):
-    farm = Farm(60.0)
+async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(tmp_path, crashes_again):
+    farm = Farm(tmp_path, 60.0)
     await farm.run(-50, 3600)
     old_kwh, farm.time_s, farm.stored_kwh = farm.stored_kwh, farm.time_s + 4 * 3600, 200.0
     farm.crash()
@@ -155,17 +170,16 @@ async def test_a_charge_taken_in_an_outage_is_used_after_a_stale_first_figure(cr
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
 
 
-async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted():
-    farm = Farm(60.0)
+async def test_an_offset_in_an_idle_batterys_power_figure_is_not_counted(tmp_path):
+    farm = Farm(tmp_path, 60.0)
     farm.offset_kw = -0.3
     await farm.run(0, 86400)
     await farm.run(-50, 3600)
     assert farm.stored_kwh == pytest.approx(FLOOR_KWH, abs=0.2) and not farm.troubles
 
 
-@pytest.mark.parametrize("reserve_kwh", [0, 40])
-async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(reserve_kwh):
-    farm = Farm(60.0, reserve_kwh=reserve_kwh)
+async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_backup(tmp_path):
+    farm = Farm(tmp_path, 60.0)
     await farm.run(-50, 60)
     farm.time_s += 3600
     farm.crash()
@@ -176,12 +190,26 @@ async def test_a_dead_figure_that_rises_while_the_controller_is_off_keeps_the_ba
 
 
 @pytest.mark.parametrize(
-    "figures", [1, 2, pytest.param(7, marks=still_open("nothing reads back a reserve that was set by hand"))]
+    "reserve_kwh", [40, pytest.param(0, marks=still_open("a battery that charged by itself shows the same"))]
 )
+async def test_a_figure_that_rises_while_the_controller_is_off_and_then_follows_keeps_the_backup(
+    tmp_path, reserve_kwh
+):
+    farm = Farm(tmp_path, 60.0, reserve_kwh=reserve_kwh)
+    await farm.run(-50, 60)
+    farm.time_s += 3600
+    farm.crash()
+    farm.gauge = lambda: farm.stored_kwh + 40
+    await farm.run(-50, 3600)
+    assert farm.least_kwh >= SITE.backup_kwh
+
+
+@pytest.mark.parametrize("figures", [1, 2, 7])
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 70.0, 200.0])
-async def test_a_dead_gauge_keeps_the_backup_though_the_reserve_has_been_lowered_unseen(stored_kwh, figures):
-    farm = Farm(stored_kwh)
-    farm.reserve_kwh, farm.gauge = 0.0, lambda: stored_kwh - farm.time_s / TURN_S % figures / 100
+@pytest.mark.parametrize("error_kwh", [0, 60])
+async def test_a_gauge_that_is_dead_from_the_start_keeps_the_backup(tmp_path, stored_kwh, figures, error_kwh):
+    farm = Farm(tmp_path, stored_kwh)
+    farm.gauge = lambda: stored_kwh + error_kwh - farm.time_s / TURN_S % figures / 100
     await farm.run(-50, 4 * 3600)
     assert farm.least_kwh >= SITE.backup_kwh and "its charge is stuck" in farm.guard.trouble
 

@@ -18,6 +18,7 @@ from lowmere.core.protocol.messages import HealthReport
 from lowmere.devices.batteries import ReservingDriver
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.devices.home_assistant import HomeAssistant
+from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S, ControlLoop
@@ -61,7 +62,8 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow, passed)
+        backup = BackupGuard(driver, passed, Path(config.data_dir))
+        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow, backup)
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)

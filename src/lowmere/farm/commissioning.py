@@ -4,9 +4,10 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
-from lowmere.farm.backup import GAUGE_STEP
+from lowmere.farm.charge_count import GAUGE_STEP
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,
@@ -17,6 +18,7 @@ from lowmere.farm.commissioning_bench import (
     TEST_POWER,
     TOLERANCE,
     Bench,
+    FellShort,
 )
 from lowmere.farm.commissioning_readings import (
     Displays,
@@ -115,8 +117,9 @@ class _Check:
         bench.power_kw = charge_kw = self._charging_power(idle, power_kw)
         if bench.site.usable_kwh:
             await self._discharge()
-            await try_reserve(bench, self._ask)
             await self._export(least_load_kw)
+            if bench.never_exports:  # Then a setpoint that is far too large gives the load too.
+                await self._discharge_part_of_load()
             await bench.settle_at_zero()
             most_kw = power_kw or MOST_CHARGE * self._discharge_kw + max(-idle.grid_kw, 0.0)
             bench.power_kw = min(charge_kw, most_kw)
@@ -127,6 +130,10 @@ class _Check:
             )
         await self._step(bench.power_kw, "charge")
         await self._timeout()
+        if bench.site.backup_kwh and self._discharge_kw:  # Last, since it may leave nothing to discharge.
+            await bench.settle_at_zero()
+            bench.power_kw = self._discharge_kw
+            await try_reserve(bench, self._ask)
         bench.say(f"response   it answers a command within {math.ceil(bench.response_s)} s")
         rule_out_hidden_faults(idle, bench.site, self._shown, TOLERANCE * TEST_POWER * bench.site.battery.kw)
         return idle
@@ -135,7 +142,11 @@ class _Check:
         bench = self._bench
         site = bench.site
         room = max(min(ROOM, site.usable_kwh / site.battery.kwh / 4), GAUGE_STEP)
-        if idle.stored_kwh > (1 - room) * site.battery.kwh:
+        # One that is nearly all backup may start full. It charges only what it has first discharged.
+        if (
+            idle.stored_kwh > (1 - room) * site.battery.kwh
+            and not 0 < site.usable_kwh <= ROOM * site.battery.kwh
+        ):
             raise Undecided(f"the battery is too full to charge: try again below {1 - room:.0%}")
         bound, bound_kw = ("share", site.share_kw) if not asked_kw else ("connection", math.inf)
         room_kw = min(bound_kw, site.import_kw) - idle.grid_kw
@@ -152,9 +163,33 @@ class _Check:
         bench.power_kw = max(min(bench.power_kw, idle.grid_kw), LEAST_POWER * bench.site.battery.kw)
         bench.keep_backup(idle)
         if bench.site.backup_kwh:  # One that was left above the charge would refuse the discharge.
-            await set_reserve(bench, bench.site.backup_kwh, idle)
-        await self._step(-bench.power_kw, "discharge")
+            await set_reserve(bench, bench.site.backup_kwh)
         self._discharge_kw = bench.power_kw
+        try:
+            await self._step(-bench.power_kw, "discharge")
+        except FellShort:
+            if (await bench.steady(-bench.power_kw)).grid_kw > bench.tolerance_kw:
+                raise
+            self._discharge_kw = await self._discharge_part_of_load()
+
+    async def _discharge_part_of_load(self) -> float:
+        """The discharge step for an inverter that may not export. Returns the most that it can be told."""
+        bench = self._bench
+        await bench.settle_at_zero()
+        for _ in range(
+            round((bench.response_s + METER_LAG_S) / SAMPLE_S)
+        ):  # A light load hides in the tolerance.
+            await bench.command(0.0)
+        was_kw, load_kw = bench.power_kw, (await bench.steady(0.0)).grid_kw
+        if load_kw < LEAST_KW:
+            raise Undecided(
+                f"the battery exports nothing, and the farm draws only {load_kw:z.1f} kW for it to supply: "
+                "switch on a load, or wait until dark, and see that its remote control is on"
+            )
+        bench.power_kw = min(self._discharge_kw, load_kw / 2)
+        await self._step(-bench.power_kw, "discharge")
+        bench.power_kw = was_kw
+        return min(self._discharge_kw, load_kw)
 
     async def _export(self, least_load_kw: float) -> None:
         """Export a little, briefly. Behind a meter with no sign, export would ask for more discharge."""
@@ -182,6 +217,7 @@ class _Check:
                 return
             if max(abs(sample.grid_kw), abs(idle.grid_kw + sample.battery_kw)) < plain_kw:
                 bench.say("export     impossible: the inverter holds the meter at 0 kW")
+                bench.never_exports = True
                 return
         found = f"with a load of {idle.grid_kw:.1f} kW, the battery gave {-sample.battery_kw:.1f} kW"
         if idle.grid_kw + sample.battery_kw > -plain_kw:

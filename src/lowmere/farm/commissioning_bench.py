@@ -11,7 +11,7 @@ from statistics import median
 from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, Driver
-from lowmere.farm.backup import GAUGE_STEP, drained_kwh
+from lowmere.farm.charge_count import GAUGE_STEP, drained_kwh
 from lowmere.farm.commissioning_readings import IMPLAUSIBLE, Failed, Undecided
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -26,6 +26,10 @@ TOLERANCE = 0.25  # of the power that it is tried at
 MOST_CHARGE = 2.0  # times the discharge that makes room for it, so that both fit in a quarter-hour
 
 
+class FellShort(Failed):
+    """The battery did not reach a setpoint."""
+
+
 class Bench:
     """One battery, and what has been measured of it so far."""
 
@@ -33,6 +37,7 @@ class Bench:
         self.driver, self.site, self.clock, self.say = driver, site, clock, say
         self.power_kw = self.response_s = 0.0  # of the present step, and the longest of any
         self.is_reserve_read = False  # by the driver
+        self.never_exports = False  # since the inverter holds the meter at 0 kW
         self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show
         self._interval, self._given_kws = -1.0, 0.0  # the net discharge in it, in kW times seconds
         self._idle: DeviceSample | None = None  # the last readings with the battery idle
@@ -93,7 +98,7 @@ class Bench:
         started_s, size_kw = self.clock.uptime_s(), abs(setpoint_kw)
         while abs((sample := await self.command(setpoint_kw)).battery_kw) < size_kw - self.tolerance_kw:
             if self.clock.uptime_s() - started_s > MAX_RESPONSE_S:
-                raise Failed(
+                raise FellShort(
                     f"told {setpoint_kw:.1f} kW, the battery read only {sample.battery_kw:z.2f} kW after "
                     f"{MAX_RESPONSE_S:g} s: check that its remote control is on, that it may {leave}, "
                     "and the units of the setpoint and of the battery's figure"
@@ -144,7 +149,12 @@ class Bench:
     def keep_backup(self, sample: DeviceSample) -> None:
         """Raise Undecided unless a step of discharge leaves the backup whole."""
         site, step_s = self.site, 2 * (self.response_s + METER_LAG_S)
-        needed_kwh = GAUGE_STEP * site.battery.kwh + drained_kwh(site, self.power_kw, step_s)
+        rounding_kwh = min(GAUGE_STEP * site.battery.kwh, site.usable_kwh / 4)
+        if (needed_kwh := rounding_kwh + drained_kwh(site, self.power_kw, step_s)) > site.usable_kwh:
+            raise Undecided(
+                "even when full, the battery has too little above its backup to try a discharge: lower "
+                f"`backup_kwh`, or make it the whole {site.battery.kwh:g}"
+            )
         if sample.stored_kwh < site.backup_kwh + needed_kwh:
             raise Undecided("the battery has too little above its backup to try a discharge: charge it first")
 

@@ -12,10 +12,11 @@ from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
 from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
+from lowmere.core.protocol.signal import COMMAND_LIFE_S
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
-from lowmere.farm.going_live import Pass
 from lowmere.farm.measured import IntervalRecord, PartRecorder
 from lowmere.farm.repricing import GuessedSaving, true_prices
 from lowmere.farm.round_client import RoundClient
@@ -25,7 +26,8 @@ log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
-MOST_LATENESS_S = 15.0  # Any more would end a command before the next signal can renew it.
+MOST_LATENESS_S = COMMAND_LIFE_S - TICK_S  # Any more would end a command before the next signal is due.
+SIGNAL_SLACK_S = 4.0  # for a signal that comes late, where the battery would overrun its grant anyway
 
 
 class ControlLoop:
@@ -38,7 +40,7 @@ class ControlLoop:
         writer: BufferedWriter,
         clock: Clock,
         shadow: bool,
-        passed: Pass | None,
+        backup: BackupGuard,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -46,7 +48,7 @@ class ControlLoop:
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
-        self.backup = BackupGuard(driver, passed)
+        self.backup = backup
         self._cross_check = CrossCheck()
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)
@@ -112,10 +114,12 @@ class ControlLoop:
             await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site)
         sample = await self._read()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else self._checked(sample)
-        cautious = sample
-        if self._is_commanding:
-            cautious = self.backup.cautious(self._clock.uptime_s(), sample, self.battery.site)
+        cautious = self._cautious(sample) if self._is_commanding else sample
         interval = self._clock.now_s() // INTERVAL_S
+        hidden_kws = self._cross_check.take_hidden_kws(
+            self._clock.uptime_s(), self._clock.now_s() % INTERVAL_S
+        )
+        tracking.add_discharge(self.battery.control_state, hidden_kws)
         self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._allowed(self._round_client.turn(cautious))
@@ -130,6 +134,8 @@ class ControlLoop:
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
         await self._writer.sync()
+        if self._is_commanding:
+            await self.backup.save(self.battery.site)
         if interval != self._interval:
             self._interval = interval
             await self._writer.write(SEND_WAIT_S)
@@ -146,11 +152,17 @@ class ControlLoop:
         is_stopped = self._cross_check.fault and self._cross_check.fault.false_kw
         return self.sample.grid_kw if is_stopped and math.isfinite(self.sample.grid_kw) else None
 
-    @property
-    def _lateness_s(self) -> float:
-        """What is taken off a grant's last commands, as a late battery may time them from their arrival."""
-        response_s = self.battery.response.reported_s or 0
-        return min(response_s, MOST_LATENESS_S) if response_s > RESPONSE_STEP_S else 0.0
+    def _timed(self, command: BatteryCommand, now_s: float) -> tuple[float, int]:
+        """The setpoint and its hold. A late battery may time that from arrival, so its award ends early."""
+        setpoint_kw, response_s = command.setpoint_kw, self.battery.response.reported_s or 0
+        if command.bounds and response_s > RESPONSE_STEP_S:
+            firm_kw = max(command.bounds.allowance_kw - (self.load_kw or 0.0), 0.0)
+            is_too_late = response_s > MOST_LATENESS_S + 2 * RESPONSE_STEP_S  # Rounding and a ramp add those.
+            left_s = command.ends_s - now_s - min(response_s, MOST_LATENESS_S - SIGNAL_SLACK_S * is_too_late)
+            if setpoint_kw > firm_kw and left_s > 0:
+                return setpoint_kw, math.ceil(min(left_s, COMMAND_TIMEOUT_S))
+            setpoint_kw = min(setpoint_kw, firm_kw)
+        return setpoint_kw, _hold_s(command, now_s)
 
     @property
     def _is_commanding(self) -> bool:
@@ -187,6 +199,14 @@ class ControlLoop:
         rated_kw, response_s = self.battery.site.battery.kw, self.battery.response.assumed_s
         return self._cross_check.checked(self._clock.uptime_s(), sample, rated_kw, response_s)
 
+    def _cautious(self, sample: DeviceSample) -> DeviceSample:
+        clock, site, is_stalled = self._clock, self.battery.site, self.battery.response.is_stalled
+        believed = sample._replace(battery_kw=math.nan) if self._cross_check.fault else sample
+        self.backup.sampled(
+            clock.uptime_s(), clock.now_s(), believed, self.command.setpoint_kw, is_stalled, site
+        )
+        return self.backup.cautious(sample, site)
+
     def _allowed(self, command: BatteryCommand) -> BatteryCommand:
         setpoint_kw = self._cross_check.allowed_kw(self._clock.uptime_s(), command.setpoint_kw)
         if setpoint_kw != command.setpoint_kw:
@@ -205,8 +225,7 @@ class ControlLoop:
         """Send the setpoint to the battery. Returns the trouble by part; empty if it was taken."""
         if self._is_commanding:
             now_s = self._clock.uptime_s()
-            hold_s = _hold_s(command, now_s + self._lateness_s)
-            setpoint_kw = command.setpoint_kw
+            setpoint_kw, hold_s = self._timed(command, now_s)
             try:
                 if self._cross_check.must_stop(now_s, setpoint_kw):
                     await self._driver.stop_battery()

@@ -17,6 +17,7 @@ FADE = 0.9  # of earlier evidence, at each move
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
+STALLED_AFTER_S = MAX_RESPONSE_S + RESPONSE_STEP_S + IGNORED_AFTER_S
 IDLE = 0.005  # of the battery's kW: no more than its standby draw
 FORGET_S = 900.0  # with no charging asked of it, after which a stall is no longer reported
 RARE = 0.1  # of the time
@@ -50,10 +51,7 @@ class _Stall:
 
     def is_found(self, now_s: float) -> bool:
         """Whether even the slowest battery would have answered by now."""
-        return (
-            min(self._asked_for_s, now_s - self._since_s - MAX_RESPONSE_S - RESPONSE_STEP_S)
-            >= IGNORED_AFTER_S
-        )
+        return self._asked_for_s >= IGNORED_AFTER_S and now_s - self._since_s >= STALLED_AFTER_S
 
 
 class BatteryResponse:
@@ -99,12 +97,17 @@ class BatteryResponse:
         """Whether a trickle of charging must wait for the meter's figure to change."""
         return self._charged_s >= TRICKLE_S
 
+    @property
+    def is_stalled(self) -> bool:
+        """Whether it has left its discharge unanswered, or its figure is stuck at 0."""
+        return self._last is not None and self._stalls[1].is_found(self._last[0])
+
     def allowed_kw(self, wanted_kw: float, site: Site) -> float:
         """The next setpoint: `wanted_kw`, or less if no figure shows the battery running that way."""
         if self._is_unseen(is_charging=wanted_kw > 0):
             self._withheld_kw = wanted_kw
             return 0.0
-        if self._last and self._stalls[1].is_found(self._last[0]) and wanted_kw < -_plain_kw(site):
+        if self.is_stalled and wanted_kw < -_plain_kw(site):
             self._withheld_kw = wanted_kw + _plain_kw(site)
             return -_plain_kw(site)  # Discharge that no figure shows would be filed as a lower demand.
         is_trickle = 0 < wanted_kw <= max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)

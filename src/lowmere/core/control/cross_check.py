@@ -13,6 +13,7 @@ from typing import NamedTuple
 from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S
+from lowmere.core.grid.time import INTERVAL_S
 
 TRAILS_S = 11.0  # by which one sound figure may trail the other
 LATE_S = 30.0  # that any battery may take to answer, however prompt it has been
@@ -113,6 +114,15 @@ class CrossCheck:
         self._eased_kw = math.inf  # the most power, during a step that is made only as a test
         self._eased_s = -math.inf
         self._least_draw_kw = math.inf  # since a clean step was last followed
+        # The recent discharge that a figure of 0 did not show: when, and kW times seconds.
+        self._unshown: deque[tuple[float, float]] = deque()
+
+    def take_hidden_kws(self, now_s: float, last_s: float) -> float:
+        """The discharge that a figure of 0 hid in the `last_s`, once the meter has shown it to be stuck."""
+        if not (self.fault and self.fault.part == "battery" and self._is_recent(now_s)):
+            return 0.0
+        hidden, self._unshown = self._unshown, deque()
+        return sum(kws for time_s, kws in hidden if time_s >= now_s - last_s)
 
     def troubles(self, now_s: float) -> dict[str, str]:
         """The sentence for the faulty part, if any."""
@@ -143,6 +153,7 @@ class CrossCheck:
         if not math.isfinite(sum(sample[:3])):
             return sample
         self._least_step_kw = max(PLAIN_MOVE * rated_kw, LEAST_MOVE_KW)
+        self._note_unshown(now_s, sample.battery_kw)
         if not self._is_false(sample.battery_kw):
             self.fault = self.fault and self.fault._replace(false_kw=None)
             self._judge(now_s, sample, response_s)
@@ -150,6 +161,14 @@ class CrossCheck:
             self._moments.clear()
             return sample._replace(battery_kw=math.nan, trouble=self.fault.sentence)
         return sample
+
+    def _note_unshown(self, now_s: float, battery_kw: float) -> None:
+        is_idle = abs(battery_kw) < STILL * self._least_step_kw
+        while self._unshown and not (is_idle and self._unshown[0][0] > now_s - INTERVAL_S):
+            self._unshown.popleft()
+        if self._told_kw < 0 and is_idle:
+            told_s = min(now_s, self._told_until_s) - self._commands[-1][0]
+            self._unshown.append((now_s, -self._told_kw * told_s))
 
     def _is_false(self, battery_kw: float) -> bool:
         """Whether it still shows the power that the meter disproved. For a stopped battery, 0 is true."""
