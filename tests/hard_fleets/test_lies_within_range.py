@@ -9,6 +9,7 @@ from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.seeding import drawn
 
 ROUNDS = 48
 
@@ -23,5 +24,5 @@ def test_a_listed_export_gives_it_no_way_to_breach_the_cap(tmp_path, farms, seed
     liar = max(sites, key=lambda site: site.import_kw)
     lie = SiteEvent(1, "spoil", frozenset({liar.site_id}), rounds=ROUNDS, how="lowest")
     fleet, faults = changed(fleet, feeders=(replace(feeder, sites=sites),)), Faults(site_events=(lie,))
-    summary = Study(fleet, tmp_path, StudyOptions(rounds=ROUNDS, processes=1), faults).run()
+    summary = Study(fleet, tmp_path, StudyOptions(rounds=ROUNDS, processes=1, seed=drawn(0)), faults).run()
     assert (summary.published, summary.breaches) == (ROUNDS, 0)

@@ -17,6 +17,7 @@ from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.farm.control_loop import SAMPLE_S
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_signal import AWARD_KW, hear, signed, with_an_award
+from tests.seeding import drawn
 
 FARMS, OTHER_KW, CAP_KW = 10, 100.0, 560.0  # The whole awards would take it to 125%.
 MACHINES = ((3, 45), (6, 120), (10, 300))  # kW, and the mean seconds between switching on or off
@@ -30,7 +31,7 @@ class PhysicalRig(Rig):
         super().__init__(folder, shadow)
         self.delay_s, self.forced_kw, self.extra_kw = delay_s, None, 0.0
         self._on_its_way, self._asked_kw, self._until_s = deque(), 0.0, -math.inf
-        self._random = random.Random(seed)
+        self._random = random.Random(drawn(seed))
         self._is_on = [self._random.random() < 0.5 for _ in MACHINES]
         self.spoil = lambda sample: sample._replace(
             grid_kw=sample.grid_kw * self._random.gauss(1, 0.002),

@@ -3,10 +3,14 @@
 The cap applies to a quarter-hour's mean. With `d` the batteries' response time, and `noise` the reading's:
 
     aim       = cap * (1 - MARGIN - MARGIN_PER_S * d) - 4 * noise / sqrt(readings in an interval)
-    excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -LIFT * cap)
+    lift      = cap * (1 - MARGIN) - aim
+    excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -lift)
     cut       = k * excess / room sold,     k = 1, or 2, 8, 32... as cuts in a row leave a clear excess
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
+
+The lift uses what an interval has left. It spends the margins of the mean, never that for a meter's error.
+Beyond their first step, `k` and `m` apply only to the part of an excess that outlasted an answer.
 
 The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
 may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
@@ -14,6 +18,7 @@ journal/one-signal.md has the trials.
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from lowmere.core.grid.time import INTERVAL_S
@@ -22,7 +27,6 @@ from lowmere.core.live.means import Intervals, mean_noise_kw
 PERIOD_S = 10.0  # between signals
 MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the very end of an interval
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
-LIFT = 0.01  # of the cap: the most by which the draw may pass the aim, to use what the interval has left
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
 _MOST_ESCALATIONS = 10
@@ -46,18 +50,23 @@ def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
 
 
 class _Escalation:
-    """Counts the answers in a row that readings have shown to be too little."""
+    """Multiplies an excess by `growth` for each answer in a row that it has outlasted."""
 
-    def __init__(self) -> None:
-        self._count, self._counted_s = 0, -math.inf
+    def __init__(self, growth: float) -> None:
+        self._growth, self._counted_s = growth, -math.inf
+        self._answered_kw: deque[float] = deque(maxlen=_MOST_ESCALATIONS)
 
-    def count(self, now_s: float, is_needed: bool, shown_s: float) -> int:
-        """With the one that is needed now. The reading shows what was sent up to `shown_s`."""
-        if not is_needed:
-            self._count, self._counted_s = 0, -math.inf
-        elif shown_s >= self._counted_s:
-            self._count, self._counted_s = min(self._count + 1, _MOST_ESCALATIONS), now_s
-        return self._count
+    def answer_kw(self, now_s: float, excess_kw: float, is_clear: bool, shown_s: float) -> float:
+        """The excess to answer. The reading shows what was sent up to `shown_s`."""
+        answered_kw = self._answered_kw
+        if not is_clear:
+            answered_kw.clear()
+            return excess_kw
+        if not answered_kw or shown_s >= self._counted_s:
+            answered_kw.append(excess_kw)
+            self._counted_s = now_s
+        lasting_kw = min(excess_kw, *list(answered_kw)[-2:])
+        return excess_kw + (self._growth ** (len(answered_kw) - 1) - 1) * lasting_kw
 
 
 class Regulator:
@@ -67,7 +76,7 @@ class Regulator:
         self._interval, self._decided_s = -1, -math.inf
         # In this interval, in kW s: the excess with the reserve, and the sure excess. Then the last of each.
         self._ahead = self._surely_ahead = self._over_kw = self._surely_over_kw = 0.0
-        self._cuts, self._discharges = _Escalation(), _Escalation()
+        self._cuts, self._discharges = _Escalation(4.0), _Escalation(2.0)
         self._stopped_s = math.inf  # since when all charging has been cut
         self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
 
@@ -99,14 +108,15 @@ class Regulator:
             self._is_discharging = False
         elif shown_s >= self._stopped_s and sure_kw > 0:
             self._is_discharging = True
-        count = self._discharges.count(now_s, self._is_discharging and sure_kw > clear_kw, shown_s)
-        discharge = max(2.0**count / 2, 1.0) * sure_kw / battery_kw
+        is_clear = self._is_discharging and sure_kw > clear_kw
+        discharge = self._discharges.answer_kw(now_s, sure_kw, is_clear, shown_s) / battery_kw
         if self._is_discharging:
             return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
         charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
-        count = self._cuts.count(now_s, excess_kw > clear_kw, shown_s)
-        cut = _within(max(4.0**count / 2, 1.0) * excess_kw / charging_kw, 0.0, 1.0)
+        is_clear = excess_kw > clear_kw
+        cut_kw = (1 + is_clear) * self._cuts.answer_kw(now_s, excess_kw, is_clear, shown_s)
+        cut = _within(cut_kw / charging_kw, 0.0, 1.0)
         self._stopped_s = min(self._stopped_s, now_s) if cut == 1 else math.inf
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
@@ -121,11 +131,12 @@ class Regulator:
         held_s = min(max(now_s - self._decided_s, 0.0), into_s, 2 * PERIOD_S)
         self._ahead += self._over_kw * held_s
         self._surely_ahead += self._surely_over_kw * held_s
-        over_kw = seen.draw_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
+        aimed_kw = aim_kw(cap_kw, seen.noise_kw, response_s)
+        over_kw, lift_kw = seen.draw_kw - aimed_kw, (1 - MARGIN) * cap_kw - aimed_kw
         self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
         self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
         return (
-            self._over_kw + max(self._ahead / left_s, -LIFT * cap_kw),
+            self._over_kw + max(self._ahead / left_s, -lift_kw),
             self._surely_over_kw + max(self._surely_ahead / left_s, 0.0),
         )
 

@@ -1,0 +1,20 @@
+"""How far the regulator lets the draw rise, and how deeply it cuts."""
+
+from tests.live_loop.feeder_model import FeederModel
+
+
+def test_catching_up_on_a_quiet_start_leaves_the_margin_for_the_meters_error():
+    feeder = FeederModel(noise=1e-4)
+    feeder.want[:], feeder.meter_gain = 0, 0.995
+    feeder.run(300)
+    feeder.want[:] = 1
+    assert 0.99 < feeder.run(500)[100:].mean() < 1
+
+
+def test_a_cut_for_a_small_lasting_excess_is_not_multiplied_into_a_dip_by_new_load():
+    feeder = FeederModel(delay_s=30, response_s=35, noise=1e-4)
+    feeder.run(1000)
+    for added_kw, seconds in (20, 30), (30, 20), (50, 0):
+        feeder.other_kw += added_kw
+        feeder.run(seconds)
+    assert feeder.run(200).min() > 0.8
