@@ -7,10 +7,10 @@ from lowmere.alarms import AlarmKind
 from lowmere.core.live.constraint import overload_alarm
 from lowmere.core.live.controller import FeederController
 from lowmere.core.live.meters import RELEARN_S
+from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
 from tests.live_loop.test_what_is_said import Overload
-from tests.open_bugs import still_open
 
 
 @pytest.fixture(autouse=True)
@@ -22,7 +22,7 @@ class Checked(FeederModel):
     """Each meter answers by its readings of 10 s, times its gain."""
 
     def __init__(self, load_kw=250.0, **options):
-        self.gains = dict.fromkeys(BOTH, 1.0)
+        self.gains, self._answers = dict.fromkeys(BOTH, 1.0), {each: MeterAnswers() for each in BOTH}
         super().__init__(load_kw, 0.0, 900.0, meters=(), enrolled=BOTH, **options)
         self.sum_noise = 0.015
 
@@ -32,7 +32,8 @@ class Checked(FeederModel):
         total_kw = live._sum.total_kw if (question := live.question(now_s)) else None
         if question := question or live.question_with_no_sum(now_s):
             for meter_id, gain in self.gains.items():
-                told = answer_to(compare := Compare(*question), *(gain * np.array(self.draws_kw[-11:])))
+                readings_kw = [gain * kw for kw in self.draws_kw[-10:]]
+                told = self._answers[meter_id].answer(now_s, compare := Compare(*question), readings_kw)
                 live.read_excess(now_s, compare.meaning_of(told, total_kw), meter_id)
 
 
@@ -58,13 +59,48 @@ def test_load_that_only_meters_see_is_not_hidden_by_its_short_pauses(period_s):
     assert 0.85 < feeder.worst_mean < 1
 
 
-@still_open("a checking meter answers by the lower half of each tick")
 def test_load_that_only_meters_see_is_not_hidden_by_pauses_in_step_with_the_ticks():
     feeder = Checked()
     for second in range(900):
         feeder.other_kw = 600.0 * (second % 10 < 6)
         feeder.run(1)
     assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("shift_s", [0, 3, 7])
+@pytest.mark.parametrize(
+    ("on_s", "period_s"), [(1, 10), (4, 10), (5, 11), (4, 20), (4, 30), (9, 30), (4, 60)]
+)
+def test_no_rhythm_hides_load_from_the_meters(on_s, period_s, shift_s):
+    feeder = Checked()
+    for second in range(1800):
+        feeder.other_kw = 600.0 * ((second + shift_s) % period_s < on_s)
+        feeder.run(1)
+    assert 0.5 < feeder.worst_mean < 1
+
+
+def test_a_cycling_load_whose_mean_is_over_the_cap_raises_the_alarm():
+    feeder = Checked(750.0)
+    feeder.is_stalled[:] = True
+    for second in range(180):
+        feeder.other_kw = 900.0 * (0 < second % 10 < 5)
+        feeder.run(1)
+    assert overload_alarm(feeder.status.constraints[0]) and "some load is not summed" in feeder.alarm_text
+
+
+def test_export_that_pauses_in_step_with_the_ticks_is_told_too():
+    answers, compare = MeterAnswers(), Compare(200.0, CAP_KW, caps_kw=(CAP_KW, 200.0), least_kw=-100.0)
+    *_, told = (answers.answer(10.0 * tick, compare, [-600.0] * 5 + [0.0] * 5) for tick in range(7))
+    assert (told.steps, told.steps_under, told.over_cap) == (0, 10, -1)
+
+
+@pytest.mark.parametrize("delay_s", [1, 4, 8, 30])
+def test_batteries_that_start_and_stop_make_no_sound_meter_object(delay_s):
+    feeder = Checked(delay_s=delay_s, response_s=delay_s + 4)
+    for turn in range(30):
+        feeder.want[:] = turn % 2
+        feeder.run(93)
+    assert feeder.live.findings()["import"].objected_s is None and not feeder.told
 
 
 def test_an_excess_ends_once_the_meters_have_denied_it_for_two_minutes_and_not_by_their_silence():

@@ -20,6 +20,7 @@ from lowmere.core.grid.samples import FeederSample
 from lowmere.core.live.meter_monitor import IMPOSSIBLE, FeederMeterMonitor
 from lowmere.core.live.recall import PastReadings
 from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import (
     AskMean,
     Compare,
@@ -32,7 +33,6 @@ from lowmere.core.protocol.meter_messages import (
     MeterRenewed,
     PastMean,
     RenewMeter,
-    answer_to,
     reading_at,
     to_meter,
 )
@@ -46,8 +46,7 @@ ANSWER_S = 5.0
 # How long a reading waits for an owner: until the slowest meter's next is due. An owner counts silence from a
 # reading's arrival, so one that came later would make a meter that has stopped seem to report.
 OFFER_S = 5.0
-# A sum is of samples that are a few seconds old, so it is compared with the lowest reading of this long.
-COMPARED_S = 10.0
+COMPARED_S = 10.0  # A sum is compared with the readings since the one before.
 IDLE_PING_S = 30.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 REFUSED_RETRY_S = 10.0
@@ -61,6 +60,7 @@ class _Worker:
         self.websocket = websocket
         self.wants_readings = False
         self.compare: Compare | None = None  # until it is answered
+        self.answers = MeterAnswers()
         self.mean: PastMean | None = None  # that it has asked for, until that is sent
         self.addresses: tuple[str, ...] = ()
         self.heard_s = self.uptime_s = math.nan  # our uptime at its last message, and its own in that
@@ -208,7 +208,7 @@ class MeterSession:
                 worker.mean = None
                 await self._ask(worker, mean)
                 continue
-            message: FromMeter = self._excess(worker.compare) if worker.compare else MeterPing()
+            message: FromMeter = self._excess(worker, worker.compare) if worker.compare else MeterPing()
             worker.compare = None
             if is_due():
                 sent = self._given
@@ -217,13 +217,13 @@ class MeterSession:
                 self._taken, self.owner = max(self._taken, sent), address
                 self._notify()
 
-    def _excess(self, compare: Compare) -> Excess | MeterPing:
+    def _excess(self, worker: _Worker, compare: Compare) -> Excess | MeterPing:
         """With no recent reading, or one that is stuck or impossible, it has nothing to say."""
         since_s = self._clock.uptime_s() - COMPARED_S
         recent_kw = [each.kw for each in self._past.samples if each.taken_s >= since_s]
         is_possible = max(map(abs, recent_kw), default=math.inf) <= IMPOSSIBLE * compare.cap_kw
         is_usable = is_possible and self._monitor.is_fresh(self._clock.uptime_s())
-        return answer_to(compare, *recent_kw) if is_usable else MeterPing()
+        return worker.answers.answer(self._clock.uptime_s(), compare, recent_kw) if is_usable else MeterPing()
 
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:
         """Whether the worker took a reading or an excess. Raises TimeoutError if it doesn't answer."""

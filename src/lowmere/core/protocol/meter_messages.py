@@ -6,7 +6,6 @@ own uptime, which is in every message from the worker: see `reading_at`.
 
 import copy
 import math
-from statistics import fmean
 from typing import Annotated, ClassVar, cast
 
 from msgspec import Meta
@@ -20,7 +19,6 @@ MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times t
 SET_BACK_AFTER = 3  # stamps that go on from an earlier time. No delay does that, so the clock has been set.
 EXCESS_STEP = 0.02  # of the cap
 MOST_EXCESS_STEPS = 100
-LEAST_AVERAGED = 2  # readings in one mean
 
 
 class FeederReading(Message, frozen=True):
@@ -143,12 +141,7 @@ def _steps(kw: float, cap_kw: float) -> int:
 
 
 def answer_to(compare: Compare, *readings_kw: float) -> Excess:
-    """All that a meter tells while replicas hold a sum of draws: only what all its recent readings show.
-
-    Enough of them count as two means, the earlier and the later, so that a load's short pauses hide nothing.
-    """
-    if (half := len(readings_kw) // 2) >= LEAST_AVERAGED:
-        readings_kw = fmean(readings_kw[:half]), fmean(readings_kw[half:])
+    """All that a meter tells while replicas hold a sum of draws: only what all these readings show."""
     meter_kw, highest_kw = min(readings_kw), max(readings_kw)
     vouches = None if compare.unguarded_kw is None else bool(meter_kw <= compare.unguarded_kw)
     import_kw, export_kw = compare.caps_kw or (math.inf, None)
