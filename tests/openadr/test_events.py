@@ -26,6 +26,7 @@ from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
 from tests.coordinator.test_monitor import Store
+from tests.fields import unused_xml_fields
 from tests.openadr.vtn import event, running_vtn
 
 START = datetime(2040, 1, 1, tzinfo=UTC)
@@ -87,6 +88,21 @@ def test_an_event_becomes_caps(values, how, expected):
 def test_an_event_that_is_not_understood_names_the_key(values, how, key):
     caps, problem = read(values, **how)
     assert not caps and key in problem
+
+
+def test_each_field_of_an_event_changes_its_caps_or_is_named_unless_it_is_a_label():
+    def read_xml(xml):
+        request_id, (listed,), _ = read_list(read_answer(xml.encode()))
+        return request_id, listed[2:], caps_of(listed, TWO, CONFIG, START.timestamp())
+
+    sent = asdict(event("e", [300, 500], start=START, resources=["12"], priority=1))
+    xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
+    others = {"eventStatus": "cancelled", "testEvent": "true", "signalName": "SIMPLE", "signalType": "delta"}
+    others |= {"siScaleCode": "M", "oadrResponseRequired": "never", "ac": "false"}
+    assert {each.rpartition("/")[2] for each in unused_xml_fields(xml, read_xml, others)} == {
+        *("vtnID", "createdDateTime", "modificationDateTime", "marketContext", "priority", "signalID"),
+        *("text", "hertz", "voltage", "ac"),  # an interval's ID, and the supply's description
+    }
 
 
 def test_a_known_feeder_is_capped_although_the_event_also_names_an_unknown_one():

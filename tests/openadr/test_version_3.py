@@ -1,6 +1,8 @@
 """OpenADR 3 events become the right caps, and the client lists all of them or none."""
 
+import json
 import random
+import re
 from base64 import b64encode
 from functools import partial
 from types import SimpleNamespace
@@ -22,6 +24,7 @@ from lowmere.replica.openadr.ven3 import Ven3
 from lowmere.store import layout
 from lowmere.store.client import Get, Put
 from tests.coordinator.test_monitor import Store
+from tests.fields import changed
 from tests.openadr.test_events import CONFIG, FIRST, START, TWO
 
 LIMIT = "IMPORT_CAPACITY_LIMIT"
@@ -66,6 +69,18 @@ def read(body, days_later=0):
 )
 def test_an_event_becomes_caps(body, expected):
     assert read(body) == (expected, "")
+
+
+def test_each_field_of_an_event_changes_its_caps_or_is_named_unless_it_is_a_label():
+    body = event([300], [400], duration="PT5H", priority=1, modificationDateTime="2040-01-01T00:30:00Z")
+    body |= {"targets": [{"type": "RESOURCE_NAME", "values": ["12"]}, "co-op"]}
+    body["intervals"][1]["intervalPeriod"] = {"start": "2040-01-01T02:00:00Z", "duration": "PT30M"}
+    text, unused = json.dumps(body), set()
+    for field in re.finditer(r'"(\w+)": \[?"?([\w:+-]+)', text):
+        other = text[: field.start(2)] + changed(field[2]) + text[field.end(2) :]
+        unused |= {field[1]} if read(json.loads(other)) == read(body) else set()
+    # The times count only for a start of "now". Without the types, kW is assumed, and the feeder is found.
+    assert unused == {"id", "priority", "createdDateTime", "modificationDateTime", "payloadType", "type"}
 
 
 def test_a_day_that_repeats_for_ever_is_stored_a_week_ahead():

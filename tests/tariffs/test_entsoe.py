@@ -21,6 +21,7 @@ from lowmere.store import layout
 from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import under
 from tests.coordinator.test_monitor import Store
+from tests.fields import unused_xml_fields
 from tests.tariffs.entsoe.server import BELGIUM, EUR_PER_MWH, RECORDED, START, TOKEN, moved, replaying
 
 pytestmark = pytest.mark.filterwarnings("ignore::bs4.XMLParsedAsHTMLWarning")  # as the library does itself
@@ -119,6 +120,39 @@ def test_an_answer_for_another_zone_or_in_another_unit_is_refused(server, old, n
     server.document = RECORDED.replace(old, new)
     with pytest.raises(UserError, match=words):
         fetcher._ask_source(DayAhead("entsoe", "BE"), DAYS)
+
+
+def test_a_repeated_series_is_read_unless_its_prices_differ(server):
+    series = re.search(r"<TimeSeries>.*</TimeSeries>", RECORDED, re.DOTALL)[0]
+    server.document = RECORDED.replace(series, 2 * series)
+    assert by_interval()[88] == pytest.approx(0.06498)
+    server.document = RECORDED.replace(series, series + series.replace("57.86", "99"))
+    with pytest.raises(UserError, match="two prices for 2024-10-07 23:00"):
+        by_interval()
+
+
+@pytest.mark.slow
+def test_each_field_of_an_answer_changes_the_prices_or_is_refused_unless_it_is_a_label(server):
+    def read(document):
+        server.document = document
+        return day_ahead_prices("BE", START, END)
+
+    parties = {
+        f"{party}_MarketParticipant.{part}"
+        for party in ("sender", "receiver")
+        for part in ("mRID", "marketRole.type")
+    }
+    assert unused_xml_fields(RECORDED, read, {"resolution": "PT30M", "curveType": "A01"}) == parties | {
+        *(
+            "mRID",
+            "revisionNumber",
+            "createdDateTime",
+            "period.timeInterval/start",
+            "period.timeInterval/end",
+        ),
+        *("TimeSeries/mRID", "TimeSeries/auction.type", "TimeSeries/businessType"),
+        "TimeSeries/curveType",  # which says only what a missing point means
+    }
 
 
 async def test_zeros_for_a_day_that_is_not_out_are_left_out_and_corrections_are_fetched(server, monkeypatch):

@@ -14,6 +14,7 @@ from lowmere.errors import UserError
 TIMEOUT_S = 30
 KWH_PER_MWH = 1000
 TWO_AUCTIONS = "DE_LU", "AT"  # These zones also publish a local auction, after the European one.
+DAY_AHEAD_PRICES = {"type": "A44", "contract_MarketAgreement.type": "A01", "price_Measure_Unit.name": "MWH"}
 
 
 class PricedPeriod(NamedTuple):
@@ -65,6 +66,9 @@ def day_ahead_prices(area: str, start: datetime, end: datetime) -> list[PricedPe
         what = f"answered with HTTP {status}" if status else f"can't be reached ({type(error).__name__})"
         raise UserError(f"ENTSO-E {what}") from None
     currency, by_length = _checked_currency(document, zone.code), parse_prices(document)
+    for prices in by_length.values():
+        if len(differing := prices.groupby(level=0).nunique().loc[lambda count: count > 1]):
+            raise UserError(f"ENTSO-E's answer has two prices for {differing.index[0]:%Y-%m-%d %H:%M} UTC")
     return [
         PricedPeriod(time, time + timedelta(minutes=minutes), price / KWH_PER_MWH, currency)
         for minutes in (60, 30, 15)
@@ -81,8 +85,8 @@ def _checked_currency(document: str, zone_code: str) -> str:
     except ElementTree.ParseError as error:
         raise DamagedAnswer(f"ENTSO-E's answer is cut short or damaged ({error})") from None
     currency = root.findtext(".//{*}currency_Unit.name", "EUR")
-    expected = {"currency_Unit.name": currency, "price_Measure_Unit.name": "MWH", "in_Domain.mRID": zone_code}
-    for name, text in expected.items():
+    expected = {"currency_Unit.name": currency, "in_Domain.mRID": zone_code, "out_Domain.mRID": zone_code}
+    for name, text in (DAY_AHEAD_PRICES | expected).items():
         for each in root.iterfind(f".//{{*}}{name}"):
             if each.text != text:
                 raise UserError(f"ENTSO-E's answer, `{name}`: found {each.text}; expected {text}")
