@@ -746,3 +746,5 @@ older ones describe designs and files that have since been replaced. [The manual
 - [With no sum, four sound meters raised no alarm](meters-with-no-sum-to-check.md)
 - [One meter's word on export was believed too much, and too little](one-meters-word-on-export.md)
 - [A new replica list on a stalled disk stopped the battery](other-writes-on-a-stalled-disk.md)
+- [Both pages left the export cap out of their reasons](reasons-that-left-out-the-export-cap.md)
+- [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)

@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from lowmere.farm.keep_full import set_keep_full
 from tests.farm.farmer import served_farm
+from tests.farm.rig import CHEAP_FIRST, SITE
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
@@ -82,3 +83,41 @@ def test_back_in_shadow_mode_the_live_statements_stay_and_keep_full_can_be_ended
         assert "dairy,total,live,EUR,288.00" in Path(saved.value.path()).read_text()
         page.get_by_role("button", name="Go back to saving").click()
         expect(page.get_by_text("Keep the battery full")).to_have_count(0)
+
+
+def test_keep_full_in_a_discharge_says_that_it_fills_and_holds_through_a_restart(page, tmp_path):
+    with served_farm(tmp_path) as farm:
+        farm.publish(2, prices=0.4 - CHEAP_FIRST)
+        farm.do(farm.run(30))
+        enter(page, farm)
+        expect(page.get_by_text("Discharging to run the farm")).to_be_visible()
+        page.get_by_role("button", name="Keep full").click()
+        expect(page.get_by_text("Starting to fill")).to_be_visible()
+        farm.commands.clear()
+        farm.do(farm.boot())
+        farm.do(farm.program.follow_switch())
+        farm.publish(3, prices=0.4 - CHEAP_FIRST)
+        farm.do(farm.run(60))
+        assert min(kw for kw, _ in farm.commands) >= 0
+
+
+def test_a_farm_that_has_lost_the_coop_says_so_and_why_it_does_not_charge(page, tmp_path):
+    with served_farm(tmp_path) as farm:
+        farm.time_s += 4 * 3600
+        farm.load_kw = SITE.share_kw
+        set_keep_full(Path(farm.config.data_dir), farm.time_s, farm.time_s + 3600)
+        farm.do(farm.program.follow_switch())
+        farm.do(farm.run(60))
+        enter(page, farm)
+        expect(page.get_by_text("because keep full is on, but it can't reach the co-op")).to_be_visible()
+
+
+def test_a_cookie_that_is_put_back_after_logging_out_shows_only_the_login_form(page, tmp_path):
+    with served_farm(tmp_path) as farm:
+        enter(page, farm)
+        cookies = page.context.cookies()
+        page.get_by_role("button", name="Log out").click()
+        expect(page.get_by_label("Password")).to_be_visible()
+        page.context.add_cookies(cookies)
+        page.goto(farm.url)
+        expect(page.get_by_label("Password")).to_be_visible()

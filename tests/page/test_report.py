@@ -1,5 +1,6 @@
 """A trial from members' meter files to the report, which is read in a real browser."""
 
+import json
 import re
 
 import pytest
@@ -8,6 +9,7 @@ from typer.testing import CliRunner
 
 from examples.meter_files import write
 from lowmere.cli.main import app
+from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
 
 pytestmark = pytest.mark.tools
@@ -43,3 +45,17 @@ def test_a_trials_report_gives_each_farms_year_and_fits_a_desktop_and_a_phone(pa
         too_wide = "all => all.filter(each => each.scrollWidth > each.clientWidth + 1).length"
         assert page.locator("html, figure, details[open] .table").evaluate_all(too_wide) == 0
         assert page.locator("figure svg:visible").count() == page.locator("figure").count() > 3
+
+
+def test_the_report_names_deaf_farms_and_keeps_what_the_sum_overstates_apart_from_reserves(page, tmp_path):
+    faults = {"seed": 1, "meter": {"deaf": 0.9}}
+    write_fleet(generate(9, days=8, seed=1), tmp_path / "fleet")
+    (tmp_path / "faults.json").write_text(json.dumps(faults))
+    options = "--faults", tmp_path / "faults.json", "--rounds", 2, "--processes", 1
+    lowmere("study", tmp_path / "fleet", "--out", tmp_path / "run", *options)
+    lowmere("report", tmp_path / "run")
+    page.goto((tmp_path / "run/report.html").as_uri())
+    expect(page.locator("body")).to_contain_text("90% deaf to the live signal")
+    expect(page.locator("body")).not_to_contain_text("No fault was injected")
+    for heading, count in ("In the measured draw", 1), ("All reserves", 0):
+        expect(page.locator("table", has_text=heading).get_by_text("Large farms")).to_have_count(count)

@@ -56,3 +56,9 @@ def test_the_verdict_follows_the_servers_on_every_cap(page, tmp_path):
             expect(verdict).to_have_text(words)
             expect(verdict).to_have_class(re.compile(level))
         page.unroute_all(behavior="ignoreErrors")
+
+        script = page.locator("script[src]").first.get_attribute("src").replace("main", "standing")
+        words = "async ([url, kind]) => (await import(new URL(url, location)))"
+        words += ".standing({last: {alarms: [{kind}]}})"
+        for kind, expected in ("meter_fault", "Meter fault"), ("export_cap_unheld", "Export cap at risk"):
+            assert page.evaluate(words, [script, kind]) == {"level": "bad", "words": expected}

@@ -219,7 +219,8 @@ class FarmApp:
         grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw
         limits = command.bounds, ceiling_kw, grant_kw
         figures = load_kw, battery.stored_kwh, command.setpoint_kw
-        flags = bool(battery.control_state["is_refilling"]), not self.round_client.link.owner
+        is_refilling, is_shedding = (bool(battery.control_state[i]) for i in ("is_refilling", "is_shedding"))
+        flags = is_refilling, not self.round_client.link.owner, is_shedding
         return reason(Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price, *flags))
 
     def _import_limit(self) -> ImportLimit:

@@ -9,6 +9,7 @@ from lowmere.core.grid.site import Site
 
 IDLE_KW = 0.5
 _NEAR = 0.02  # of the battery's kWh or kW: a level or a limit that is this near has been reached
+_FOR_EXPORT = "to keep the feeder's export under its cap"
 
 
 class Situation(NamedTuple):
@@ -26,6 +27,7 @@ class Situation(NamedTuple):
     price: str  # in words; empty if none is known
     is_refilling: bool
     is_cut_off: bool  # from the co-op
+    is_shedding: bool  # by the last signal, since the feeder's export was over its cap
 
     @property
     def usable_kwh(self) -> float:
@@ -74,7 +76,8 @@ def _why_it_would_charge(now: Situation) -> str:
         return "from the farm's spare solar power"
     if max(now.usable_kwh, 0.0) < targets.from_grid_kwh - near_kwh:
         return f"while power is cheap ({now.price}), to use when it is dear"
-    return ""
+    is_capped = math.isfinite(now.bounds.export_share_kw)
+    return _FOR_EXPORT if is_capped and now.setpoint_kw > IDLE_KW else ""
 
 
 def _what_limits_charging(now: Situation) -> str:
@@ -104,4 +107,6 @@ def _why_idle(now: Situation) -> str:
         return f"{left}, and it is waiting for a better time to charge"
     if now.load_kw <= IDLE_KW:
         return "the farm needs nothing from the grid" + ", and the battery is full" * is_full
+    if now.is_shedding and now.usable_kwh > now.targets.keep_kwh:
+        return f"the farm is using its neighbours' solar, {_FOR_EXPORT}"
     return f"its charge is worth more later than power costs now ({now.price})"
