@@ -11,6 +11,7 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.core.protocol.messages import Ack, Check, FallBack, MaskTotal, Open, Query, SiteConfig, Unmask
 from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.owner.round_config import RoundConfig
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721
@@ -114,14 +115,21 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
     return heard
 
 
-def meter_next_month(world: World) -> None:
-    """With no readings, nothing would be published."""
+def meter_a_week(world: World) -> None:
     for farm in world.farms.values():
         farm.battery.history.record(FIRST + 23 * DAY, np.linspace(15, 30, 7 * DAY), np.zeros(7 * DAY))
 
 
+def meter_one_reading(world: World) -> None:
+    """With none at all, nothing would be published. The cap lets the rest pass with no history."""
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))
+    for farm in world.farms.values():
+        farm.battery.history.record(FIRST + 30 * DAY - 1, np.full(1, 20.0), np.zeros(1))
+
+
+@pytest.mark.parametrize("meter_next_month", [meter_one_reading, meter_a_week])
 @pytest.mark.parametrize("reboots", [False, True])
-def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reboots):
+def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reboots, meter_next_month):
     world = after_round_one()
     stored = world.head, list(world.entries), list(world.evidence)
     meter_next_month(world)
