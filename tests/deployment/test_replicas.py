@@ -156,6 +156,26 @@ def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> N
         eventually(lambda: "Damaged data was set aside in" in coop.run("status").stdout)
 
 
+def test_a_move_that_was_cut_short_is_finished_by_running_it_again(tmp_path: Path) -> None:
+    with claim_ports() as port, running_coop(tmp_path, replicas=3) as coop:
+        office, move = tmp_path / "office", ("replicas", "replace", f"replica-2={LOOPBACK}:{port}")
+        settled(coop)
+        coop.replicas[2].stop()
+        shutil.copytree(coop.configs[2].parent, office / "replicas/replica-2")
+        coop.keys.save(office / "keys")
+        coop.operator = Path(shutil.copy(coop.operator, office))
+        shutil.copytree(office, tmp_path / "before")
+        coop.await_quorum()
+        coop.ask(*move)
+        finished = coop.operator.read_text()
+        shutil.rmtree(office)
+        (tmp_path / "before").rename(office)
+        coop.ask(*move)
+        assert coop.operator.read_text() == finished
+        coop.new_replica(office / "replicas/replica-2/replica.toml").start()
+        assert len(settled(coop)) == 3
+
+
 def test_an_add_or_a_removal_that_was_cut_short_is_finished_by_running_it_again(tmp_path: Path) -> None:
     with claim_ports() as port, running_coop(tmp_path, replicas=3) as coop:
         coop.keys.save(tmp_path / "keys")

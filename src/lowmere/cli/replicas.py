@@ -168,8 +168,11 @@ def replace(
         note, exit_code = NOT_RECORDED, 1
         # It has no date, since nobody knows when the cluster will hear of it.
         coop.adopt(coop.lists.draft(name, since, is_stolen=stolen))
-    folder = coop.write_folder(server, list(peers.values()), since)
+    # After a move that was cut short, only the old folder still says where the replica was.
+    if (was := coop.admitted_peer(name)) and was.peer_url not in {each.peer_url for each in peers.values()}:
+        coop.point_at(server, instead_of=server_of(was, workers))
     coop.point_at(server, instead_of=old)
+    folder = coop.write_folder(server, list(peers.values()), since)
     copy = " Its replica.toml is new, so add any `outside_copy` or `[openadr]` that the old one had."
     held = (
         " Once it runs, no farm charges until `lowmere replicas confirm`."
