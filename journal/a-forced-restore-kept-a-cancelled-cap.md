@@ -4,10 +4,9 @@
 
 **Cause.** Once the store had any change of its own, all that it held and the backup lacked was taken to be later.
 
-**Fix.** It is later only if one of the store's own changes could have made it: a cap of that size on that feeder, or a change to that tariff. The audit log's entries for tariffs now name theirs in `target`.
+**Fix.** It is later only if one of the store's own changes could have made it: that very cap, or a change to that tariff. The audit log's entries now name their tariff in `target`, and their caps in `cap_ids`.
+At first caps were told by their size, so a cancelled one stayed beside a later one of that size, and an OpenADR event's beside any. Telling them by their times could lift a true cap after a wrong clock.
 
-**Test.** That of a forced restore in `tests/store/test_restored_prices.py`.
+**Test.** Those of a forced restore in `tests/store/test_restored_prices.py`.
 
-**Cost.** None. An entry that names no tariff, from an earlier release or a file of several, still keeps them all.
-
-**Left.** A cancelled cap stays if a later one on its feeder has the same size. Telling them apart by their times could lift a true cap after a wrong clock.
+**Cost.** None. An entry that names no tariff, from an earlier release or a file of several, still keeps them all. One that names no cap still goes by the size.

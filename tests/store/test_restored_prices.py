@@ -13,13 +13,13 @@ from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.routes import RequestContext
+from lowmere.replica.openadr.follower import store_event_caps
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import put_tariff
 from lowmere.store.client import Delete, Get, Put, value_of
 from lowmere.store.restore import restore
 from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded
-from tests.open_bugs import still_open
 
 
 def day_of(*prices: float) -> Prices:
@@ -49,9 +49,7 @@ async def test_a_later_price_goes_wherever_the_backups_rates_or_market_give_one(
     assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == left
 
 
-@pytest.mark.parametrize(
-    "later_kw", [400, pytest.param(500, marks=still_open("caps are known by their size"))]
-)
+@pytest.mark.parametrize("later_kw", [400, 500])
 async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_what_is_later(later_kw):
     async def price(call, tariff_id, is_kept=True):
         terms, day = TariffTerms("UTC", 0.25, 0.125), replace(day_of(0.5), tariff_id=tariff_id)
@@ -74,6 +72,25 @@ async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_wh
     await restore(older, await backup_of(on(lost)), "me", NOW_S, force=True)
     assert [cap.cap_kw for cap in await list_caps(on(older), "feeder")] == [later_kw]
     assert (dropped | added) & older.items.keys() == added
+
+
+async def test_a_forced_restore_tells_a_cancelled_event_from_a_later_one():
+    older, ended = await founded(), TemporaryCap(0, 2**31, 500.0, 0, "ended")
+    await store_event_caps(older, "feeder", [ended], (), fence=0)
+    lost = RequestContext("me", copy.deepcopy(older.client), None, older.clock, None)
+    await store_event_caps(lost, "feeder", [], (), fence=0)
+    await store_event_caps(older, "feeder", [ended, replace(ended, event_id="later")], (), fence=0)
+    await restore(older.client, await backup_of(lost), "me", NOW_S, force=True)
+    assert [cap.event_id for cap in await list_caps(older, "feeder")] == ["later"]
+
+
+async def test_a_forced_restore_keeps_a_later_cap_that_an_earlier_release_set():
+    older, lost = await founded(), await founded()
+    await lost.commit(AuditEvent("changed"))
+    cap = Put(layout.FeederKeys("feeder").caps, encode([TemporaryCap(0, 2**31, 500.0, 0)]))
+    await older.commit(AuditEvent("capped", AuditKind.CAP, "feeder", 500), cap)
+    await restore(older.client, await backup_of(lost), "me", NOW_S, force=True)
+    assert [cap.cap_kw for cap in await list_caps(older, "feeder")] == [500]
 
 
 async def test_the_cap_of_a_branch_that_has_gone_does_not_come_back():

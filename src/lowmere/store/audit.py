@@ -1,15 +1,17 @@
 """The audit log: who changed what. A change and its entry are stored in one transaction, or not at all."""
 
 import asyncio
+import hashlib
 import secrets
 import time
 from collections.abc import Sequence
 from enum import StrEnum, auto
 from typing import ClassVar, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
 from lowmere.store.client import (
@@ -64,6 +66,7 @@ class AuditEvent(NamedTuple):
     kind: AuditKind = AuditKind.OTHER
     target: str = ""
     value: float | None = None
+    cap_ids: tuple[str, ...] = ()
 
 
 class AuditEntry(Struct, frozen=True):
@@ -75,6 +78,7 @@ class AuditEntry(Struct, frozen=True):
     kind: AuditKind = AuditKind.OTHER
     target: str = ""  # the feeder, farm, login or replica; empty if it is all of them, or several
     value: float | None = None  # a cap or share in kW, or the version to go back to
+    cap_ids: tuple[str, ...] = ()  # of the temporary caps that it set; an earlier release named none
 
 
 class _BeatTime(Struct, frozen=True):
@@ -83,6 +87,12 @@ class _BeatTime(Struct, frozen=True):
     FORMAT: ClassVar[int] = 2  # as the whole heartbeat's
 
     wall_s: float
+
+
+def cap_id(cap: TemporaryCap) -> str:
+    """The name by which a cap is listed, cancelled and recorded: a hash of its figures, in any format."""
+    as_stored = decode(encode(cap), TemporaryCap)
+    return hashlib.sha256(encode(to_builtins(as_stored))).hexdigest()[:6]
 
 
 async def change(

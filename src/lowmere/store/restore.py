@@ -25,7 +25,7 @@ from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, change
+from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, cap_id, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store
 from lowmere.store.client import (
     Client,
@@ -188,16 +188,19 @@ def _may_be_later(live: Values, saved: Values) -> Values:
     for key in (key for key in live if key.startswith(TURNED_BACK)):
         if key.startswith(layout.CAPS):
             feeder_id = layout.feeder_of(key)
-            made = (each for each in own if each.kind == AuditKind.CAP)
-            set_kw = {each.value for each in made if f"{each.target}/".startswith(f"{feeder_id}/")}
-            # OpenADR makes many in one change, whose value is the lowest.
-            if caps := [
-                cap for cap in _caps_in(live[key]) if cap.cap_kw in set_kw or (set_kw and cap.event_id)
-            ]:
+            here = [each for each in own if f"{each.target}/".startswith(f"{feeder_id}/")]
+            if caps := [cap for cap in _caps_in(live[key]) if any(_may_have_set(each, cap) for each in here)]:
                 later[key] = encode(caps)
         elif tariffs & {"", layout.tariff_of(key)}:
             later[key] = live[key]
     return later
+
+
+def _may_have_set(entry: AuditEntry, cap: TemporaryCap) -> bool:
+    """An earlier release recorded only a cap's size, and of an OpenADR event's only the lowest."""
+    if entry.cap_ids or entry.kind != AuditKind.CAP:
+        return cap_id(cap) in entry.cap_ids
+    return cap.cap_kw == entry.value or bool(cap.event_id)
 
 
 def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:

@@ -1,12 +1,11 @@
 """Routes to list, set and cancel temporary caps. Farms' shares scale with them."""
 
-import hashlib
 import math
 from collections.abc import Sequence
 from datetime import datetime
 from typing import Annotated
 
-from msgspec import Meta, Struct, to_builtins
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import temporary_cap_doubts
@@ -21,7 +20,7 @@ from lowmere.replica.coordinator.clock_guard import is_in_the_future
 from lowmere.replica.coordinator.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent, AuditKind, cap_id
 from lowmere.store.client import Get, Item, Put, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
@@ -102,7 +101,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
             "have heard of it."
         )
     what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, _target(feeder_id, cap), cap.cap_kw)
-    await call.commit(what, *writes)
+    await call.commit(what._replace(cap_ids=(cap_id(cap),)), *writes)
     return Done(message)
 
 
@@ -184,8 +183,7 @@ def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
 
 def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
-    id = hashlib.sha256(encode(to_builtins(cap))).hexdigest()[:6]  # of its figures, whatever their format
-    return ListedCap(id, cap.cap_kw, time_at(cap.start), end, cap.event_id, cap.branch_id)
+    return ListedCap(cap_id(cap), cap.cap_kw, time_at(cap.start), end, cap.event_id, cap.branch_id)
 
 
 def caps_in_words(caps: Sequence[TemporaryCap]) -> str:

@@ -30,7 +30,7 @@ from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.events import EventList, ServerFailure, caps_of
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent, AuditKind, cap_id
 from lowmere.store.client import (
     Client,
     Delete,
@@ -228,7 +228,7 @@ async def store_event_caps(
     words += [f"cancelled the cap on {feeder_id} of {caps_in_words(ended)}"] if ended else []
     kind = AuditKind.CAP if added else AuditKind.CAP_CANCELLED
     what = AuditEvent("; ".join(words), kind, feeder_id, min(cap.cap_kw for cap in added or ended))
-    await call.commit(what, *writes)
+    await call.commit(what._replace(cap_ids=tuple(map(cap_id, added))), *writes)
     log.info("OpenADR: %s", what.what, extra={"feeder": feeder_id})
 
 
