@@ -1,15 +1,26 @@
-# A lone replica that was rolled back forgot the version that it had just published
+# Replicas that were rolled back forgot the outcome that they had just sent
 
-**How it showed.** Found by an independent check of the rounds. It crashed 0.3 s after version 6, and came back on an old disk. `status` showed version 5 until the next round, and round 6 was unknown for good.
+**How it showed.** Found by independent checks of the rounds. A lone replica crashed 0.3 s after version 6, and came back on an old disk. `status` showed version 5, and round 6 was unknown for good.
+Three that were rolled back together did the same. A refused round was run again, with another outcome.
 
 **Cause.** Only changes waited for the copy. Rounds reached it up to 5 s late.
 
-**Fix.** A lone signer first stores its vote where only the copy reads it, and waits up to 30 s for the copy, unless that is failing. At first it went on if the store had no note of a copy, as just after a start; the test caught that on busy cores. Waiting after the vote is too late, since the vote is what publishes. A copy of the outcome alone is not enough either: a restored signer can't tell that it may sign that.
+**Fix.** The vote that completes a majority is first stored where only the copies read it. It takes its place once most copies hold it, so any quorum that comes back has the outcome and its signatures.
+An earlier vote is stored only if no other has come since the signer looked, or two could make a majority unseen. A store that has an outcome without its votes now counts as behind a copy that has both.
 
-A second check still saw the version before, for 2 s. A store that had lost only rounds got the head back without its votes. It now gets both, and loses the old disk's digest, which would make the signer replace its vote. Deleting that digest alone made it worse: the signer could then not sign again.
+A lone replica waits for as long as its copy fails. Several go on without the copies that are failing, and after 20 s or a round without any: their own disks hold the outcome, and a share's outage must not stop them.
 
-**Test.** `test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round`, in `tests/deployment/test_outside_copy.py`.
+| tried | what went wrong |
+|---|---|
+| Wait after the vote | The vote is what publishes |
+| Copy the outcome alone | A restored signer can't tell that it may sign that |
+| Keep the old disk's digest | The signer put a refusal in place of its restored vote |
+| Wait for eight feeders at a time | 110 feeders with rounds of 10 s never caught up. Now all share a write |
+| Only a lone replica waits, only for versions, and not if its copy fails | Each exception lost an outcome |
 
-**Cost.** On a lone replica, each version waits for a whole backup to be written. At first refusals waited too, eight feeders at a time, and 110 feeders with rounds of 10 s never caught up. Now all feeders share a write.
+**Test.** `tests/store/test_copied_versions.py`, and `test_replicas_that_are_rolled_back_just_after_a_round_still_have_that_round` in `tests/deployment/test_outside_copy.py`.
+The test that was expected to fail held back the first of three votes, which publishes nothing. It now holds back the second.
 
-**Left.** A refusal can still be lost in that way, and so can a version while the copy is failing: rounds go on, with an alarm. Several replicas don't wait, since that would be added to every round's turnaround. If all are rolled back within 5 s of a round, farms hand its version back, but its evidence is lost.
+**Cost.** Every outcome waits for [a write of the copies](a-copy-that-read-the-whole-store.md). A lone replica's rounds stop while its copy fails.
+
+**Left.** Where no copy could be written, a rollback of every replica still loses what came since. A refusal that has waited 2 s for its signatures is listed, though no farm has it.

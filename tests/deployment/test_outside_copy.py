@@ -141,19 +141,22 @@ def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_
         assert (first_answer(coop, token), caps_kw(coop)) == (200, [500])
 
 
-def test_a_lone_replica_that_is_rolled_back_just_after_a_round_still_has_that_round(tmp_path):
-    with running_coop(tmp_path) as coop, running_farms(coop) as farms:
-        (replica,) = coop.replicas
-        replica.stop()
-        replica.copy_disk(1)
-        replica.start()
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_replicas_that_are_rolled_back_just_after_a_round_still_have_that_round(tmp_path, replicas):
+    with running_coop(tmp_path, replicas) as coop, running_farms(coop) as farms:
+        coop.stop_all()
+        for replica in coop.replicas:
+            replica.copy_disk(1)
+        coop.start_all()
         for _ in range(3):
             before = coop.settings.round_at(time.time())
             eventually(lambda before=before: any(farm.machine.version > before for farm in farms))
-            replica.kill()
+            for replica in coop.replicas:
+                replica.kill()
             version = max(farm.machine.version for farm in farms)
-            replica.roll_back(1)
-            replica.start()
+            for replica in coop.replicas:
+                replica.roll_back(1)
+            coop.start_all()
             coop.await_quorum()
             rounds = {each["round"]: each["outcome"] for each in coop.ask("rounds", "feeder")}
             assert rounds.get(version) == "published"

@@ -461,15 +461,16 @@ def test_a_thief_cannot_fork_a_version_by_showing_each_replica_its_own_log(clust
     assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
 
 
-@pytest.mark.parametrize("names", ["a", pytest.param("abc", marks=still_open("only a lone signer waits"))])
-def test_no_vote_is_stored_ahead_of_the_copies(first, names):
-    cluster, own = Cluster(first), credentials(SIGNING, names)[0]
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_no_vote_publishes_a_version_ahead_of_the_copies(first, names):
+    cluster, (own, *others) = Cluster(first), credentials(SIGNING, names)
     cluster.clock.set(SETTINGS.start_of(1) + 60)
     cluster.write(cluster.outcome(1))
+    cluster.look(*others[:1])
     signer = Signer(cluster, cluster.clock, cluster.disks[own.public_key], lambda: own, int, has_copy=True)
 
     def is_signed():
-        return any(vote.signature for vote in votes_in(cluster._do(under(KEYS.votes))))
+        return any(vote.signature for vote in votes_in(cluster._do(under(KEYS.vote(own.public_key)))))
 
     async def is_signed_before_the_copy():
         looking = asyncio.create_task(signer._look())

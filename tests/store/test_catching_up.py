@@ -53,7 +53,7 @@ CLOCK = SimulatedClock(NOW_S)
 
 
 def configs_from_init(folder: Path, count: int = 1, host: str = "127.0.0.1") -> list[ReplicaConfig]:
-    servers = [Server(name, host, 7400 + 10 * number, 1) for number, name in enumerate("abc"[:count])]
+    servers = [Server(name, host, 7400 + 10 * number, 1) for number, name in enumerate("abcde"[:count])]
     write_coop(folder / "coop", SETTINGS, (FEEDER,), servers, "engineer")
     return [read_replica_config(folder / f"coop/replicas/{each.name}/replica.toml") for each in servers]
 

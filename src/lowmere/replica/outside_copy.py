@@ -11,6 +11,7 @@ import logging
 import os
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,9 +22,9 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import Backup, read_store, save, unpack
-from lowmere.store.client import Client, Get, Put, StoreUnavailable, under
-from lowmere.store.copy_notes import CopyNote, until_copied
+from lowmere.store.backup import Backup, read_store, read_store_again, save, unpack
+from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, under
+from lowmere.store.copy_notes import CopyNote, read_coming_votes, until_copied
 from lowmere.store.divergence import has_lost
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
@@ -34,10 +35,18 @@ from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
 
-FOLLOW_S = 5.0  # between looks for rounds. A change is copied at once.
+FOLLOW_S = 5.0  # between looks for the rest of a round. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
 DRAWS_S = 30.0  # after the end of a quarter-hour, by when its draws are stored
+
+
+class _Read(NamedTuple):
+    """What a read of the store found, from which the next goes on."""
+
+    values: dict[str, bytes]
+    gap: list[Item]  # the mark of the last restore or recovery
+    interval: int  # in which it was last read whole
 
 
 class OutsideCopy:
@@ -47,8 +56,9 @@ class OutsideCopy:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
         self._writing = asyncio.Lock()
-        # The revision of the file's last change, round entry or vote; and its quarter-hour.
-        self._holds = 0, 0
+        self._holds = 0  # the revision of the file's last change, round entry or vote
+        self._last_read: _Read | None = None
+        self._written: dict[tuple[int, ...], Backup] = {}  # the last file, by `_identity`
         self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
 
     async def before_confirming(self) -> None:
@@ -80,6 +90,7 @@ class OutsideCopy:
         async with asyncio.TaskGroup() as tasks:
             for prefix in layout.CHANGES, layout.COMING_VOTES:
                 tasks.create_task(self._watch(prefix))
+            tasks.create_task(self._read_whole_each_interval())
             told = ""
             while True:
                 self._has_news.clear()
@@ -89,7 +100,7 @@ class OutsideCopy:
                 except Unavailable as error:
                     if told != (told := str(error)):
                         log.error("%s", error)
-                    self._holds = 0, 0  # so that the next write ends the failure
+                    self._holds = 0  # so that the next write ends the failure
                     await self._note(CopyNote(time.time(), failure=told))
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_news.wait(), FOLLOW_S)
@@ -100,9 +111,27 @@ class OutsideCopy:
                 await self._client.watch(under(prefix), self._has_news.set)
             await asyncio.sleep(RETRY_S)
 
+    async def _read_whole_each_interval(self) -> None:
+        """That brings in the draws. It can take seconds, so changes and outcomes are copied meanwhile."""
+        while True:
+            await asyncio.sleep(FOLLOW_S)
+            if (last := self._last_read) and last.interval != (interval := self._interval()):
+                try:
+                    whole = _Read(await read_store(self._client), last.gap, interval)
+                except Exception:  # The next write reads it whole, and tells of any failure.
+                    whole = None
+                async with self._writing:
+                    self._last_read, self._holds = whole, 0
+                self._has_news.set()
+
+    def _interval(self) -> int:
+        return int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
+
     async def _note(self, note: CopyNote) -> None:
-        with contextlib.suppress(StoreUnavailable):
+        try:
             await self._notes.txn((), [Put(layout.COPIES + self._config.member.name, encode(note))])
+        except StoreUnavailable:
+            self._holds = 0  # so that it is noted again, since an outcome may be waiting
 
     async def _write_if_behind(self) -> None:
         async with self._writing:
@@ -115,20 +144,23 @@ class OutsideCopy:
                 under(layout.COMING_VOTES),
             )
             revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
-            holds = revision, int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
             if not settings or marker_in(gap).is_restoring:
                 return
-            if holds == self._holds:
+            if revision == self._holds:
                 await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
                 return
-            values = await read_store(self._client)
-            coming = latest[-1] if len(current_peers(self._config.member)) == 1 else []
-            values |= {each.key.removeprefix(layout.COMING_VOTES): each.value for each in coming}
+            coming = await read_coming_votes(self._client)
+            if (last := self._last_read) and last.gap == gap:
+                read = last._replace(values=await read_store_again(self._client, last.values))
+            else:
+                interval = self._interval()
+                read = _Read(await read_store(self._client), gap, interval)
             if [gap] != await self._client.read(Get(layout.GAP)):
                 raise StoreUnavailable("a restore has begun")
-            backup = Backup(self._config.member.cluster_id, self._clock.now_s(), values)
+            backup = Backup(self._config.member.cluster_id, self._clock.now_s(), read.values | coming)
+            self._last_read = read
             await asyncio.to_thread(self._replace, backup)
-            self._holds = holds
+            self._holds = revision
             await self._note(CopyNote(time.time(), revision))
 
     def _replace(self, backup: Backup) -> None:
@@ -136,7 +168,7 @@ class OutsideCopy:
         member = self._config.member
         is_lost = self._is_spare() and _make_folder_for(self._path) and not self._path.exists()
         try:
-            old = None if is_lost else read_copy(self._config)
+            old = None if is_lost else self._written.get(_identity(self._path)) or read_copy(self._config)
             reason = "the store lacks some of it" if old and has_lost(backup.values, old.values) else ""
         except (UserError, Malformed, ValueError) as error:
             reason = str(error)
@@ -145,6 +177,7 @@ class OutsideCopy:
             write_atomically(kept, self._path.read_bytes(), 0o600)
             log.error("%s is kept as %s, since %s; see `lowmere restore`", self._path, kept, reason)
         save(self._path, backup)
+        self._written = {identity: backup} if (identity := _identity(self._path)) else {}
         marks = [MemberDisk(member).outside_copy_mark]
         is_on_own_path = len(current_peers(member)) == 1 and self._path != _default_copy(member)
         if is_on_own_path and not self._config.needs_its_copy and _make_folder_for(_second_mark(member)):
@@ -211,6 +244,15 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
         return None
     check_cluster(backup := unpack(data), config.member.cluster_id)
     return backup
+
+
+def _identity(path: Path) -> tuple[int, ...]:
+    """What changes when a file is written or replaced; empty if there is none."""
+    try:
+        found = path.stat()
+    except FileNotFoundError:
+        return ()
+    return found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns
 
 
 def _must_exist(config: ReplicaConfig, path: Path) -> bool:

@@ -27,6 +27,7 @@ from lowmere.store.after_theft import for_review
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import DEADLINE_S, Backup, read_store
 from lowmere.store.client import Client, Get, StoreUnavailable
+from lowmere.store.copy_notes import read_coming_votes
 from lowmere.store.divergence import changes_only_in, entries_only_in, has_lost, is_behind, may_repeat_a_round
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.member_list import current_peers
@@ -100,7 +101,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     if not (copy := await _read_unless_it_hangs(config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
-    live, saved = await read_store(client), copy.values
+    coming = await read_coming_votes(client)  # The store has not lost those.
+    live, saved = await read_store(client) | coming, copy.values
     if gap.caught_up_by != name:
         # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
         awaits_restore = layout.SETTINGS not in live and recovery_epoch > 0

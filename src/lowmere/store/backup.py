@@ -116,21 +116,77 @@ async def read_store(client: Client, votes_wait_s: float = 0.0) -> dict[str, byt
         if not (waits_left and any(awaiting_votes(values))):
             break
         await asyncio.sleep(AGAIN_S)
-    for span in (under(layout.CHANGES), *_feeders_history(values)):
+    for span in (under(layout.CHANGES), under(layout.UNSIGNED), *_feeders_history(values)):
         values |= await read_span(client, span, present.revision)
     for keys in map(layout.FeederKeys, _sizes(values)):  # Later ones too, since each replaces its day's last.
         values |= await read_span(client, Get(keys.draws(0), keys.draws(layout.LAST)))
     return values
 
 
+async def read_store_again(client: Client, known: Mapping[str, bytes]) -> dict[str, bytes]:
+    """As `read_store`, given what an earlier read found, with no restore since. It reads little history.
+
+    Draws stay as they were `known`, and so does history that has since expired or been packed.
+    """
+    last_change = max((key for key in known if key.startswith(layout.CHANGES)), default=layout.CHANGES)
+    gets = [
+        *_all_but([*WORKING, *HISTORY, layout.CLAIMS]),
+        under(layout.UNSIGNED),
+        Get(last_change, under(layout.CHANGES).end),
+    ]
+    claims: set[str] = set()  # the prefixes of those that may have changed: they do so with their register
+    while True:
+        present = await client.txn((), [*gets, *map(under, claims)], deadline_s=DEADLINE_S)
+        values = {item.key: item.value for items in present.items for item in items}
+        feeders = list(map(layout.FeederKeys, _sizes(known) | _sizes(values)))
+        changed = {each.claims for each in feeders if values.get(each.register) != known.get(each.register)}
+        if changed <= claims:
+            break
+        claims |= changed
+    decided = [each for each in feeders if values.get(each.head) != known.get(each.head)]
+    if (last_change in known) != (last_change in values) or not all(
+        _follows(values.get(each.head), known.get(each.head)) for each in decided
+    ):
+        return await read_store(client)
+    spans = []
+    for keys in decided:
+        first = last_outcome(known[keys.head]).round + 1 if keys.head in known else 0
+        spans += [Get(key(first), key(layout.LAST)) for key in (keys.evidence, keys.version)]
+    rounds = (await client.txn((), spans, deadline_s=DEADLINE_S)).items if spans else []
+    values |= {
+        each.key: each.value for items in rounds for each in items if each.revision <= present.revision
+    }
+    kept, read = (*HISTORY, layout.CLAIMS), (layout.UNSIGNED, *claims)
+    return {key: known[key] for key in known if key.startswith(kept) and not key.startswith(read)} | values
+
+
+def _follows(head: bytes | None, earlier: bytes | None) -> bool:
+    """Whether rounds have only been added between two of a feeder's heads."""
+    if not head or any(decode(each, Head).withdrawn_from for each in (head, earlier) if each):
+        return False
+    return not earlier or last_outcome(earlier).round < last_outcome(head).round
+
+
 def awaiting_votes(values: Mapping[str, bytes]) -> Iterator[layout.FeederKeys]:
     """The feeders whose last round made a version that, by these values, no majority has signed."""
-    for keys in (layout.FeederKeys(layout.feeder_of(key)) for key in values if key.startswith(layout.HEADS)):
-        head = decode(values[keys.head], Head)
-        votes = votes_in([Item(key, values[key], 0) for key in values if key.startswith(keys.votes)])
-        is_signed = has_a_majority(votes, head, lambda listed: decode(listed.body, ReplicaList))
-        if last_outcome(values[keys.head]).published and not is_signed:
-            yield keys
+    values = heads_and_votes(values)
+    feeders = (layout.FeederKeys(layout.feeder_of(key)) for key in values if key.startswith(layout.HEADS))
+    return (keys for keys in feeders if awaits_votes(keys, values))
+
+
+def awaits_votes(keys: layout.FeederKeys, values: Mapping[str, bytes]) -> bool:
+    """Whether this is one of those feeders."""
+    head = decode(values[keys.head], Head)
+    votes = votes_in([Item(key, values[key], 0) for key in values if key.startswith(keys.votes)])
+    is_signed = has_a_majority(votes, head, lambda listed: decode(listed.body, ReplicaList))
+    return last_outcome(values[keys.head]).published and not is_signed
+
+
+def heads_and_votes(values: Mapping[str, bytes]) -> dict[str, bytes]:
+    """The few values that say how each feeder's last round ended."""
+    return {
+        key: values[key] for key in values if key.startswith((layout.HEADS, layout.VOTES, layout.UNSIGNED))
+    }
 
 
 async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[str, bytes]:
@@ -170,5 +226,4 @@ def _feeders_history(values: dict[str, bytes]) -> Iterable[Get]:
     for key in [key for key in values if key.startswith(layout.HEADS)]:
         keys, last = layout.FeederKeys(layout.feeder_of(key)), last_outcome(values[key]).round
         yield Get(keys.evidence(max(last - rounds, 0)), keys.evidence(layout.LAST))
-        yield Get(keys.unsigned(0), keys.unsigned(layout.LAST))
         yield Get(keys.version(0), keys.version(layout.LAST))

@@ -1,20 +1,20 @@
 """How far each replica's outside copy has got.
 
-A change waits a little for most of the copies, so that any quorum that comes back has one that holds it.
+A change or an outcome waits for most copies, so that any quorum that comes back has one that holds it.
 """
 
 import asyncio
 import contextlib
 import time
+from collections.abc import Collection
 
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
+from lowmere.store.client import Client, Item, StoreUnavailable, revision_of, under
 
 LOOKS, LOOK_S = 100, 0.05  # The change is in force meanwhile.
-FAILING_S = 60.0  # A copy that still fails notes that more often.
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
 
@@ -52,13 +52,23 @@ async def until_copied(client: Client) -> None:
         await asyncio.sleep(LOOK_S)
 
 
-async def until_one_holds(client: Client, name: str, revision: int) -> None:
-    """Waits until this replica's copy holds the revision or is failing.
+async def until_held(client: Client, revision: int, names: Collection[str], own_name: str) -> None:
+    """Waits until most of these replicas' copies hold the revision, or all that can be written.
 
-    Unlike `until_copied`, it knows that there is a copy. Raises StoreUnavailable.
+    It knows that its own has a copy, and a lone one's must hold it. Raises StoreUnavailable.
     """
     while True:
-        note = fresh_notes(*await client.read(Get(layout.COPIES + name))).get(name)
-        if note and (time.time() - note.time_s < FAILING_S if note.failure else note.revision >= revision):
+        notes = {own_name: CopyNote(0.0)} | fresh_notes(*await client.read(under(layout.COPIES)))
+        working = [notes[name] for name in names if name in notes and not notes[name].failure]
+        enough = min(len(names) // 2 + 1, len(working)) if len(names) > 1 else 1
+        if sum(each.revision >= revision for each in working) >= enough:
             return
         await asyncio.sleep(LOOK_S)
+
+
+async def read_coming_votes(client: Client) -> dict[str, bytes]:
+    """The votes that wait for the copies, by the keys that they will have."""
+    coming, stored = await client.read(under(layout.COMING_VOTES + layout.VOTES), under(layout.VOTES))
+    revisions = {each.key: each.revision for each in stored}
+    by_key = {each.key.removeprefix(layout.COMING_VOTES): each for each in coming}
+    return {key: each.value for key, each in by_key.items() if each.revision > revisions.get(key, 0)}

@@ -7,7 +7,7 @@ from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry, AuditKind
-from lowmere.store.backup import awaiting_votes, backed_up_rounds
+from lowmere.store.backup import awaits_votes, backed_up_rounds, heads_and_votes
 from lowmere.store.draws import KEPT_DAYS, Draws
 from lowmere.store.feeder_log import Tip, last_outcome
 from lowmere.store.layout import FeederKeys
@@ -46,25 +46,28 @@ def is_only_behind(live: Values, saved: Values) -> bool:
 
 
 def has_an_older_head(keys: FeederKeys, live: Values, saved: Values) -> bool:
-    """By version, then by round; unless the store gave the backup's unsigned version up, and went on."""
+    """By version, round and votes; unless the store gave the backup's unsigned version up, and went on."""
     if keys.head not in live:
         return True
     ours, theirs = last_outcome(live[keys.head]), last_outcome(saved[keys.head])
     has_gone_on = ours.round > theirs.round and keys.unsigned(theirs.version) in live
-    if has_gone_on and any(each.head == keys.head for each in awaiting_votes(saved)):
+    if has_gone_on and awaits_votes(keys, saved):
         return False
+    if ours == theirs:
+        return awaits_votes(keys, live) and not awaits_votes(keys, saved)
     return (ours.version, ours.round) < (theirs.version, theirs.round)
 
 
 def has_lost(live: Values, saved: Values) -> bool:
     """Whether the backup has anything that the store lacks, and has not let expire."""
     missing = {key: saved[key] for key in saved.keys() - live.keys()}
+    ours, theirs = heads_and_votes(live), heads_and_votes(saved)
     return is_behind(live, saved) or any(
-        has_an_older_head(keys, live, saved)
+        has_an_older_head(keys, ours, theirs)
         or _lacks_digests(keys, live, missing)
         or _lacks_evidence(keys, live, missing)
         or _lacks_draws(keys, live, missing)
-        for keys in (FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS))
+        for keys in (FeederKeys(layout.feeder_of(key)) for key in theirs if key.startswith(layout.HEADS))
     )
 
 

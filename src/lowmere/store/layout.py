@@ -34,6 +34,7 @@ openadr/links/R       each replica's link to that server; likewise
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
+notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
 absences/F            when its live sum lacked each farm, until that farm has been told
 tip/F                 names the last entry of the feeder's log
@@ -59,6 +60,7 @@ SETTINGS = ROOT + "settings"
 FEEDERS = ROOT + "feeders"
 OPERATORS = ROOT + "operators"
 REGISTERS = ROOT + "register/"
+CLAIMS = ROOT + "claims/"
 CHANGES = ROOT + "changes/"
 NOTICE = ROOT + "notice"
 TURN = NOTICE + "/turn"
@@ -78,7 +80,7 @@ OPENADR_TURN = ROOT + "openadr/turn"
 OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
 COPIES = NOTES + "copies/"
-COMING_VOTES = NOTES + "coming"  # then the key of a lone replica's vote, until its outside copy holds that
+COMING_VOTES = NOTES + "coming"  # then the vote's own key
 PAGES = NOTES + "pages/"
 ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"
@@ -137,7 +139,7 @@ class FeederKeys:
         self._name = name = quote(feeder_id, safe="")
         self.roster = f"{ROOT}roster/{name}"
         self.register = REGISTERS + name
-        self.claims = f"{ROOT}claims/{name}/"
+        self.claims = f"{CLAIMS}{name}/"
         self.meters = f"{ROOT}meters/{name}"
         self.caps = CAPS + name
         self.orders = ORDERS + name

@@ -1,5 +1,7 @@
 """Pausing, sending farms to their shares, and going back to an earlier policy."""
 
+import time
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -15,7 +17,7 @@ from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.votes import read_head
+from lowmere.store.votes import VOTE_S, read_head
 
 routes = Routes()
 
@@ -42,14 +44,15 @@ async def pause(call: RequestContext, body: FeederSelection) -> Done:
     what = f"paused publishing on {body}"
     await store_orders(call, body, what, AuditKind.PAUSE, paused=True, holds_go_back=True)
     feeder_ids = await named_feeders(call.client, body.feeder_id)
-    to_come = [await _versions_to_come(call, each) for each in feeder_ids]
+    until_s = time.monotonic() + VOTE_S  # A version that is being signed goes out before the confirmation.
+    to_come = [await _versions_to_come(call, each, until_s) for each in feeder_ids]
     return Done(f"Publishing is paused on {body}.{''.join(to_come)} `lowmere resume` undoes the pause.")
 
 
-async def _versions_to_come(call: RequestContext, feeder_id: str) -> str:
+async def _versions_to_come(call: RequestContext, feeder_id: str, until_s: float) -> str:
     """Sentences about a stored version, which a pause can't stop (P1), and a going back, which it holds."""
     keys, said = FeederKeys(feeder_id), ""
-    last = await read_head(call.client, keys, bytes.fromhex(call.config.cluster_key))
+    last = await read_head(call.client, keys, bytes.fromhex(call.config.cluster_key), until_s)
     newest = last.active_version if last else 0
     if last and last.is_waiting:
         said = (

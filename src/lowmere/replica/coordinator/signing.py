@@ -6,8 +6,9 @@ import dataclasses
 import logging
 import zlib
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import NoReturn, Protocol
+from typing import NamedTuple, NoReturn, Protocol
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
@@ -17,18 +18,30 @@ from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, 
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.records import Evidence, Head
-from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.replica_list import Credentials, verify_list
 from lowmere.core.protocol.signer import NOTHING_TO_SIGN, Digest, DigestRead, LastSigned, Position, vote_on
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store import layout
-from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, unchanged, under, value_of
-from lowmere.store.copy_notes import until_one_holds
+from lowmere.store.client import (
+    Client,
+    Condition,
+    Delete,
+    Get,
+    Item,
+    NoneNewer,
+    Put,
+    StoreUnavailable,
+    unchanged,
+    under,
+    value_of,
+)
+from lowmere.store.copy_notes import until_held
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
-from lowmere.store.votes import votes_in
+from lowmere.store.votes import has_a_majority, votes_in
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +50,7 @@ QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at
 SELDOM = 20
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
-COPY_S = 30.0  # for the outside copy, whose writer may still be starting
+COPY_S = 20.0  # for the outside copies, after which a slow one is failing
 AT_ONCE = 8  # the most feeders that are voted on at one time
 
 
@@ -46,6 +59,14 @@ class SigningRecord(Struct, frozen=True):
 
     is_complete: bool = False  # It goes back to the cluster's bootstrap.
     feeders: dict[str, LastSigned] = {}
+
+
+class ComingVote(NamedTuple):
+    """A vote that will complete a majority, stored where only the outside copies read it."""
+
+    signature: bytes
+    revision: int
+    round_s: float  # It is not held for longer.
 
 
 class RecordStore(Protocol):
@@ -199,11 +220,10 @@ class Signer:
                 async with self._vote_slots:
                     if not (coming := await self._vote(feeder_id, copied)):
                         break
-                # It holds no slot meanwhile, so one write of the copy serves every feeder.
-                (copied, revision), (only, *_) = coming, self._credentials().replicas.replicas
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(COPY_S), self._polling:
-                        await until_one_holds(self._client, only.name, revision)
+                # It holds no slot meanwhile, so one write of each copy serves every feeder.
+                if not await self._may_publish(coming):
+                    return False
+                copied = coming.signature
         except StoreUnavailable:
             return False
         except (Malformed, OSError) as error:
@@ -212,8 +232,19 @@ class Signer:
             self._trouble = str(error)
         return True
 
-    async def _vote(self, feeder_id: str, copied: bytes) -> tuple[bytes, int] | None:
-        """Stores our vote; or returns its signature, and the revision that the copy must hold first."""
+    async def _may_publish(self, coming: ComingVote) -> bool:
+        """Waits for the copies. A lone replica can't go on without, since no other disk has its store."""
+        own = self._credentials()
+        names = {each.signing_key: each.name for each in own.replicas.replicas}
+        try:
+            async with asyncio.timeout(min(COPY_S, coming.round_s)), self._polling:
+                await until_held(self._client, coming.revision, names.values(), names.get(own.public_key, ""))
+        except TimeoutError:
+            return len(names) > 1
+        return True
+
+    async def _vote(self, feeder_id: str, copied: bytes) -> ComingVote | None:
+        """Stores our vote. One that completes a majority is only coming, until its signature is `copied`."""
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         last = self._record.feeders.get(feeder_id)
@@ -242,17 +273,22 @@ class Signer:
             revision = ours[0].revision
         else:
             key = keys.vote(own.public_key)
-            writes: list[Put | Delete] = [Put(key, encode(vote))]
-            is_version = head and vote.signature and decode(head.outcome.body, Outcome).published
-            if self._has_copy and is_version and own.replicas.majority == 1:
-                # This vote alone publishes the version, so the copy holds it before anyone can read it.
-                coming = Put(layout.COMING_VOTES + key, encode(vote))
-                if vote.signature != copied:
-                    return vote.signature, (
-                        await self._client.txn((), [coming], (), self._deadline_s)
-                    ).revision
-                writes.append(Delete(coming.key))
-            result = await self._client.txn([unchanged(key, ours)], writes, writes[1:], self._deadline_s)
+            conditions: list[Condition] = [unchanged(key, ours)]
+            coming = Put(layout.COMING_VOTES + key, encode(vote))
+            outcome = decode(head.outcome.body, Outcome) if head and vote.signature else None
+            if self._has_copy and head and outcome and vote.signature != copied:
+                verified = partial(verify_list, cluster_key=own.cluster_key)
+                others = [each for each in seen.votes if each.key != vote.key]
+                if not has_a_majority([*others, vote], head, verified):
+                    # Another that came first would make this the vote that completes it.
+                    newest = max((each.revision for each in items), default=0)
+                    conditions.append(NoneNewer(keys.votes, under(keys.votes).end, newest))
+                elif not has_a_majority(seen.votes, head, verified):
+                    result = await self._client.txn(conditions, [coming], (), self._deadline_s)
+                    if result.succeeded:
+                        return ComingVote(vote.signature, result.revision, outcome.length_s)
+            writes = Put(key, coming.value), Delete(coming.key)
+            result = await self._client.txn(conditions, writes, (), self._deadline_s)
             if not result.succeeded:
                 self._wakeup.set()
                 return None
