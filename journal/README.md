@@ -117,6 +117,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A connection that was lowered in mid-round hid load from the check](a-connection-lowered-in-mid-round.md)
 - [Logging out left the cookie good](a-cookie-that-outlived-its-logout.md)
 - [A copy that alone held some rounds was overwritten](a-copy-that-alone-held-rounds.md)
+- [At many feeders, changes were confirmed before the copies held them](a-copy-that-read-the-whole-store.md)
 - [A wrong tariff stayed in a farm's usual prices](a-corrected-tariff.md)
 - [The cover for an absence counted as measured load](a-cover-that-counted-as-load.md)
 - [After a crash while only its gauge was frozen, a battery spent its backup](a-crash-behind-a-frozen-gauge.md)
@@ -240,6 +241,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A meter's failed join could not be run again](a-meters-join-run-again.md)
 - [A Modbus device that hung up on a new connection stopped the farm for good](a-modbus-device-that-hangs-up.md)
 - [A model worth learning](a-model-worth-learning.md)
+- [An interrupted move left the old address in `operator.toml`](a-move-that-was-cut-short.md)
 - [`farm status` ran a message's name into its meaning](a-name-that-ran-on.md)
 - [A failover dropped the farms that were named for a bad message](a-named-farm-and-a-failover.md)
 - [`set-cap` took a cap in W, and `set-branch` a firm cap above its cap](a-new-cap-in-watts.md)
@@ -387,7 +389,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`fleet import --timezone` read prices and caps as UTC](a-trials-prices-in-the-wrong-zone.md)
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
-- [A lone replica that was rolled back forgot the version that it had just published](a-version-ahead-of-its-copy.md)
+- [Replicas that were rolled back forgot the outcome that they had just sent](a-version-ahead-of-its-copy.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
 - [A weekly peak passed the check](a-weekly-peak.md)
 - [A witness was asked only once while another hung](a-witness-that-was-asked-only-once.md)
