@@ -222,6 +222,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A listing took from the backup](a-listing-that-lowered-the-backup.md)
 - [A farm a little beyond its listing stopped all charging](a-little-beyond-stopped-all-charging.md)
 - [Catching up spent the margin for a meter's error](a-lift-into-the-meters-margin.md)
+- [A gap in meter files made a trial report an overload that never was](a-line-across-a-long-gap.md)
 - [A load's short pauses hid it from checking meters](a-load-that-pauses.md)
 - [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
 - [With default settings, a lone replica answered from an old disk](a-lone-replica-with-no-witness.md)

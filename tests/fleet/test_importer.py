@@ -213,6 +213,15 @@ def test_even_a_short_gap_is_told(source):
     assert f"{FIRST}.csv lacks 3, the first at {when(MADE.first_interval + 99)}" in imported(source)
 
 
+def test_a_long_gap_is_filled_from_the_days_beside_it_and_not_from_its_two_ends(source):
+    made_kw = MADE.demand_kw[0]
+    first = 7 * DAY + int(made_kw[7 * DAY : 8 * DAY].argmax()) + 1  # just after the day's peak
+    edit(source / f"meters/{FIRST}.csv", lambda lines: lines[: 1 + first] + lines[first + DAY :])
+    assert "filled from the same time of the nearest days" in imported(source)
+    gap, got_kw = np.arange(first, first + DAY - 1), read_fleet(source.with_name("fleet")).demand_kw[0]
+    np.testing.assert_allclose(got_kw[gap], (made_kw[gap - DAY] + made_kw[gap + DAY]) / 2, atol=2e-3)
+
+
 def test_suggested_shares_keep_within_a_branchs_cap_and_the_rest_goes_to_the_others(tmp_path):
     (source := tmp_path / "source").mkdir()
     write(generate(16, days=8, seed=1), source)

@@ -144,6 +144,9 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFl
         site["share_kw"] = site["share_kw"] or f"{shares_kw[site['site_id']]:.2f}"
     _write_sites(draft, cells)
     warnings += review_fleet(fleet := read_fleet(draft), draft).conclude(options.files.insist)
+    # Only after the review, which refuses files that lack too much.
+    filled = [trace.with_long_gaps_filled().during(span) for trace in traces.values()]
+    write_traces(draft / "traces.parquet", site_ids, span.start, *np.stack(filled, axis=1))
     if not fleet.currency:
         warnings.append(
             "no tariff names a currency, so money will be shown without one. Add a line "

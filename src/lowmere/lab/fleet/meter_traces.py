@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import STUCK
 from lowmere.core.grid.plausibility import when
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.farm.meter_files.means import read_meter_file, tell_apart
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.runtime.tables.cells import BadInput, Row
@@ -41,6 +41,17 @@ class MeterTrace(NamedTuple):
     def during(self, span: range) -> Floats:
         """Demand and solar in these intervals, which it must span."""
         return self.kw[:, span.start - self.first : span.stop - self.first]
+
+    def with_long_gaps_filled(self) -> "MeterTrace":
+        """Each is filled from the same time of the nearest days. A study draws a line across any other."""
+        is_missing, kw = np.isnan(self.kw[0] + self.kw[1]), self.kw.copy()
+        gap = np.cumsum(~is_missing)
+        is_long = is_missing & (np.bincount(gap, is_missing)[gap] > INTERVALS_PER_HOUR)
+        for slot in range(DAY):
+            seen, days = np.flatnonzero(~is_missing[slot::DAY]), np.flatnonzero(is_long[slot::DAY])
+            for by_day_kw in kw[:, slot::DAY] if len(seen) else ():
+                by_day_kw[days] = np.interp(days, seen, by_day_kw[seen])
+        return self._replace(kw=kw)
 
 
 def meter_paths(source: Path, rows: Sequence[Row], candidates: Sequence[Path]) -> dict[str, Path]:
@@ -110,7 +121,8 @@ def gap_notes(traces: Mapping[str, MeterTrace], span: range) -> list[str]:
     worst = max(counts, key=counts.__getitem__)
     return [
         f"Quarter-hours with no reading: {sum(counts.values()):,}, in {len(counts):,} of the files. "
-        f"{worst.name} lacks {counts[worst]:,}, the first at {when(span.start + int(gaps[worst][0]))}."
+        f"{worst.name} lacks {counts[worst]:,}, the first at {when(span.start + int(gaps[worst][0]))}. "
+        "A gap of over an hour is filled from the same time of the nearest days."
     ]
 
 
@@ -122,9 +134,7 @@ def gap_warnings(traces: Mapping[str, MeterTrace], span: range) -> list[str]:
         if (missing := np.isnan(demand_kw).mean()) == 1:
             raise BadInput(f"{trace.path}: has no readings from {when(span.start)} to {when(span.stop)}")
         if missing > MANY_GAPS:
-            warnings.append(
-                f"{trace.path}: {missing:.0%} of its readings are missing. It can't charge in a gap."
-            )
+            warnings.append(f"{trace.path}: {missing:.0%} of its readings are missing, and are guessed.")
         is_flat = np.ptp(sliding_window_view(demand_kw, STUCK), axis=1) == 0
         if (demand_kw == 0).mean() + is_flat.mean() > MANY_GAPS:
             warnings.append(
