@@ -50,6 +50,7 @@ class Deployment:
         tls = ssl.create_default_context(cafile=self.operator().trusted)
         connector = aiohttp.TCPConnector(ssl=tls, force_close=True)
         session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(ANSWER_S))
+        session._retry_connection = False  # Or a DELETE whose answer was lost could pass for unsent.
         self._session = await self._stack.enter_async_context(session)
         for name in "abc":
             self.start(name)
