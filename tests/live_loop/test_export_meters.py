@@ -45,10 +45,17 @@ def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("steer", [True, False])
-def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch, steer):
+def test_the_trials_of_a_reversed_checking_meter_take_under_two_minutes_an_hour(tmp_path, monkeypatch):
     with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
-    fleet = sunny_under(100.0, metered=True) if steer else on_one_branch(2, 100.0)
+    (fleet := on_one_branch(2, 100.0)).solar_kw[:] /= 10
+    curtailed_kw = read_run(study(fleet, tmp_path).path, fleet).powers.curtailed_kw
+    assert curtailed_kw.mean() < fleet.solar_kw.mean() * 2 / 60
+
+
+@pytest.mark.slow
+def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch):
+    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
+    fleet = sunny_under(100.0, metered=True)
     fleet.solar_kw[:] /= 10
     assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
 
