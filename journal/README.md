@@ -740,6 +740,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A takeover dropped a silent meter's alarm](a-silent-meters-alarm-at-a-takeover.md)
 - [A token server that takes only HTTP Basic was never logged in to](a-token-server-that-takes-only-basic.md)
 - [The proof cleared load that absent farms drew](absent-farms-in-the-proof.md)
+- [An OpenADR event that ended in mid-quarter lost its cap](an-event-that-ended-in-mid-quarter.md)
 - [A meter's excess was granted again](an-excess-that-was-granted-again.md)
 - [Two meters saw an overload, and batteries stayed idle](an-overload-inside-the-reserves.md)
 - [Batteries with no sun stood by while export was over its cap](batteries-with-no-sun-stood-by.md)

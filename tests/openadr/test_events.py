@@ -218,6 +218,19 @@ async def test_caps_are_stored_once_and_an_older_list_is_fenced():
     assert len(await read_changes(client, 9)) == 1
 
 
+@pytest.mark.parametrize(("dropped_s", "count"), [(120, 0), (290, 1), (610, 1)])
+async def test_an_event_that_is_dropped_at_its_end_caps_the_rest_of_that_quarter_hour(dropped_s, count):
+    sent = asdict(event("e", [300, 300], start=START, hours=1 / 12))
+    xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
+    caps = caps_of(read_list(read_answer(xml.encode())).events[0], ONE, CONFIG, START.timestamp()).caps
+    turn, client = [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))], Store()
+    fence = (await client.txn((), turn)).revision
+    for later_s, wanted in (0, caps["north"]), (dropped_s, []):
+        call = Transaction("me", client, None, SimulatedClock(START.timestamp() + later_s))
+        await store_event_caps(call, "north", wanted, (), fence)
+    assert len(caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)) == count
+
+
 def test_an_event_at_the_usual_cap_is_stored_so_that_it_holds_if_that_rises_while_the_server_is_away():
     assert read([1000]) == ([("north", 0, 4, 1000)], "")
 

@@ -134,6 +134,7 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     announced: int
     event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
     branch_id: str = ""  # of the branch that it caps; empty for the whole feeder
+    widened_s: float = 0.0  # by which `end` is later than the event's own
 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:

@@ -92,9 +92,7 @@ def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, 
                     bad_value = bad_value or str(error)
                     continue
                 if limit.kind == "power" or cap_kw < usual_kw[name]:  # The usual cap may rise past a power.
-                    caps.setdefault(name, []).append(
-                        TemporaryCap(*_intervals(limit), cap_kw, 0, event.event_id)
-                    )
+                    caps.setdefault(name, []).append(_widened(limit, cap_kw, event.event_id))
     except (Unusable, msgspec.ValidationError) as error:
         return EventCaps({}, str(error).replace("`$.", "`"), is_read=False)
     is_lifted = bool(request.limits) and all(
@@ -125,8 +123,9 @@ def _is_covered(level: Limit, exact: list[Limit]) -> bool:
     return until_s >= level.end_s
 
 
-def _intervals(limit: Limit) -> tuple[int, int]:
-    return int(limit.start_s // INTERVAL_S), math.ceil(min(limit.end_s / INTERVAL_S, NO_END))
+def _widened(limit: Limit, cap_kw: float, event_id: str) -> TemporaryCap:
+    start, end = int(limit.start_s // INTERVAL_S), math.ceil(min(limit.end_s / INTERVAL_S, NO_END))
+    return TemporaryCap(start, end, cap_kw, 0, event_id, widened_s=max(end * INTERVAL_S - limit.end_s, 0.0))
 
 
 def _targeted(

@@ -55,6 +55,7 @@ LOOK_S = 1.0  # between a waiting replica's looks at whose turn it is
 GRACE_S = 5.0  # that a poll may be overdue before another replica takes over
 MISSED_POLLS = 3  # the fewest that raise the alarm, however seldom the server wants to be polled
 MOST_PROBLEMS = 10
+SERVER_AHEAD_S = 60.0  # by which the server's clock may end an event early
 
 
 class Turn(Struct, frozen=True):
@@ -208,13 +209,20 @@ async def store_event_caps(
     """Makes `wanted` the feeder's caps from events, unless the turn's revision is no longer `fence`.
 
     The operator's own caps stay. So do those of the `unread` events, whose new limits are not known.
+    So does one whose time has run out, until its quarter-hour ends: the server drops that as if cancelled.
     """
     key, now = layout.FeederKeys(feeder_id).caps, int(call.clock.now_s() // INTERVAL_S)
     turns, stored = await call.read(layout.OPENADR_TURN, key)
     if revision_of(turns) != fence:
         raise _Overtaken
-    before, asked = caps_in(stored, now), dict.fromkeys(cap for cap in wanted if cap.end > now)
-    kept = [c for c in before if not c.event_id or c.event_id in unread or replace(c, announced=0) in asked]
+    firsts: dict[TemporaryCap, TemporaryCap] = {}  # of those that are the same once widened
+    asked = dict.fromkeys(firsts.setdefault(replace(c, widened_s=0.0), c) for c in wanted if c.end > now)
+
+    def stays(cap: TemporaryCap) -> bool:
+        has_run_out = cap.end * INTERVAL_S - cap.widened_s <= call.clock.now_s() + SERVER_AHEAD_S
+        return not cap.event_id or cap.event_id in unread or has_run_out or replace(cap, announced=0) in asked
+
+    kept = list(filter(stays, before := caps_in(stored, now)))
     known = {replace(cap, announced=0) for cap in kept}
     added = [replace(cap, announced=now - 1) for cap in asked if cap not in known]  # A clock may lag.
     if not (ended := [cap for cap in before if cap not in kept]) and not added:
