@@ -91,6 +91,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A used backup was not refilled to the end](a-backup-refilled-in-part.md)
 - [A thief's bar on rises in shares never ended](a-bar-on-rises-that-never-ended.md)
 - [A battery locked out its own farm's sun](a-battery-that-locked-out-the-sun.md)
+- [A battery that only the listing had ran with no check](a-battery-that-only-the-listing-had.md)
 - [A battery that ran the wrong way was driven on](a-battery-that-ran-the-wrong-way.md)
 - [A battery that had stalled stayed idle](a-battery-that-stalled.md)
 - [A battery that charged by itself in shadow mode was reserved for nowhere](a-battery-with-its-own-programme.md)
@@ -280,7 +281,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The runbook's recovery made farms throw away the last version](a-replacement-too-soon-after-a-recovery.md)
 - [A replica that could not reach the quorum held the others at the gate](a-replica-that-never-compared.md)
 - [The reserve built up while a feeder was rolled out](a-reserve-that-built-up.md)
+- [A false gauge spent the backup once a hand-set reserve was lowered](a-reserve-that-was-lowered-unseen.md)
 - [The backup rests on a gauge where the inverter has no reserve](a-reserve-that-was-only-read-back.md)
+- [The check let an inverter refill its reserve unwatched](a-reserve-that-was-refilled-unwatched.md)
 - [A farm that woke from a pause did not notice that its broker had hung up](a-reset-with-unread-messages.md)
 - [An OpenADR 3 resource with the client's own name capped every feeder](a-resource-with-the-vens-name.md)
 - [A restart forgot what a lapsed signal had withheld](a-restart-after-a-lapse.md)
@@ -385,6 +388,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`farm import` still stored a thousandth of the demand](a-thousandth-of-the-demand.md)
 - [`tariff load` crashed on a time that has no date in UTC](a-time-with-no-date.md)
 - [A token that was typed once went on setting caps](a-token-left-on-a-viewers-screen.md)
+- [A running total of a few rows was imported as demand](a-total-of-a-few-rows.md)
 - [A running total with one gap was imported as demand](a-total-with-a-gap.md)
 - [A trial for the gauge](a-trial-for-the-gauge.md)
 - [`fleet import --timezone` read prices and caps as UTC](a-trials-prices-in-the-wrong-zone.md)
@@ -430,6 +434,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An independent check of changed tests](an-independent-check-of-changed-tests.md)
 - [An independent check of passed-on awards, and the project's own promise check](an-independent-check-of-passed-awards.md)
 - [An inverter in standby was never woken](an-inverter-in-standby.md)
+- [A farm on an old disk lowered its inverter's reserve](an-old-disk-lowered-the-reserve.md)
 - [An old disk with nobody to ask: no rule is right for both farms](an-old-disk-with-nobody-to-ask.md)
 - [A later change shut out a running replica without a word](an-old-machine-that-came-back.md)
 - [In mid-upgrade, `status` failed on the replica that was left](an-old-replica-that-answered-first.md)
@@ -554,6 +559,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Logins at replicas of one host overwrote each other, and the page left a live replica](logins-that-overwrote-each-other.md)
 - [A farm on an old disk filled its lost days with its old load](lost-days-filled-with-old-load.md)
 - [Farms that came back late with no readings were counted at their guess](lost-readings-and-no-update.md)
+- [Lost sensors passed for 0 in meter files](lost-sensors-that-passed-for-zero.md)
 - [A jump of every clock lost a measured breach](means-through-a-clock-jump.md)
 - [Messages left the farm with no note on its disk](messages-that-left-unnoted.md)
 - [`meter check` passed a value that counts as stuck](meter-check-passed-a-stuck-value.md)
@@ -650,7 +656,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm's first start, and the operator's commands, again](small-waits-again.md)
 - [A smaller shift under a lower allowance](smaller-shifts-under-a-lower-allowance.md)
 - [Solar and export columns were dropped in silence](solar-columns-left-unread.md)
+- [Solar that never answered counted as stated](solar-that-never-answered.md)
 - [Solar that nobody had stated hid demand](solar-that-nobody-stated.md)
+- [`farm check` refused sound installations](sound-installations-that-the-check-refused.md)
 - [Sound meters were called 50 s late](sound-meters-called-late.md)
 - [In fallback, every short spike of load was answered with an export](spikes-answered-with-exports.md)
 - [Farms that were first summed hid spikes that left with others](spikes-that-newcomers-hid.md)

@@ -161,6 +161,7 @@ async def test_the_check_passes_the_pretend_battery(home):
 async def test_the_reserve_is_rounded_up_to_its_step_and_kept_within_its_range(home):
     async with opened(home.driver_table | {"reserve": {"entity": "input_number.reserve"}}) as driver:
         assert [await driver.set_reserve(kwh) for kwh in (41, 0, 200)] == [50, 10, 160]
+        assert await driver.read_reserve() == 160
 
 
 async def test_a_solar_limit_lapses_to_a_resting_value_that_is_within_the_fallback(home):

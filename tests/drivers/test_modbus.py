@@ -204,7 +204,7 @@ async def test_the_reserve_is_rounded_up_written_once_and_read_back(acme, tmp_pa
     async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
         assert [await driver.set_reserve(41) for _ in range(2)] == [42, 42]
         acme.read_only = {210}
-        assert await driver.set_reserve(100) == 42
+        assert await driver.set_reserve(100) == 42 == await driver.read_reserve()
     assert acme.writes == [(1, WRITE_MANY, 210, [21])]
 
 

@@ -166,7 +166,7 @@ async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
         assert await driver.set_reserve(41) == 10
         farm.publish("reserve", '{"min_soc": 21}')
         await caught_up(driver, farm)
-        assert await driver.set_reserve(41) == 42
+        assert await driver.set_reserve(41) == 42 == await driver.read_reserve()
         await drained(farm)
         assert [message.payload for message in heard_on(farm, "reserve/set")] == [b"21", b"21"]
     async with opened(farm.driver_table) as driver:

@@ -250,7 +250,7 @@ async def test_the_reserve_is_rounded_up_written_once_and_read_back(model, point
             assert [await driver.set_reserve(41.001) for _ in range(2)] == approx([kwh, kwh])
             assert reserve.cvalue == approx(kwh / 2) and farm.writes == [[point]]
             farm.ignores = {point}
-            assert await driver.set_reserve(100) == approx(kwh)
+            assert await driver.set_reserve(100) == approx(kwh) == await driver.read_reserve()
             farm.ignores = set()
             assert [await driver.set_reserve(kwh) for kwh in (200, 0)] == approx([200, 0])
 

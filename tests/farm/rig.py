@@ -87,6 +87,9 @@ class Rig:
         self.reserve_kwh = backup_kwh if self.has_reserve else self.reserve_kwh
         return self.reserve_kwh * self.has_reserve
 
+    async def read_reserve(self) -> float:
+        return self.reserve_kwh * self.has_reserve
+
     async def close(self) -> None:
         self.is_closed = True
 

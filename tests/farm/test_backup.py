@@ -386,3 +386,15 @@ async def test_a_count_that_is_far_too_low_mends_itself_in_two_cycles(farm, true
         rig.publish(hour + 1, prices=CHEAP_FIRST if is_cheap else 0.4 - CHEAP_FIRST)
         await rig.run(3600, load_kw=USUAL_KW if is_cheap else 120.0)
     assert BACKUP_KWH <= rig.stored_kwh < BACKUP_KWH + 2 * MARGIN_KWH and not rig.program.loop.troubles
+
+
+async def test_a_higher_reserve_outlasts_an_old_disk_until_an_owner_confirms_the_listing(farm):
+    rig = await farm(105.0)
+    rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=100.0), 0, 1))
+    await rig.run(3)
+    await restart(rig, "lost disk")
+    await rig.run(600)
+    assert rig.reserve_kwh == 100 <= rig.stored_kwh <= 102 and not rig.program.loop.troubles
+    rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=BACKUP_KWH), 0, 2))
+    await rig.run(90)
+    assert rig.reserve_kwh == BACKUP_KWH and rig.battery_kw < 0

@@ -137,3 +137,19 @@ async def test_a_full_battery_that_is_nearly_all_backup_passes_and_keeps_it(back
 async def test_a_backup_that_leaves_too_little_to_try_is_told_to_take_the_whole_battery():
     with pytest.raises(Undecided, match="backup_kwh"):
         await checked(Draining(200.0), replace(SITE, backup_kwh=199.95))
+
+
+@pytest.mark.parametrize("by_hand", [True, False])
+async def test_an_inverter_that_refills_its_reserve_adds_nothing_to_the_draw(by_hand):
+    class Refilling(Draining):
+        def true_kw(self, ago_s=0.0):
+            return 45.0 if self.reserve_kwh > self.true_kwh + 0.1 else super().true_kw(ago_s)
+
+    def installer(question):
+        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
+        assert installation.reserve_kwh <= installation.true_kwh
+        return True
+
+    installation = Refilling(100.0, **{"set_reserve": None} if by_hand else {})
+    assert "reserve    it" in await checked(installation, ask=installer)
+    assert installation.true_kwh <= 100

@@ -117,3 +117,77 @@ def test_a_column_of_import_that_is_given_as_demand_beside_solar_is_asked_about(
             demand_columns=("Import kWh",),
             solar_column="Solar kWh",
         )
+
+
+def absent(values, hours, mark=""):
+    return [mark if n in hours else value for n, value in enumerate(values)]
+
+
+def with_sensor(lines, kind, values):
+    return [*lines, ["sensor.second", kind, "kWh", *values]]
+
+
+LOSSES = {  # the file, and hours that must still be stored
+    "one of two arrays": (
+        with_sensor(
+            home_assistant(
+                grid_consumption=IMPORT, grid_return=EXPORT, solar_production=[kw / 4 for kw in SUN]
+            ),
+            "solar_production",
+            lacking([0.75 * kw for kw in SUN], (3, 4), "unavailable"),
+        ),
+        range(60),
+    ),
+    "solar for a day": (columns(Import=IMPORT, Export=EXPORT, Solar=absent(SUN, range(81, 93))), range(81)),
+    "a battery for its peak": (
+        home_assistant(
+            grid_consumption=[kw + charge for kw, charge in zip(USE, CHARGE, strict=True)],
+            battery_in=absent(CHARGE, range(73, 78)),
+        ),
+        range(74),
+    ),
+    "a meter that was replaced": (
+        with_sensor(
+            home_assistant(grid_consumption=absent(USE, HOURS[50:])),
+            "grid_consumption",
+            absent(USE, HOURS[:50]),
+        ),
+        HOURS,
+    ),
+    "a solar sensor that was replaced": (
+        with_sensor(
+            home_assistant(
+                grid_consumption=IMPORT, grid_return=EXPORT, solar_production=absent(SUN, HOURS[60:])
+            ),
+            "solar_production",
+            absent(SUN, HOURS[:60]),
+        ),
+        HOURS,
+    ),
+    "export that began late": (
+        columns(
+            Import=USE[:120] + IMPORT[120:],
+            Export=lacking(EXPORT, (0, 1, 2, 3, 4, 6)),
+            Solar=[0] * 120 + SUN[120:],
+        ),
+        range(144),
+    ),
+}
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_sensor_that_is_lost_is_not_taken_for_0(tmp_path, loss):
+    lines, kept = LOSSES[loss]
+    hours = list(read(tmp_path, lines))
+    readings = list(read_meter_file(tmp_path / "meter.csv", ImportOptions(), 1000).readings.values())
+    assert [demand for demand, _ in readings[::4]] == approx([USE[n] for n in hours]) and set(kept) <= set(
+        hours
+    )
+
+
+def test_a_consumption_that_vanishes_in_the_sun_is_asked_about(tmp_path):
+    with pytest.raises(UserError, match="as an import does"):
+        read(tmp_path, columns(Consumption=IMPORT, Export=EXPORT, Generation=SUN))
+    assert list(read(tmp_path, columns(Consumption=USE, Export=EXPORT, Generation=SUN)).values()) == approx(
+        NET, abs=0.01
+    )

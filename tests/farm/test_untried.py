@@ -4,14 +4,18 @@ import asyncio
 import math
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm
 from lowmere.core.control.tracking import Flows, IntervalMean
+from lowmere.core.grid.samples import SampleWithoutSolar
+from lowmere.core.grid.site import Battery
+from lowmere.core.protocol.messages import SiteConfig
 from lowmere.farm.database import SentMessage
-from lowmere.farm.going_live import DAWN, is_room_kept, read_pass
+from lowmere.farm.going_live import DAWN, Pass, is_room_kept, read_pass
 from lowmere.farm.measured import IntervalRecord
-from tests.farm.rig import NOW, Rig
+from tests.farm.rig import NOW, SITE, Rig
 from tests.farm.test_check import Installation
 
 
@@ -82,3 +86,32 @@ def test_room_is_kept_for_a_battery_only_once_it_has_given_a_draw_in_shadow_mode
     assert is_room_kept(logbook.path.parent, 900.0 * NOW), "a farm that never ran counts at its connection"
     logbook.write([row(each, shadow=each > NOW - 20) for each in range(NOW - 40, NOW)], [])
     assert not is_kept_after_a_draw(NOW - 22) and is_kept_after_a_draw(NOW - 2)
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+@pytest.mark.parametrize("later_kw", [0, 10])
+def test_solar_that_never_answered_is_in_doubt_until_it_shows_sun(tmp_path, monkeypatch, is_silent, later_kw):
+    class Silent(Installation):
+        async def read(self):
+            return SampleWithoutSolar(*await super().read())
+
+    rig, installation = Rig(tmp_path), Silent() if is_silent else Installation()
+    rig.path.write_text(f'{rig.path.read_text()}[driver]\nkind = "sunspec"')
+    monkeypatch.setattr("lowmere.runtime.clock.WallClock", lambda: installation)
+    monkeypatch.setattr("lowmere.devices.batteries.open_driver", lambda *_: installation)
+    said = CliRunner().invoke(farm, ["check", str(rig.path), "--percent", "50"]).stdout
+    assert ("never answered" in said) == is_silent
+    rig.logbook.write([row(NOW - 1, later_kw)], [])
+    assert read_pass(rig.path).in_doubt(rig.logbook) == ["solar"] * (is_silent and not later_kw)
+
+
+@pytest.mark.parametrize("checked", [SITE.battery, Battery(0, 0, 1, 0), Battery(200, 0, 1, 0)])
+async def test_a_battery_that_only_the_listing_has_is_not_commanded(tmp_path, checked):
+    rig = Rig(tmp_path)
+    rig.config = replace(rig.config, site=replace(SITE, battery=checked))
+    rig.passed, rig.stored_kwh = Pass(""), 150.0
+    await rig.boot()
+    rig.program.round_client.hear(SiteConfig(SITE, 0, 1))
+    await rig.run(30, load_kw=120)
+    is_tried, trouble = checked == SITE.battery, rig.program.loop.troubles.get("battery", "")
+    assert bool(rig.commands) == (rig.battery_kw < 0) == ("farm check" not in trouble) == is_tried

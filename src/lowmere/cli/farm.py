@@ -172,7 +172,8 @@ def check(
     untried = untried_scales(found.idle, site, shown, has_free_scales(settings.driver), must_ask)
     if settings.driver.get("solar") == "none" or settings.driver.get("kind") == "trace":
         untried.pop("solar", None)
-    _say_untried(untried)
+    _say_untried(untried, found.is_solar_silent)
+    passed = replace(passed, is_solar_silent=found.is_solar_silent)
     passed = replace(passed, is_reserve_read=found.is_reserve_read, untried_kw=untried)
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
@@ -180,7 +181,9 @@ def check(
     typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")
 
 
-def _say_untried(untried: dict[str, float | None]) -> None:
+def _say_untried(untried: dict[str, float | None], is_solar_silent: bool) -> None:
+    if is_solar_silent and "solar" in untried:
+        typer.echo("The solar figure never answered, so the farm charges nothing until that has shown sun.")
     for name, plain_kw in untried.items():
         unless = f"unless one is {plain_kw:g} kW or more, " if plain_kw else ""
         typer.echo(

@@ -63,7 +63,10 @@ class FarmApp:
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         backup = BackupGuard(driver, passed, Path(config.data_dir))
-        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow, backup)
+        is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
+        self.loop = ControlLoop(
+            self.round_client, driver, self._writer, clock, config.shadow, backup, is_tried
+        )
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
@@ -295,8 +298,8 @@ class FarmApp:
             troubles["page"] = self.page.trouble
         for name in self._untried:
             troubles["config"] = (
-                f"the {name} figure's scale is untried, and may be too small, so it charges nothing, and "
-                f"counts at its connection: run `lowmere farm check` again by day, with --{name}-kw"
+                f"the {name} figure is untried, and may be too small or silent, so it charges nothing, "
+                f"and counts at its connection: run `lowmere farm check` again by day, with --{name}-kw"
             )
         if not self._states_solar:
             troubles["config"] = (

@@ -22,6 +22,7 @@ from lowmere.core.grid.site import Site
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.farm.charge_count import (
     GAUGE_REPORT_S,
+    GAUGE_STEP,
     SHOWN_WITHIN_S,
     STUCK_AFTER,
     TRIAL,
@@ -63,14 +64,19 @@ class BackupGuard:
         self._spent_s = 0.0  # for which only the count has barred discharge
         self._goes_by_count = False  # from when it runs out far below the gauge, until the two agree
 
-    async def set_reserve(self, now_s: float, site: Site) -> None:
-        """Have the inverter keep the backup. With no backup, its reserve is the farmer's own, and stays."""
+    async def set_reserve(self, now_s: float, site: Site, is_current: bool) -> None:
+        """Have the inverter keep the backup. With no backup, its reserve is the farmer's own, and stays.
+
+        Unless the listing `is_current`, it may be an old disk's, so a higher reserve stays too.
+        """
         is_due = (site.backup_kwh > 0 or self._has_failed) and now_s >= self._asked_s + RESERVE_CHECK_S
         if not is_due and site.backup_kwh == self._asked_kwh:
             return
         self._asked_kwh, self._asked_s = site.backup_kwh, now_s
         try:
-            self.reserve_kwh = await self._driver.set_reserve(site.backup_kwh)
+            kept_kwh = 0.0 if is_current else await self._driver.read_reserve()
+            is_higher = kept_kwh > site.backup_kwh
+            self.reserve_kwh = kept_kwh if is_higher else await self._driver.set_reserve(site.backup_kwh)
             self._has_failed = False
             # A driver that can't read the reserve gives 0 too.
             if self.reserve_kwh or not self._passed or self._passed.is_reserve_read:
@@ -122,6 +128,10 @@ class BackupGuard:
         """
         backup_kwh, margin_kwh = site.backup_kwh, self.margin_kwh(site)
         unkept = self._reserve_trouble(site)
+        step_kwh = GAUGE_STEP * site.battery.kwh
+        is_higher = backup_kwh + step_kwh < self.reserve_kwh < site.battery.kwh - step_kwh
+        if is_higher and backup_kwh < sample.stored_kwh <= self.reserve_kwh + step_kwh:  # It would refuse.
+            return sample._replace(stored_kwh=backup_kwh)
         if not ((margin_kwh or unkept) and sample.stored_kwh > backup_kwh):
             return sample
         floor_kwh, kwh = backup_kwh + margin_kwh, min(sample.stored_kwh, self._counted_kwh(site))

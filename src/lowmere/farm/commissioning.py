@@ -41,6 +41,7 @@ class Findings(NamedTuple):
 
     idle: DeviceSample  # the readings with the battery idle
     is_reserve_read: bool  # by the driver
+    is_solar_silent: bool  # throughout
 
 
 async def check_installation(
@@ -69,7 +70,7 @@ async def check_installation(
     check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
-        return Findings(idle, bench.is_reserve_read)
+        return Findings(idle, bench.is_reserve_read, bench.is_solar_silent)
     finally:
         try:
             await driver.close()

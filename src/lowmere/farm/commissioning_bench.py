@@ -9,6 +9,7 @@ from collections.abc import Callable
 from statistics import median
 
 from lowmere.core.control.step import METER_NOISE
+from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.charge_count import GAUGE_STEP, drained_kwh
@@ -37,6 +38,7 @@ class Bench:
         self.driver, self.site, self.clock, self.say = driver, site, clock, say
         self.power_kw = self.response_s = 0.0  # of the present step, and the longest of any
         self.is_reserve_read = False  # by the driver
+        self.is_solar_silent = True  # in every sample so far
         self.never_exports = False  # since the inverter holds the meter at 0 kW
         self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show
         self._interval, self._given_kws = -1.0, 0.0  # the net discharge in it, in kW times seconds
@@ -66,6 +68,11 @@ class Bench:
             sample = await self.command(-self.power_kw)
         await self.settle_at_zero()
         self.power_kw = charge_kw
+
+    async def give_back(self) -> None:
+        """Discharge what an inverter has charged by itself in this quarter-hour, to refill its reserve."""
+        while self._given_kws < 0 and (await self.command(-self.power_kw)).stored_kwh > self.site.backup_kwh:
+            pass
 
     async def fall_silent(self, seconds: float, charging: DeviceSample) -> DeviceSample:
         """The readings after so long with no request at all."""
@@ -164,6 +171,7 @@ class Bench:
         while True:
             try:
                 sample = await self.driver.read()
+                self.is_solar_silent &= isinstance(sample, SampleWithoutSolar)
                 if not self.site.battery.kwh:
                     sample = sample._replace(battery_kw=0.0, stored_kwh=0.0)
                 if all(map(math.isfinite, sample[:4])):

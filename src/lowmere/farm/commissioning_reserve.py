@@ -37,6 +37,7 @@ async def try_reserve(bench: Bench, ask: Ask) -> None:
         raise Failed(f"the inverter's reserve is {kept_kwh:g} kWh: it must be at least {site.backup_kwh:g}")
     bench.is_reserve_read = kept_kwh > 0
     bench.say("reserve    it refused to discharge below its reserve")
+    await bench.give_back()
 
 
 async def set_reserve(bench: Bench, wanted_kwh: float) -> float:
@@ -59,13 +60,16 @@ async def set_reserve(bench: Bench, wanted_kwh: float) -> float:
 async def _raise(bench: Bench, stored_kwh: float, ask: Ask) -> tuple[float, bool]:
     """Set the reserve above the charge, or else as high as it goes. Also returns whether that was by hand."""
     site, level_kwh = bench.site, bench.site.battery.kwh / LEVELS
-    above_kwh = min(stored_kwh + 2 * GAUGE_STEP * site.battery.kwh, site.battery.kwh)
+    step_kwh = GAUGE_STEP * site.battery.kwh
+    above_kwh = min(stored_kwh + 2 * step_kwh, site.battery.kwh)
     levels = range(math.ceil(above_kwh / level_kwh) - 1, math.floor(site.backup_kwh / level_kwh), -1)
     for wanted_kwh in above_kwh, *(each * level_kwh for each in levels), site.backup_kwh:
         if (kwh := await set_reserve(bench, wanted_kwh)) > min(wanted_kwh * (1 - 1e-6), stored_kwh):
             return kwh, False
-        if await _set_by_hand(bench, wanted_kwh, ask):
-            return _percent(bench, wanted_kwh) / 100 * site.battery.kwh, True
+        # Never above the charge: nothing could stop an inverter that refills it, while we await the answer.
+        by_hand_kwh = max(min(wanted_kwh, (stored_kwh + 1e-9) // step_kwh * step_kwh), site.backup_kwh)
+        if await _set_by_hand(bench, by_hand_kwh, ask):
+            return _percent(bench, by_hand_kwh) / 100 * site.battery.kwh, True
         if not (kwh or ask):
             break
     raise Undecided(

@@ -8,6 +8,7 @@ import secrets
 
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
+from lowmere.core.control.dispatch import has_battery
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
 from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, stored_after
 from lowmere.core.protocol import savings
@@ -41,6 +42,7 @@ class ControlLoop:
         clock: Clock,
         shadow: bool,
         backup: BackupGuard,
+        is_battery_tried: bool,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -49,6 +51,7 @@ class ControlLoop:
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.backup = backup
+        self._is_battery_tried = is_battery_tried  # by the check, which may have seen only a meter
         self._cross_check = CrossCheck()
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)
@@ -111,7 +114,8 @@ class ControlLoop:
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
         if self._is_commanding:
-            await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site)
+            is_current = self._round_client.machine.trust.is_listing_current
+            await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site, is_current)
         sample = await self._read()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else self._checked(sample)
         cautious = self._cautious(sample) if self._is_commanding else sample
@@ -129,6 +133,8 @@ class ControlLoop:
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         troubles |= self._cross_check.troubles(self._clock.uptime_s())
+        if has_battery(self.battery.site) and not self._is_battery_tried:
+            troubles["battery"] = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
         if self.backup.trouble:
             troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
         if self.battery.response.trouble and "battery" not in troubles:
@@ -166,7 +172,7 @@ class ControlLoop:
 
     @property
     def _is_commanding(self) -> bool:
-        return self.battery.site.battery.kwh > 0 and not self._shadow
+        return self.battery.site.battery.kwh > 0 and self._is_battery_tried and not self._shadow
 
     def _record(self, means: tracking.IntervalMean, sample: DeviceSample) -> None:
         if "meter" in self._cross_check.troubles(self._clock.uptime_s()):
@@ -209,6 +215,7 @@ class ControlLoop:
 
     def _allowed(self, command: BatteryCommand) -> BatteryCommand:
         setpoint_kw = self._cross_check.allowed_kw(self._clock.uptime_s(), command.setpoint_kw)
+        setpoint_kw = setpoint_kw if self._is_battery_tried else 0.0
         if setpoint_kw != command.setpoint_kw:
             self.battery.control_state["setpoint_kw"] = setpoint_kw
         return command._replace(setpoint_kw=setpoint_kw)

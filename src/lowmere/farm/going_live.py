@@ -43,13 +43,18 @@ class Pass(Struct, frozen=True):
     # The figures whose scale it could not try, each with the mean that would show it right; None if none can.
     untried_kw: dict[str, float | None] = {}
     interval: int = 0  # in which it ended
+    is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
 
     def in_doubt(self, logbook: FarmDatabase) -> list[str]:
-        """The untried figures that have given readings since, and not that mean. Raises OSError."""
+        """The untried figures that have given readings since, and not that mean. Raises OSError.
+
+        Solar that has never answered is in doubt from the start.
+        """
         names = []
         for name, plain_kw in self.untried_kw.items():
             count, kw = logbook.positive("solar_kw" if name == "solar" else "demand_kw", self.interval + 1)
-            if count > DAWN and (plain_kw is None or kw < plain_kw):
+            is_unheard = name == "solar" and self.is_solar_silent and not count
+            if is_unheard or (count > DAWN and (plain_kw is None or kw < plain_kw)):
                 names.append(name)
         return names
 
@@ -148,7 +153,8 @@ def fingerprint(config: Path) -> str:
 
         text = profile_path(settings.driver["profile"], config.resolve().parent).read_text("utf-8-sig")
         profile = tomllib.loads(text) | {"name": "", "tried_on_hardware": False}
-    tried = settings.driver, profile, settings.site.battery.kwh > 0, settings.site.usable_kwh > 0
+    battery = settings.site.battery
+    tried = settings.driver, profile, battery.kwh * battery.kw > 0, settings.site.usable_kwh > 0
     return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest()
 
 

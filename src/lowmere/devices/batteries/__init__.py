@@ -53,6 +53,9 @@ class ReservingDriver(Driver, Protocol):
     async def stop_battery(self) -> None:
         """Zero the setpoint, and renew no timer. It tries every write, even if one fails."""
 
+    async def read_reserve(self) -> float:
+        """The kWh that the device says it keeps; 0 if the driver can't tell without setting it."""
+
     async def set_reserve(self, backup_kwh: float) -> float:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
 

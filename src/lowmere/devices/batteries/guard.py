@@ -69,10 +69,17 @@ class GuardedDriver:
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
-        if self._shadow or not (set_reserve := getattr(self._driver, "set_reserve", None)):
+        return await self._reserve_kwh("set_reserve", backup_kwh)
+
+    async def read_reserve(self) -> float:
+        """The kWh that the device says it keeps; 0 if the driver can't tell without setting it."""
+        return await self._reserve_kwh("read_reserve")
+
+    async def _reserve_kwh(self, method: str, *arguments: float) -> float:
+        if self._shadow or not (ask := getattr(self._driver, method, None)):
             return 0.0
         self._keep_silent()
-        reserve_kwh = float(await _in_time(set_reserve(backup_kwh)))
+        reserve_kwh = float(await _in_time(ask(*arguments)))
         if not math.isfinite(reserve_kwh):
             raise OSError("the inverter has not reported its reserve")
         return reserve_kwh

@@ -151,6 +151,12 @@ class HomeAssistantDriver:
         wanted = _within(round(math.ceil(round(wanted / step, 6)) * step, 6), number)
         if number.max is not None and _number(reserve, number) != wanted:  # A sensor can only be read.
             await self._set(reserve.entity, wanted)
+        return await self.read_reserve()
+
+    async def read_reserve(self) -> float:
+        """The reserve's kWh, or 0."""
+        if not (reserve := self._config.reserve):
+            return 0.0
         return _kwh(reserve, await self._home.entities([reserve.entity]), self._battery_kwh)
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:

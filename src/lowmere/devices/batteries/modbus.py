@@ -257,7 +257,15 @@ class ModbusDriver:
                 with suppress(Refused):  # It may be read-only, and set high enough by hand.
                     words = words_for(wanted, reserve.type, self._profile.word_order)
                     await self._client.write(self._unit(reserve), reserve.address, words, reserve.function)
-            return stored_kwh(round(await self._measure(held) * reserve.scale, 6), "%", self._battery_kwh)
+        return await self.read_reserve()
+
+    async def read_reserve(self) -> float:
+        """The reserve's kWh, or 0."""
+        if not (reserve := self._profile.reserve):
+            return 0.0
+        held = Reading(address=reserve.address, type=reserve.type, unit=reserve.unit, scale=reserve.scale)
+        async with self._modbus_lock:
+            return stored_kwh(round(await self._measure(held), 6), "%", self._battery_kwh)
 
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""

@@ -159,13 +159,8 @@ class MqttDriver:
         if not (reserve := self._config.reserve):
             return 0.0
         client, battery_kwh = await self._connected(), self._farm.site.battery.kwh
-        meaning = partial(reserve.kwh, battery_kwh=battery_kwh)
         text = str(reserve.whole_units(backup_kwh, battery_kwh))
-
-        def reported_kwh() -> float:
-            return self._figures["reserve"].value(self._farm.clock.uptime_s(), meaning)[0]
-
-        is_reported = reported_kwh() == replace(reserve, path="").kwh(text.encode(), battery_kwh)
+        is_reported = self._reserve_kwh() == replace(reserve, path="").kwh(text.encode(), battery_kwh)
         if reserve.set_topic and not (is_reported and self._reserve_sent in (None, text)):
             self._reserve_sent = text
             try:
@@ -173,7 +168,20 @@ class MqttDriver:
             except MqttError as error:
                 raise OSError(f"{self._config.name} did not take the reserve: {error}") from None
             await asyncio.sleep(_ECHO_S)
-        return reported_kwh()
+        return self._reserve_kwh()
+
+    async def read_reserve(self) -> float:
+        """The reserve that the inverter reports, or NaN."""
+        if math.isnan(self._reserve_kwh()):
+            await self._connected()
+            await asyncio.sleep(_ECHO_S)
+        return self._reserve_kwh()
+
+    def _reserve_kwh(self) -> float:
+        if not (reserve := self._config.reserve):
+            return 0.0
+        meaning = partial(reserve.kwh, battery_kwh=self._farm.site.battery.kwh)
+        return self._figures["reserve"].value(self._farm.clock.uptime_s(), meaning)[0]
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""

@@ -33,6 +33,11 @@ class ReloadingDriver:
         """Tell the device never to discharge below `backup_kwh`. Returns the kWh that it says it keeps."""
         return await (await self._current()).set_reserve(backup_kwh)
 
+    async def read_reserve(self) -> float:
+        """The kWh that the device says it keeps; 0 if the driver can't tell without setting it."""
+        driver = await self._current()
+        return await driver.read_reserve() if hasattr(driver, "read_reserve") else 0.0
+
     @property
     def can_curtail(self) -> bool:
         """Whether it is set up for `limit_solar`."""

@@ -164,17 +164,21 @@ class SunSpecDriver:
 
     async def set_reserve(self, backup_kwh: float) -> float:
         """Set the battery's minimum reserve, rounded up. Returns the kWh read back, or 0 if it has none."""
-        percent = min(100 * backup_kwh / self._battery_kwh, 100.0)
+        return await self._reserve_kwh(min(100 * backup_kwh / self._battery_kwh, 100.0))
+
+    async def read_reserve(self) -> float:
+        """The reserve's kWh, or 0."""
+        return await self._reserve_kwh(None)
+
+    async def _reserve_kwh(self, new_percent: float | None) -> float:
         async with self._modbus_lock:
             for model_id, point in models.RESERVE_PERCENT.items():
                 if await self._battery.has(model_id, point):
                     model = await self._battery.model(model_id, point)
-                    if not math.isnan(point.value(model)):
-                        return (
-                            self._battery_kwh
-                            * await write_reserve(self._battery, model, point, percent)
-                            / 100
-                        )
+                    if not math.isnan(percent := point.value(model)):
+                        if new_percent is not None:
+                            percent = await write_reserve(self._battery, model, point, new_percent)
+                        return self._battery_kwh * percent / 100 if percent <= 100 else 0.0
         return 0.0
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:

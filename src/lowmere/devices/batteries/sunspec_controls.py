@@ -223,7 +223,7 @@ async def write_reserve(battery: Device, model: list[int], point: models.Point, 
             await battery.write(model, wanted)
             await asyncio.sleep(_READ_BACK_GAP_S)
         model = await battery.model(model[0], point)
-    return point.value(model) if point.value(model) <= 100 else 0.0
+    return point.value(model)
 
 
 def _setpoint_points(setpoint_w: float) -> dict[models.Point, float]:

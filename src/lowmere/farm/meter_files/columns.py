@@ -72,6 +72,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         _is_stamped_at_end(table.header[times[-1]], options.stamped_at_end),
         _zone(table.header[times[-1]], options.timezone),
     )
+    rows.is_demand_stated = "demand" in found
     ends = [] if rows.stamped_at_end else _end_columns(table.header, sample[0] if sample else [], times)
     unread = [column for column, name in enumerate(names) if column not in {*times, *ends, *units}]
     rows.ignored = [names[column] for column in unread if names[column].strip()]

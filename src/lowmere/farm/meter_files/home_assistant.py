@@ -1,5 +1,7 @@
 """The download of Home Assistant's energy dashboard. Each sensor has a row, and each time a column."""
 
+from itertools import permutations
+
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
@@ -17,6 +19,7 @@ from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import TimeReader, steps_s, zone_named
 
 TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
+OVERLAP_S = 86_400  # for which a sensor and its replacement may both have figures
 LONG_GAP = 2  # empty cells, whose energy a figure beside them may hold
 TIMES_HIGHEST = 2  # Such a figure is doubted if it is this many times the highest of the others.
 
@@ -39,16 +42,17 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
             times.append(time_of(table.header[column]))
         times_s = np.array([time.timestamp() for time in times])
         kwh = {kind: np.zeros(len(columns)) for kind in TYPES}
-        for cells, values in zip(sensors, figures, strict=True):
+        for values in figures:
             _spread(values, times_s)
+        _hand_over(figures, [cells[1] for cells in sensors], times_s)
+        for sensor, (cells, values) in enumerate(zip(sensors, figures, strict=True)):
             is_lost = [cells[1] != "solar_production" and cells[n].lower() in LOST for n in columns]
             kwh[cells[1]] += np.where(
                 cells[1] == "grid_consumption" or is_lost, values, np.nan_to_num(values)
             )
-        for kind in types - {"grid_consumption"}:  # One sensor may take over from another of its type.
-            flow = np.fmax.reduce(figures[[cells[1] == kind for cells in sensors]])
-            for column, figure in zip(columns, flow.tolist(), strict=True):
-                rows.note_flow(kind.removesuffix("_production"), column + 1, figure)
+            if cells[1] != "grid_consumption":
+                for column, figure in zip(columns, values.tolist(), strict=True):
+                    rows.note_flow(cells[1].removesuffix("_production"), column + 1, figure, sensor)
         load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
         solar = np.fmax(kwh["solar_production"], -load)
         for at, column in enumerate(columns):
@@ -61,6 +65,17 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
             "may be the total of the empty cells beside it; download a shorter time, which comes by hours"
         )
     return rows
+
+
+def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> None:
+    """Where one sensor ends as another of its type begins, each is 0 while the other stands in for it."""
+    is_known = ~np.isnan(figures)
+    for old, new in permutations(np.flatnonzero(is_known.any(1)), 2):
+        old_s, new_s = times_s[is_known[old]], times_s[is_known[new]]
+        is_later = old_s.min() < new_s.min() and old_s.max() < new_s.max()
+        if kinds[old] == kinds[new] and is_later and old_s.max() - new_s.min() <= OVERLAP_S:
+            figures[old, (times_s > old_s.max()) & is_known[new]] = 0.0
+            figures[new, (times_s < new_s.min()) & is_known[old]] = 0.0
 
 
 def _spread(values: Floats, times_s: Floats) -> None:

@@ -33,6 +33,7 @@ LEAST_RISES = 8  # in a total. A morning's real use can rise a few times in a ro
 HOURLY_RESET_ROWS = 24  # fewer are too few to show a reset in every hour
 LEAST_MEAN = 1e-4  # of the highest likely demand. A mean below it has lost a factor of a thousand.
 LONGEST_NIGHT_S = 20 * HOUR_S
+FAINT = 0.05  # of a column's usual or highest figure: next to nothing
 TWILIGHT = 0.25  # of the highest solar figure: the most beside a night
 STANDBY_KW = 1.0  # that a solar inverter may draw at night
 _INSIST = "If the file is right, add --insist"
@@ -80,6 +81,8 @@ def read_meter_file(
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
             raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
+        if rows.is_demand_stated and not options.insist:
+            _refuse_net_demand(*kw)
         warnings = [_doubt_short_total(*column) for column in columns]
     except BadMeterFile as error:
         raise UserError(f"{path}: {error}; nothing was imported") from None
@@ -154,7 +157,8 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
 def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> None:
     """Makes a gap of each row that lacks this flow, but for nights and before its first figure."""
     values = figures[np.searchsorted(numbers, series.numbers)]
-    if kind != "solar" and (values == 0).sum() < OFTEN * np.isnan(values).sum():
+    is_missing = np.isnan(values) & (np.cumsum(~np.isnan(values)) > 0)
+    if kind != "solar" and (values == 0).sum() < OFTEN * is_missing.sum():
         return  # This meter leaves a cell empty where nothing flowed.
     if kind == "export":  # A farm that imports nothing is most likely exporting.
         series.values[0, np.isnan(values) & np.equal(*series.values)] = np.nan
@@ -163,6 +167,24 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
         is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S
         if first and (is_long or np.fmax.reduce(values[first - 1 : end + 1]) > TWILIGHT * highest):
             series.values[0, first:end] = np.nan
+    # Nor is it a night, if that time of day has a real flow on most of the days around.
+    times_s, days_s = series.times_s, np.arange(-7, 8) * 24 * HOUR_S
+    around = np.interp(times_s[is_missing, None] + days_s, times_s, np.nan_to_num(values), np.nan, np.nan)
+    is_usual = 2 * (around > FAINT * highest).sum(1) > np.isfinite(around).sum(1)
+    series.values[0, np.flatnonzero(is_missing)[is_usual]] = np.nan
+
+
+def _refuse_net_demand(demand: Floats, solar: Floats) -> None:
+    """A supplier calls its import "consumption". Beside the panels' own figure, the sun would count twice."""
+    is_known = ~np.isnan(demand)
+    dark, sunny = demand[is_known & (solar <= 0)], demand[is_known & (solar > max(solar.max() / 2, 0.0))]
+    if min(len(dark), len(sunny)) > LEAST_RISES:
+        in_dark, in_sun = ((each < FAINT * np.median(dark)).mean() for each in (dark, sunny))
+        if in_sun > in_dark + OFTEN:
+            raise BadMeterFile(
+                "demand vanishes in the sun, as an import does; give a column with all that the farm used, "
+                f"or name this one `import`, beside one for export. {_INSIST}"
+            )
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:

@@ -68,6 +68,7 @@ class MeterRows:
         """`units` are the demand's and the solar's, and `zone` is that of times with no offset."""
         self.units, self.has_solar, self.stamped_at_end, self._zone = units, has_solar, stamped_at_end, zone
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
+        self.is_demand_stated = False  # by a column, and not worked out from the grid's flows
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
         self.flows: dict[tuple[str, int], array[float]] = {}  # by kind and column: rows' numbers and figures

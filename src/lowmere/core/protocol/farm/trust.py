@@ -95,6 +95,11 @@ class Trust:
         return self.heard_uptime_s is None
 
     @property
+    def is_listing_current(self) -> bool:
+        """Whether an owner has confirmed its listing since it started."""
+        return self._share_known_uptime_s > -math.inf
+
+    @property
     def policy(self) -> Policy:
         """The saved outcome's policy, or the starting one."""
         return self.outcome.policy if self.outcome else STARTING_POLICY

@@ -1,0 +1,12 @@
+# The check let an inverter refill its reserve unwatched
+
+**How it showed.** The installer was asked to set the reserve 2% above the charge. The inverter charged up to it at full power while the check awaited the answer: 300 kW on a connection of 250.
+Found by an independent check of the farm.
+
+**Cause.** Nothing can lower such a reserve but the installer.
+
+**Fix.** A reserve that is set by hand goes no higher than the charge, and the battery must be seen to stop at it. Where the driver sets it, the check backs off from the connection at once, and gives back what was refilled.
+
+**Test.** `tests/farm/test_check_sound.py`.
+
+**Cost.** By hand, the step first discharges up to 1% of the battery, which takes some minutes.

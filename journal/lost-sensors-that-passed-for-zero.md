@@ -1,0 +1,14 @@
+# Lost sensors passed for 0 in meter files
+
+**How it showed.** Five files were imported with wrong demand, and no message. Found by an independent check of the import.
+
+| file | cause | fix |
+|---|---|---|
+| One of two solar sensors in Home Assistant is lost | The other was taken for its replacement | Each is judged alone, unless one ends as the other begins. That also keeps the readings around a replaced meter |
+| Solar or a battery is lost for some hours, between low figures | Any such gap was taken for a night | It is a gap if that time of day has a real flow on most of the 14 days around |
+| Export begins late, and is then lost | The blanks before it counted as a meter's way to write 0 | They don't |
+| `Consumption` is the import, beside solar | It was read as demand | A demand that vanishes in the sun is refused without `--insist` |
+
+**Test.** `tests/farm/test_import_gaps.py`.
+
+**Cost.** A very dull day, on which an inverter never wakes, is a gap.
