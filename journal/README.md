@@ -119,6 +119,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Logging out left the cookie good](a-cookie-that-outlived-its-logout.md)
 - [A copy that alone held some rounds was overwritten](a-copy-that-alone-held-rounds.md)
 - [At many feeders, changes were confirmed before the copies held them](a-copy-that-read-the-whole-store.md)
+- [A corrected price never reached the statement](a-corrected-price-and-the-statement.md)
 - [A wrong tariff stayed in a farm's usual prices](a-corrected-tariff.md)
 - [The cover for an absence counted as measured load](a-cover-that-counted-as-load.md)
 - [After a crash while only its gauge was frozen, a battery spent its backup](a-crash-behind-a-frozen-gauge.md)

@@ -15,7 +15,7 @@ from pytest import approx
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.protocol.farm.local import check_vector
-from lowmere.core.protocol.messages import FallBack, HealthReport, Ping
+from lowmere.core.protocol.messages import FallBack, HealthReport, Ping, SiteConfig
 from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
@@ -285,6 +285,23 @@ async def test_a_saving_at_a_guessed_price_is_put_right_when_the_true_one_comes(
         await rig.program.describe()
         (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
         assert 1 < account.saving == approx((0.9 - 0.03) * account.discharged_kwh)
+
+
+@pytest.mark.parametrize("has_moved", [False, True], ids=["corrected", "on another tariff"])
+async def test_a_saving_follows_a_correction_of_its_own_tariffs_price(tmp_path, has_moved):
+    rig = await booted(tmp_path)
+    rig.stored_kwh = 200
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    await rig.run(903, load_kw=60)
+    await restart(rig)
+    if has_moved:
+        rig.program.round_client.hear(SiteConfig(replace(SITE, tariff_id="other"), 0, 1))
+    for round, price in (2, 0.9), (3, 0.5):
+        rig.publish(round, prices=np.full(96, price))
+        await rig.run(3)
+        await rig.program.describe()
+        (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+        assert 1 < account.saving == approx(((0.3 if has_moved else price) - 0.03) * account.discharged_kwh)
 
 
 async def test_a_greeting_does_not_wait_for_a_disk_that_hangs(tmp_path, monkeypatch):

@@ -50,6 +50,7 @@ class BufferedWriter:
     def __init__(self, database: FarmDatabase, clock: Clock) -> None:
         self.trouble = ""  # with the last write
         self.outlook: RoundInputs | None = None  # whose prices settle the guesses
+        self.tariff_id = ""  # of those prices
         self.guesses: list[GuessedSaving] = []  # that no write has taken yet
         self._database, self._clock = database, clock
         self._entries: dict[tuple[int, float], IntervalRecord] = {}  # by interval and first sample
@@ -187,7 +188,13 @@ class BufferedWriter:
             guesses, self.guesses = self.guesses, []
             try:
                 await asyncio.to_thread(
-                    self._database.write, entries, messages, guesses, self.outlook, self._batch
+                    self._database.write,
+                    entries,
+                    messages,
+                    guesses,
+                    self.outlook,
+                    self._batch,
+                    self.tariff_id,
                 )
             except OSError as error:
                 self.guesses[:0] = guesses[-MOST_UNWRITTEN:]

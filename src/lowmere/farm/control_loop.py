@@ -128,6 +128,7 @@ class ControlLoop:
         self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._allowed(self._round_client.turn(cautious))
         self._writer.outlook = self._round_client.machine.limits.outlook
+        self._writer.tariff_id = self.battery.site.tariff_id
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._record(each, sample)
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
@@ -181,9 +182,11 @@ class ControlLoop:
         writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
         part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
         writer.note(IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run))
-        if sample.battery_kw and not (self._shadow or true_prices(writer.outlook, means.interval)):
-            is_begun = writer.guesses and writer.guesses[-1].interval == means.interval
-            so_far = writer.guesses.pop() if is_begun else GuessedSaving(means.interval)
+        if sample.battery_kw and not self._shadow:
+            tariff_id = writer.tariff_id if true_prices(writer.outlook, means.interval) else None
+            begun = [(each.interval, each.tariff_id) for each in writer.guesses[-1:]]
+            is_begun = (means.interval, tariff_id) in begun
+            so_far = writer.guesses.pop() if is_begun else GuessedSaving(means.interval, tariff_id=tariff_id)
             writer.guesses.append(so_far.plus(sample, self._recorder.sampled_s, self.battery.inputs.targets))
 
     def _still_meter_remark(self) -> str:

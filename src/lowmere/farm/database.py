@@ -28,7 +28,7 @@ from lowmere.farm.measured import (
     add_part,
     with_assumptions,
 )
-from lowmere.farm.repricing import GuessedSaving, reprice
+from lowmere.farm.repricing import GuessedSaving, correct, reprice
 from lowmere.runtime.files import write_atomically
 
 FORMAT = 2
@@ -105,9 +105,10 @@ class FarmDatabase:
         self,
         entries: Iterable[IntervalRecord],
         messages: Sequence[SentMessage],
-        guesses: Iterable[GuessedSaving] = (),
+        guesses: Sequence[GuessedSaving] = (),
         outlook: RoundInputs | None = None,
         batch: str = "",
+        tariff_id: str = "",
     ) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
@@ -123,6 +124,8 @@ class FarmDatabase:
                     _prune(database, "parts", KEPT_PARTS)
             reprice(database, guesses, outlook)
             _prune(database, "guessed", 7 * DAY)
+            correct(database, guesses, outlook, tariff_id)
+            _prune(database, "stated", 7 * DAY)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(

@@ -1,9 +1,11 @@
-"""A saving that was booked at a guessed price, or at none, is put right once the true price is known."""
+"""A saving that was booked at a guessed price, at none, or at one that is later corrected, is put right."""
 
 import math
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from lowmere.core.control.planner import Targets
 from lowmere.core.grid.arrays import unpack
@@ -12,6 +14,10 @@ from lowmere.core.grid.tariff import RoundInputs, prices
 
 _TABLE = "CREATE TABLE IF NOT EXISTS guessed (interval INTEGER PRIMARY KEY, unbought_kwh, unsold_kwh, booked)"
 _ADD = """INSERT INTO guessed VALUES (?1, ?2, ?3, ?4) ON CONFLICT (interval) DO UPDATE
+    SET unbought_kwh = unbought_kwh + ?2, unsold_kwh = unsold_kwh + ?3, booked = booked + ?4"""
+_STATED = """CREATE TABLE IF NOT EXISTS stated
+    (interval, unbought_kwh, unsold_kwh, booked, tariff_id, UNIQUE (interval, tariff_id))"""
+_ADD_STATED = """INSERT INTO stated VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (interval, tariff_id) DO UPDATE
     SET unbought_kwh = unbought_kwh + ?2, unsold_kwh = unsold_kwh + ?3, booked = booked + ?4"""
 
 
@@ -22,6 +28,7 @@ class GuessedSaving(NamedTuple):
     unbought_kwh: float = 0.0
     unsold_kwh: float = 0.0
     booked: float = 0.0
+    tariff_id: str | None = None  # that stated the price; None for a guess
 
     def plus(self, sample: DeviceSample, seconds: float, targets: Targets) -> "GuessedSaving":
         """With a sample that stands for so long, at the prices in `targets`."""
@@ -34,6 +41,7 @@ class GuessedSaving(NamedTuple):
             self.unbought_kwh + unbought_kwh,
             self.unsold_kwh + unsold_kwh,
             self.booked + booked,
+            self.tariff_id,
         )
 
 
@@ -47,13 +55,31 @@ def true_prices(outlook: RoundInputs | None, interval: int) -> tuple[float, floa
 
 
 def reprice(
-    database: sqlite3.Connection, guesses: Iterable[GuessedSaving], outlook: RoundInputs | None
+    database: sqlite3.Connection, guesses: Sequence[GuessedSaving], outlook: RoundInputs | None
 ) -> None:
     """Keep new guesses, and settle all those whose prices the outlook has."""
     database.execute(_TABLE)
-    database.executemany(_ADD, guesses)
+    database.executemany(_ADD, [each[:4] for each in guesses if each.tariff_id is None])
     for interval, unbought_kwh, unsold_kwh, booked in database.execute("SELECT * FROM guessed").fetchall():
         if true := true_prices(outlook, interval):
             error = booked - (unbought_kwh * true[0] - unsold_kwh * true[1])
             database.execute("UPDATE measured SET saving = saving - ? WHERE interval = ?", (error, interval))
             database.execute("DELETE FROM guessed WHERE interval = ?", [interval])
+
+
+def correct(
+    database: sqlite3.Connection,
+    savings: Sequence[GuessedSaving],
+    outlook: RoundInputs | None,
+    tariff_id: str,
+) -> None:
+    """Follow corrections of a tariff's loaded prices. Another tariff, or new rates, change nothing."""
+    database.execute(_STATED)
+    database.executemany(_ADD_STATED, [each for each in savings if each.tariff_id is not None])
+    loaded = outlook and replace(outlook, repeating=None)
+    rows = database.execute("SELECT rowid, * FROM stated WHERE tariff_id = ?", [tariff_id]).fetchall()
+    for row, interval, unbought_kwh, unsold_kwh, booked, _ in rows:
+        true = true_prices(loaded, interval)
+        if true and abs(error := booked - (unbought_kwh * true[0] - unsold_kwh * true[1])) > 1e-9:
+            database.execute("UPDATE measured SET saving = saving - ? WHERE interval = ?", (error, interval))
+            database.execute("UPDATE stated SET booked = booked - ? WHERE rowid = ?", (error, row))
