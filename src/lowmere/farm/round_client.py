@@ -196,6 +196,7 @@ class RoundClient:
                 self._note_open(message)
             case Receipt() if self._open and self._open.round == message.round:
                 self._quiet_until_s = self._deadline_s
+                self.machine.round.take_receipt(message)
             case Check() | SignedOutcome():
                 self._quiet_until_s = -math.inf
             case Rotate():

@@ -1,10 +1,10 @@
 """Farms that tell the live sum of load beyond their listed connections: what is reserved, and who is named.
 
 A farm tells only that its load is beyond, and whether that has passed twice its connection in the last day
-(P5). It counts at twice its connection, or after such a load at the most that any fuse would carry. Past that
-too, it marks its meter as doubted. It then counts as over the cap by itself until a round has its peak, and
-at twice that peak afterwards. Any of these may stop all charging, since the cap comes before P7, until the
-operator has decided.
+(P5). It counts at twice its connection, or after such a load at the most that any fuse would carry, or at its
+declared peak if that is higher. Past both, it marks its meter as doubted. It then counts as over the cap by
+itself until a round has its peak, and at twice that peak afterwards. Any of these may stop all charging,
+since the cap comes before P7, until the operator has decided.
 """
 
 from collections.abc import Collection, Iterable

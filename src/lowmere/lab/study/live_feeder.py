@@ -17,7 +17,9 @@ from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.state import load_state
 from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.live.interface import RoundChecked, RoundNews
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Absence, Pong
@@ -47,6 +49,7 @@ class LiveFeeder:
         self._noise_kw, self._rng = noise_kw, live_sum_rng(seed, feeder.feeder_id)
         self._sum: PlainSum | None = None
         self._absences = Absences()
+        self._peak_kw = np.zeros(len(self.sites))  # as declared. A real farm knows it from its receipts.
         self._last_kw: dict[str, float] = {}  # by meter. Like a real one, it answers by that reading too.
         self._began_s = float(load.first_interval * INTERVAL_S - STEP_S)  # as a simulation's clock does
         self.to_tell: list[tuple[str, Absence]] = []  # until the study delivers them
@@ -70,6 +73,14 @@ class LiveFeeder:
         for site in self.sites:
             self.controller.responses.report(site.site_id, response_s)
         self.begin({site.site_id: SiteFaults() for site in self.sites})
+
+    def follow(self, *news: RoundNews) -> None:
+        """Take what the round machine has to tell, oldest first."""
+        self.controller.follow(*news)
+        for each in news:
+            if isinstance(each, RoundChecked):
+                peaks_kw = load_state(each.merge_state).highest_kw
+                self._peak_kw = np.array([peaks_kw.get(site.site_id, 0.0) for site in self.sites])
 
     def begin(self, faults: Mapping[str, SiteFaults]) -> None:
         """Take a round's faults."""
@@ -135,7 +146,7 @@ class LiveFeeder:
         for row, spoiler in self._spoilers:
             reports_kw[row] = spoiler.live_kw(reports_kw[row], self.sites[row], self._feeder.cap_kw)
         reading = self._sum.tick(
-            int(now_s) // STEP_S, now_s, reports_kw, battery_kw=self.states["shown_kw"], is_doubted=is_doubted
+            int(now_s) // STEP_S, now_s, reports_kw, None, self.states["shown_kw"], is_doubted, self._peak_kw
         )
         if now_s <= self._began_s + STEP_S:  # A real owner's pads are first used one tick later.
             return None

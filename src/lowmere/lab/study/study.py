@@ -142,7 +142,7 @@ class Study:
                     if isinstance(entry, Decided):
                         entry = signed_alone(entry, self._own)
                     owner.stored(self._now, entry)
-                    self.live[owner.config.feeder.feeder_id].controller.follow(*owner.news())
+                    self.live[owner.config.feeder.feeder_id].follow(*owner.news())
                     if isinstance(entry, Decided):
                         self._run.add_round(entry.evidence, began_s)
             if self._exchange(batches, first_interval_of(self._fleet, round)):
@@ -173,7 +173,7 @@ class Study:
                 owner.set_overrides(Overrides(share_through=round))
             first, feeder = first_interval_of(self._fleet, round), owner.config.feeder
             owner.revise(feeder, self._tariffs.outlook(first, feeder, caps, known_at=interval))
-            self.live[feeder_id].controller.follow(*owner.news())
+            self.live[feeder_id].follow(*owner.news())
             self._exchange(batches, interval)
 
     def _exchange(self, batches: FarmBatches, interval: int) -> bool:

@@ -57,6 +57,7 @@ class FarmMachine:
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )
         self.live.is_doubted = lambda: self.battery.is_meter_doubted
+        self.live.counted_peak_kw = self.round.counted_peak_kw
         self._note_if_outgrown()
 
     @property

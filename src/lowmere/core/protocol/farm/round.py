@@ -24,6 +24,7 @@ from lowmere.core.protocol.messages import (
     MaskedShare,
     NewerVersion,
     Open,
+    Receipt,
     Update,
 )
 from lowmere.core.protocol.savings import OwnSavings
@@ -64,6 +65,7 @@ class FarmRound:
         self.savings = OwnSavings()
         self._update: Update | None = None
         self._scored: tuple[int, LocalUpdate] | None = None  # a SCORE_SPAN, and its first update with a score
+        self._counted_peaks_kw: dict[int, float] = {}  # by round, from updates that have receipts
         self._draw: MaskedShare | None = None
         self._bids: Bids | None = None  # in `_draw`
         self._drawn = trust.saved.check_answer  # the check that `_draw` is for
@@ -95,6 +97,17 @@ class FarmRound:
                 step = replace(step, imports=int.from_bytes(mark[:4]))
             self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
         return Reaction(reply=self._update)
+
+    def take_receipt(self, receipt: Receipt) -> None:
+        """Note that its last update counts, and so the peak that it declared there."""
+        if (sent := self._update) and receipt == Receipt(sent.round, sent.digest()):
+            peaks_kw = self._counted_peaks_kw | {sent.round: sent.contribution.highest_kw}
+            self._counted_peaks_kw = {round: kw for round, kw in peaks_kw.items() if round >= sent.round - 1}
+
+    def counted_peak_kw(self) -> float:
+        """The least that the owner has as its declared peak; 0 unless the last outcome counted its update."""
+        counted_kw = self._counted_peaks_kw.get(self._trust.heard_round, 0.0)
+        return min(counted_kw, self._update.contribution.highest_kw) if self._update else 0.0
 
     def _rescored(self, step: LocalUpdate, now: int) -> LocalUpdate:
         """The update, with the reward and the violation that were first sent in this SCORE_SPAN."""

@@ -73,6 +73,7 @@ class FarmLiveSum:
         """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
         self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
         self.is_doubted: Callable[[], bool] = bool  # whether its meter may be hiding load
+        self.counted_peak_kw: Callable[[], float] = float  # the declared peak that the owner reserves by
         self.entropy: Entropy = os.urandom
         # Only a simulation sets these, so that its seed decides the sum's rounding and noise.
         self.seeded_dither: Dither | None = None
@@ -156,7 +157,9 @@ class FarmLiveSum:
                 ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
                 newest = (kw, sample[1], import_kw) if quantity == Quantity.DRAW else None
         beyond = self._beyond(uptime_s, *newest) if newest else 0
-        is_doubted = is_load_doubted(*newest, self.is_doubted()) if newest and beyond else self.is_doubted()
+        is_doubted = self.is_doubted()
+        if newest and beyond:
+            is_doubted = bool(is_load_doubted(*newest, is_doubted, self.counted_peak_kw()))
         return Report(tick, ciphers, beyond, repeats, bool(is_doubted))
 
     def _beyond(self, uptime_s: float, draw_kw: float, battery_kw: float, import_kw: float) -> int:

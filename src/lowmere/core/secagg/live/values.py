@@ -112,10 +112,14 @@ def is_load_beyond(draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike
 
 
 def is_load_doubted(
-    draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike, seems_dead: ArrayLike
+    draw_kw: ArrayLike, battery_kw: ArrayLike, high_kw: ArrayLike, seems_dead: ArrayLike, peak_kw: ArrayLike
 ) -> Bools:
-    """Whether a meter seems dead, or shows more load than any fuse would carry. A farm tells this too."""
-    is_huge = is_load_beyond(draw_kw, battery_kw, np.multiply(MOST_CONNECTIONS, high_kw))
+    """Whether a meter seems dead, or shows more load than any fuse would carry. A farm tells this too.
+
+    Load within `peak_kw`, the declared peak that the owner is known to reserve by, needs no telling.
+    """
+    most_kw = np.maximum(np.multiply(MOST_CONNECTIONS, high_kw), peak_kw)
+    is_huge = is_load_beyond(draw_kw, battery_kw, most_kw)
     return np.where(is_load_beyond(draw_kw, battery_kw, high_kw), is_huge, seems_dead)
 
 
@@ -224,11 +228,12 @@ class PlainSum:
         dither: Floats | None = None,
         battery_kw: Floats | float = 0.0,
         is_doubted: Bools | bool = False,
+        peak_kw: Floats | float = 0.0,
     ) -> SumReading | None:
         """The sum of the farms' `kw`, which is NaN where no report came; None if too few came.
 
         Ticks count up from 0 or more. `dither` rounds each value, and by default is drawn here.
-        `battery_kw` is the part of each draw that is its battery's.
+        `battery_kw` is the part of each draw that is its battery's, and `peak_kw` is for `is_load_doubted`.
         """
         dither = self._rng.random(len(kw)) if dither is None else dither
         fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
@@ -236,7 +241,7 @@ class PlainSum:
         has_reported = ~np.isnan(kw)
         np.copyto(self._flags[0], is_load_beyond(kw, battery_kw, ranges.high_kw), where=has_reported)
         if self._flags[0].any():
-            is_doubted = is_load_doubted(kw, battery_kw, ranges.high_kw, is_doubted)
+            is_doubted = is_load_doubted(kw, battery_kw, ranges.high_kw, is_doubted, peak_kw)
             self._far_s[is_load_beyond(kw, battery_kw, FAR_BEYOND * ranges.high_kw)] = taken_s
         np.copyto(self._flags[1], is_doubted, where=has_reported)
         self._flags[2] = self._flags[0] & (taken_s - self._far_s < FAR_BEYOND_S)
