@@ -145,6 +145,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A double click cancelled two emergency caps](a-double-click-that-cancelled-two-caps.md)
 - [A full disk forgot a failed check](a-failed-check-on-a-full-disk.md)
 - [A failover forgot that the meters read low](a-failover-forgot-low-meters.md)
+- [A fall in load just after a lower limit was exported](a-fall-in-load-behind-a-moving-limit.md)
 - [A farm that was listed between two owners did not hide its past](a-farm-listed-between-owners.md)
 - [A farm that boots with the time of a power cut](a-farm-that-boots-with-an-old-time.md)
 - [A liar counted at twice its connection](a-farm-that-counted-twice.md)

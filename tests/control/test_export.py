@@ -155,6 +155,17 @@ def test_a_late_figure_leaves_export_steady_at_the_share(late_s, demand_kw, limi
     assert -grid_kw.mean() < 1.015 * 29 and -grid_kw[300:] == pytest.approx(29, abs=1)
 
 
+@pytest.mark.parametrize("falls_s", [6, 15, 30])
+def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_exported(falls_s):
+    grid_kw, _, _ = quarter_hour(np.where(np.arange(900) < falls_s, 55.0, 25.0), 160.0, 49.0)
+    assert -grid_kw[falls_s + 1 :] == pytest.approx(49, abs=0.5)
+
+
+def test_a_fall_in_load_in_the_very_sample_of_a_lower_limit_is_not_taken_for_a_late_meter():
+    grid_kw, _, _ = quarter_hour(np.repeat([100.0, 85.0, 55.0, 25.0], [60, 60, 3, 777]), 180.0, 49.0)
+    assert -grid_kw[124:] == pytest.approx(49, abs=0.5)
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_mean_export_keeps_to_the_share_through_clouds_switched_loads_and_late_figures(seed):
     rng = np.random.default_rng(seed)

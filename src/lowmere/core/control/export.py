@@ -30,8 +30,10 @@ METER_LATE_S, SOLAR_LATE_S = 13.0, 33.0
 EXCUSED_S = 9.0  # of its leave, which is 1% of a quarter-hour: an excess that the shares leave room for
 MAKE_UP_S = 30.0  # over which any more is made up. Faster would swing behind a late meter.
 EASE = 0.3  # of what a farm may take back, if its meter does not show the last. More would swing.
+CLEAR_STEP, CLEAR_STEP_KW = 0.03, 0.5  # of the solar, and besides: more than its figure's noise
+DOUBTED_STEPS = 8  # that the meter must then show at once, after two that it did not
 _INCREMENTS, _SAMPLES = 8, 24
-_TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE = range(6)
+_TIME, _SOLAR, _LIMIT, _BATTERY, _SETPOINT, _LEAVE, _DEMAND = range(7)
 
 EXPORT_FIELDS = [
     ("solar_limit_kw", "f8"),  # as last commanded; inf with no export cap
@@ -42,8 +44,9 @@ EXPORT_FIELDS = [
     ("is_shedding", "i8"),  # If so, its lease holds even under its share.
     ("steady_demand_kw", "f8"),  # that the limit was last set by
     ("exported_over_kws", "f8"),  # beyond its leave, and not yet made up
+    ("prompt_steps", "i8"),  # Over 0 if the meter shows steps in solar together with the solar's figure.
     ("solar_count", "i8"),
-    ("solar_samples", "f8", (_SAMPLES, 6)),  # a ring, with the limit and setpoint that each was taken under
+    ("solar_samples", "f8", (_SAMPLES, 7)),  # a ring, with the limit and setpoint that each was taken under
 ]
 
 
@@ -112,13 +115,19 @@ def excess_kw(state, sample, solar_limit_kw, leave_kw, battery_kw):  # type: ign
 @numba.njit(cache=True)
 def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ignore[no-untyped-def]
     """The most that the solar may give until the next sample. `state` has the battery's new setpoint."""
-    last_s = state.solar_samples[(state.solar_count - 1) % _SAMPLES, _TIME]
-    if not 0 <= uptime_s - last_s <= SOLAR_LATE_S:
+    last = state.solar_samples[(state.solar_count - 1) % _SAMPLES]
+    if not 0 <= uptime_s - last[_TIME] <= SOLAR_LATE_S:
         state.solar_count = 0
-    seconds = uptime_s - last_s if state.solar_count else 0.0
+    seconds, step_kw = uptime_s - last[_TIME] if state.solar_count else 0.0, sample.solar_kw - last[_SOLAR]
+    if state.solar_count and abs(step_kw) > CLEAR_STEP * sample.solar_kw + CLEAR_STEP_KW:
+        if abs(sample.demand_kw - last[_DEMAND]) < abs(step_kw) / 2:
+            state.prompt_steps += 1
+        else:  # Once, the load may have stepped with it.
+            state.prompt_steps = 1 if state.prompt_steps > 1 else -DOUBTED_STEPS
     row = state.solar_samples[state.solar_count % _SAMPLES]
     row[_TIME], row[_SOLAR], row[_LIMIT] = uptime_s, sample.solar_kw, was_limit_kw
     row[_BATTERY], row[_SETPOINT], row[_LEAVE] = sample.battery_kw, sample.setpoint_kw, leave_kw
+    row[_DEMAND] = sample.demand_kw
     was_kw = state.steady_demand_kw if state.solar_count else sample.demand_kw
     state.solar_count += 1
 
@@ -142,12 +151,14 @@ def _demand_range_kw(state, uptime_s, sample):  # type: ignore[no-untyped-def]
     """The least and the most demand that explain the meter, if the three figures are not of one moment.
 
     Each change of the limit would otherwise come back as a change of demand, and the limit would swing. So
-    the demand is taken to have stayed, as far as recent figures and commands allow.
+    the demand is taken to have stayed, as far as recent figures and commands allow. But where the solar's
+    figure has been seen to keep up with the meter, it excuses no fall in demand, which would be exported.
     """
     least_solar_kw, most_solar_kw = _recent(state, _SOLAR, uptime_s - METER_LATE_S)
     least_limit_kw, most_limit_kw = _recent(state, _LIMIT, uptime_s - SOLAR_LATE_S)
     if sample.solar_kw >= AT_LIMIT * least_limit_kw:  # It may have followed any of those limits since.
         least_solar_kw, most_solar_kw = min(least_solar_kw, least_limit_kw), max(most_solar_kw, most_limit_kw)
+    most_solar_kw = sample.solar_kw if state.prompt_steps > 0 else most_solar_kw
     least_kw, most_kw = _recent(state, _BATTERY, uptime_s - METER_LATE_S)
     least_set_kw, most_set_kw = _recent(state, _SETPOINT, uptime_s - METER_LATE_S)
     least_kw = min(least_kw, sample.battery_kw + sample.setpoint_kw - most_set_kw)
