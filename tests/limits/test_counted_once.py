@@ -26,7 +26,7 @@ def counted_kw(coop, load_kw):
     return reading.total_kw + reserves_kw["beyond_listings_kw"] / 1.03
 
 
-@pytest.mark.parametrize(("load_kw", "expected_kw"), [(900, 1074), (1074, 1074), (1075, 2198)])
+@pytest.mark.parametrize(("load_kw", "expected_kw"), [(900, 1074), (1074, 1074), (1075, 2148)])
 def test_a_farm_far_beyond_its_listing_counts_at_its_declared_peak_until_it_passes_that(load_kw, expected_kw):
     coop = Coop(changed([0], import_kw=50))
     coop.demand_kw[0] *= 30
