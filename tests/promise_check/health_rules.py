@@ -93,7 +93,8 @@ def connections_outlive_a_worker(run: Timeline) -> Cases:
 @rule("MON-1")
 def status_tells_the_truth(run: Timeline) -> Cases:
     """`status` has an alarm while a replica is away, and says that rounds run only if one ended lately"""
-    ended_s = [each.t for each in run.rounds.values()]
+    known = grouped([*run.rounds.values(), *run["SignedOutcome"]], "round")
+    ended_s = [min(each.t for each in sightings) for sightings in known.values()]
     for call in run.having("alarms"):
         if run.throughout("out", call.start - PROMPT_S, call.t):
             yield {"replica_not_voting", "no_quorum"} & set(call.alarms), call
