@@ -312,6 +312,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The page sent a farmer to check the line of a revoked farm](a-revoked-farm-called-silent.md)
 - [A revoked farm went on for up to two rounds before it fell back](a-revoked-farm-went-on.md)
 - [A revoked replica's thief could fail every read](a-revoked-witness.md)
+- [A battery began to charge on load that it had explained away](a-rise-on-hidden-load.md)
 - [A rise that every round had seen](a-rise-that-was-seen.md)
 - [A rise that farms took for spikes](a-rise-that-was-taken-for-spikes.md)
 - [A confirmed request to rotate was lost in a power cut](a-rotation-lost-in-a-power-cut.md)
@@ -711,6 +712,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Cancelling one of two caps that were alike cancelled both](two-caps-with-one-id.md)
 - [Two survivors whose clocks differ](two-clocks-that-differ.md)
 - [A farm that restarted in a check gave a second, different draw](two-draws-for-one-attempt.md)
+- [Two false alarms of the promise check](two-false-alarms-of-the-promise-check.md)
 - [Two keepers of one group can move a sum (open)](two-keepers-that-lie-together.md)
 - [Two meters that read low together](two-meters-that-read-low.md)
 - [Two rejoins ended each other for ever](two-rejoins.md)

@@ -174,3 +174,13 @@ def test_no_signals_release_more_than_the_award_their_increments_or_the_allowanc
         )
         most_kw = max(before_kw + BATTERY_KW * fields.get("increment", 0.0), was_granted_kw)
         assert (setpoints_kw[~has_lapsed] <= most_kw + 1e-6).all()
+
+
+def test_a_farm_that_boots_in_mid_charge_as_its_load_rises_keeps_to_its_award_at_every_sample():
+    farm = Farm()
+    farm.setpoints_kw = [25.0]
+    farm.run(1)
+    farm.load_kw += 25
+    farm.run(3)
+    assert farm.hear(increment=1.0, seconds=1) <= AWARD_KW - 25 + 0.01
+    assert farm.hear(increment=1.0, seconds=20) == approx(AWARD_KW - 25, abs=0.01)

@@ -160,10 +160,13 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     if state.keeps_full and bounds.share_kw < np.inf and state.peak_kw <= bounds.share_kw:
         pace = past_to_left = 0.0  # Its load keeps to the share, so any excess was charged before fallback.
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
+    shown_load_kw = sample.demand_kw - sample.solar_kw
     power_kw = min(
         wanted_kw,
         battery.kw,
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
+        # Load that may be only a late figure's doing cuts nothing, but it allows no rise either.
+        max(min(limit_kw, bounds.share_kw, bounds.import_kw) - shown_load_kw, sample.setpoint_kw, 0.0),
         _connection_room_kw(state, load_kw, bounds.import_kw),
         max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
