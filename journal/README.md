@@ -226,6 +226,11 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm a little beyond its listing stopped all charging](a-little-beyond-stopped-all-charging.md)
 - [Catching up spent the margin for a meter's error](a-lift-into-the-meters-margin.md)
 - [A gap in meter files made a trial report an overload that never was](a-line-across-a-long-gap.md)
+- [A lifted sum asked for discharge, though two meters denied it](a-lift-that-two-meters-deny.md)
+- [One probe convicted two sound meters](a-conviction-by-one-probe.md)
+- [One faulty meter convicted both, on a feeder that exports](one-low-meter-under-export.md)
+- [A few changes of roster stopped the live sum for minutes](roster-changes-stopped-the-sum.md)
+- [A farm took room with five reports, and was not named](five-reports-that-took-room.md)
 - [A load's short pauses hid it from checking meters](a-load-that-pauses.md)
 - [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
 - [With default settings, a lone replica answered from an old disk](a-lone-replica-with-no-witness.md)

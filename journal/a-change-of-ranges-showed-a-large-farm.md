@@ -21,4 +21,4 @@ The lift is narrowed in two ways. The guard is at least the export of any site t
 
 **What stays open.** Where load is within the lift of a cap, as under a deep temporary cap, batteries discharge and an alarm is raised with no overload. The alarm says "may have been", and names this cause. In a real overload, batteries give more than is needed. A second reader found the argument above to be a trade-off and no proof: it shows only that something of the farm must leak.
 
-A second check showed this at 84% of the cap, on a feeder with branches whose two sound meters said that they were not over it. Their word could keep the alarm and the discharge from starting. That is not built yet.
+A second check showed this at 84% of the cap, on a feeder with branches whose two sound meters said that they were not over it. [Their word now counts](a-lift-that-two-meters-deny.md).

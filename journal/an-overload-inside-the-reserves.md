@@ -9,3 +9,5 @@
 **Test.** `test_batteries_discharge_for_absent_farms_load_that_two_meters_see` in `tests/live_loop/test_checking_meters.py`.
 
 **Cost.** Batteries give too much, by up to a quarter of the cap. If the load lasts, the overload returns for 50 s in each 16 minutes.
+
+**What stays open.** The 40 s that the meters take to confirm it are not made up for. If the assumed overload is within about 2% of the true one, discharge leaves the draw just under the cap, and the mean can pass it. With loads of 125 to 128%, that was 7 of 120 runs of the model, and at most 100.2%. Making up for an assumed 50 s, and ending each hold as a quarter-hour begins, was tried and gave 14 of 120. The extra discharge hides from the meters that the assumption is too low. Asking them for more would trace an absent farm.

@@ -9,6 +9,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
@@ -120,14 +121,21 @@ def test_a_failing_meter_raises_an_alarm_and_is_used_again_once_it_is_sound(how)
 
 
 @pytest.mark.parametrize("steps_kw", [[80], [-80], [45, -90, 90, -45]])
-def test_a_frozen_meter_is_found_once_the_load_changes(steps_kw):
-    feeder = after(1200)
+def test_a_frozen_meter_is_found_once_the_load_changes(steps_kw, seed=0):
+    feeder = after(1200, seed=seed)
     feeder.meters["main"] = FAILURES["frozen"]
     for step_kw in steps_kw:
         feeder.run(30)
         feeder.other_kw += step_kw
     feeder.run(120)
     assert "main does not follow" in feeder.alarm_text and not feeder.releases_awards
+
+
+@pytest.mark.slow
+@still_open("the other meter's noise can hide one small step that the loop takes back")
+def test_one_step_in_load_shows_a_frozen_meter_whatever_the_noise():
+    for seed in range(300):
+        test_a_frozen_meter_is_found_once_the_load_changes([80], seed)
 
 
 @pytest.mark.parametrize(

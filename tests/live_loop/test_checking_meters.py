@@ -11,6 +11,7 @@ from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 
 @pytest.fixture(autouse=True)
@@ -128,6 +129,13 @@ def test_batteries_discharge_for_absent_farms_load_that_two_meters_see(absent_kw
     assert longest_over_s(feeder.run(2700), 1.03) <= 60 and feeder.worst_mean < 1
 
 
+@pytest.mark.slow
+@still_open("checking meters tell only that they are over the cap, and not by how much")
+def test_an_overload_that_only_checking_meters_see_is_made_up_for_whatever_the_noise():
+    for seed in range(200):
+        test_batteries_discharge_for_absent_farms_load_that_two_meters_see(60.0, seed)
+
+
 @pytest.mark.parametrize("load_kw", [1140.0, 1450.0])
 def test_a_huge_reserve_is_discharged_for_only_as_far_as_the_overload_lasts(load_kw):
     feeder = Checked(700.0)
@@ -182,3 +190,63 @@ def test_a_new_owner_holds_no_charging_back_for_what_absent_farms_could_have_dra
     feeder.is_off[:6] = True
     before = feeder.run(600)[-200:].mean()
     assert feeder.change_owner().run(280)[-200:].mean() == pytest.approx(before, abs=0.02)
+
+
+def beside_a_large_farm(**options):
+    feeder = Checked(500.0, **options)
+    feeder.import_kw[0] = 400.0
+    feeder.change_owner().run(300)
+    return feeder
+
+
+def under_load(feeder, load_kw, seconds, large_farms_kw=0.0):
+    """Whether the alarm for an overload is raised at any time."""
+    feeder.load_kw[:], feeder.load_kw[0] = (load_kw - large_farms_kw) / 19, large_farms_kw
+    alarms = []
+    for _ in range(seconds // 10):
+        feeder.run(10)
+        alarms.append(overload_alarm(feeder.status.constraints[0]))
+    return any(alarms)
+
+
+@pytest.mark.parametrize("delay_s", [1, 30])
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_a_lift_that_two_meters_deny_gets_no_discharge_and_no_alarm(is_stalled, delay_s):
+    feeder = beside_a_large_farm(delay_s=delay_s, response_s=delay_s + 4)
+    feeder.is_stalled[:] = is_stalled
+    assert not any(under_load(feeder, kw, 30) for kw in range(500, 940, 10))
+    assert not under_load(feeder, 930, 600) and not under_load(feeder.change_owner(), 930, 600)
+    assert min(feeder.charged_kw) >= 0 and not any(each.is_breach for each in feeder.live.intervals.values())
+
+
+@pytest.mark.parametrize("delay_s", [1, 30])
+def test_a_sudden_cap_that_only_charging_passes_gets_no_discharge_for_a_lift(delay_s):
+    feeder = beside_a_large_farm(delay_s=delay_s, response_s=delay_s + 4)
+    under_load(feeder, 420, 200)
+    feeder.set_cap(500.0)
+    under_load(feeder, 420, 1000)
+    assert min(feeder.charged_kw) >= 0
+
+
+@pytest.mark.parametrize("delay_s", [1, 30])
+@pytest.mark.parametrize("large_farms_kw", [0.0, 200.0, 370.0])
+@pytest.mark.parametrize("load_kw", [1020, 1140, 1300])
+def test_meters_that_denied_a_lift_hide_no_overload_and_end_no_discharge(load_kw, large_farms_kw, delay_s):
+    feeder = beside_a_large_farm(delay_s=delay_s, response_s=delay_s + 4)
+    under_load(feeder, 930, 600)
+    under_load(feeder, load_kw, 1500, large_farms_kw)
+    assert max(feeder.draws_kw[940 + delay_s :]) < 1.06 * CAP_KW
+    under_load(feeder.change_owner(), load_kw, 1200, large_farms_kw)
+    assert feeder.worst_mean < 1
+    feeder.is_stalled[:] = True
+    assert under_load(feeder, load_kw, 100, large_farms_kw)
+    under_load(feeder, 930, 30)
+    assert not under_load(feeder, 930, 100)
+
+
+def test_one_meter_that_reads_low_denies_no_overload():
+    for gains in {"main": 0.7}, {"main": 0.7, "second": 1.0}:
+        feeder = beside_a_large_farm()
+        feeder.gains = gains
+        under_load(feeder, 1140, 1500, 370.0)
+        assert feeder.worst_mean < 1

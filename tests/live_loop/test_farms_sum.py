@@ -275,3 +275,12 @@ def test_a_second_meter_that_joins_or_is_revoked_changes_what_steers_without_an_
     assert 0.97 < feeder.run(120).max() < 1.005 and feeder.status.source == "meters"
     feeder.live.enrol(BOTH[:1])
     assert feeder.run(120)[-30:].max() < 1 - GUARD + 0.02 and feeder.status.source == "farms"
+
+
+def test_a_farm_that_tells_once_of_load_past_any_fuse_is_named_while_that_takes_room():
+    feeder = unmetered(60)
+    feeder.added_kw[0] = 1e6
+    feeder.run(10)
+    feeder.added_kw[0] = 0.0
+    feeder.run(820)
+    assert "farm-000" in feeder.alarm_text

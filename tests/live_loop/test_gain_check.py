@@ -98,14 +98,22 @@ def test_mended_meters_are_cleared_by_the_next_hours_test():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_sound_meters_are_not_accused_while_loads_jump_and_batteries_start_stop_and_follow_them(seed):
-    feeder, rng = FeederModel(noise=0.01, seed=seed), np.random.default_rng(seed)
+def test_sound_meters_are_not_accused_while_loads_jump_and_batteries_start_stop_and_follow_them(
+    seed, noise=0
+):
+    feeder, rng = FeederModel(noise=0.01, seed=seed + 1000 * noise), np.random.default_rng(seed)
     feeder.late_reports = 0.05
     for _ in range(200):
         feeder.want[:] = np.where(rng.random(20) < rng.random(), 1.0, rng.choice([0.0, CARRYING]))
         feeder.set_load(rng.uniform(500, 800))
         feeder.run(int(rng.integers(20, 200)))
     assert not feeder.told
+
+
+@pytest.mark.slow
+def test_steps_in_load_during_two_probes_of_three_convict_no_sound_meters():
+    for noise in range(30, 45):
+        test_sound_meters_are_not_accused_while_loads_jump_and_batteries_start_stop_and_follow_them(1, noise)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -117,7 +125,7 @@ def test_meters_that_read_a_tenth_low_are_found_within_three_hours_while_farms_a
     assert is_found(feeder)
 
 
-@pytest.mark.parametrize("farms", [100, 30])
+@pytest.mark.parametrize("farms", [100, 60])
 def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
     feeder = FeederModel(allowance_kw=0.0, farms=farms)
     for _ in range(3600):
@@ -178,3 +186,13 @@ def test_an_error_that_one_farm_could_fake_is_in_the_recorded_bounds_whole(seed)
     feeder.run(1810)
     for interval, true_kw in enumerate(np.reshape(feeder.draws_kw[:2700], (3, 900)).mean(1), FIRST):
         assert feeder.live.intervals[interval].bounds.most >= true_kw
+
+
+@pytest.mark.parametrize(
+    "spoil", [abs, lambda kw: -kw, lambda kw: 0.6 * kw], ids=["no sign", "reversed", "low"]
+)
+def test_one_faulty_meter_on_a_feeder_that_exports_does_not_convict_both(spoil):
+    feeder = FeederModel()
+    feeder.other_kw, feeder.meters["main"] = -1900.0, spoil
+    feeder.run(2700)
+    assert feeder.told == {AlarmKind.METERS_DIFFER}

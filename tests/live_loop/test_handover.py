@@ -9,7 +9,6 @@ from lowmere.core.protocol.settings import outlook_at
 from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, sound
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_what_is_said import Overload
-from tests.open_bugs import still_open
 
 
 def delayed(readings):
@@ -100,9 +99,15 @@ def test_a_gap_with_no_surge_holds_no_charging_back():
     assert np.median(after_a_gap(0.0).draws_kw[460:]) > 980
 
 
-@still_open("with no meters, nothing has read a surge while the feeder had no owner")
-def test_a_surge_that_no_sum_saw_causes_no_breach():
-    assert after_a_gap(1800.0, meters=()).worst_mean < 1
+@pytest.mark.parametrize("owners", [0, 1, 2])
+def test_a_surge_that_no_sum_saw_causes_no_breach(owners):
+    assert after_a_gap(1800.0, meters=(), owners=owners).worst_mean < 1
+
+
+def test_a_gap_between_sums_asks_for_no_discharge_and_holds_charging_back_only_in_its_quarter_hour():
+    feeder = after_a_gap(0.0, meters=())
+    assert min(feeder.charged_kw) >= 0 and np.mean(feeder.charged_kw[460:]) > 50 and not feeder.told
+    assert feeder.run(300)[60:].mean() == pytest.approx(np.mean(feeder.draws_kw[60:300]) / 1000, abs=0.01)
 
 
 def test_one_meters_word_on_a_gap_asks_for_no_discharge():

@@ -432,3 +432,11 @@ def test_the_plain_sum_has_the_same_noise_and_no_bias():
     errors_kw = [each.total_kw for each in readings] - draws_kw.sum(1)
     assert abs(errors_kw.mean()) < 3 * readings[0].noise_kw / np.sqrt(4000)
     assert errors_kw.std() == pytest.approx(readings[0].noise_kw, rel=0.04)
+
+
+def test_many_changes_of_roster_in_a_row_each_cost_no_more_than_a_tick():
+    feeder = Feeder(12)
+    for _ in range(8):
+        feeder.run(2)
+        feeder.follow(feeder.plan._replace(site_ids=feeder.plan.site_ids[::-1]))
+    assert feeder.run(3) and longest_gap_s(feeder) < 2.5 * TICK_S

@@ -7,7 +7,7 @@ itself until a round has its peak, and at twice that peak afterwards. Any of the
 since the cap comes before P7, until the operator has decided.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -51,11 +51,12 @@ class FarmsBeyond:
     def __init__(self) -> None:
         self._told: dict[str, tuple[int, float]] = {}  # how often, and when last
 
-    def note(self, now_s: float, site_ids: Iterable[str]) -> None:
-        """Take the farms that told of it in one sum."""
+    def note(self, now_s: float, site_ids: Sequence[str], reading: SumReading) -> None:
+        """Take a sum. Load past any fuse is named at once, since making up for it takes room for long."""
         self._told = {each: told for each, told in self._told.items() if abs(now_s - told[1]) < NAMED_FOR_S}
-        for site_id in site_ids:
-            self._told[site_id] = self._told.get(site_id, (0, now_s))[0] + 1, now_s
+        for row in np.flatnonzero(reading.is_beyond).tolist():
+            sums = NAMED_AFTER if reading.is_doubted is not None and reading.is_doubted[row] else 1
+            self._told[site_ids[row]] = self._told.get(site_ids[row], (0, now_s))[0] + sums, now_s
 
     def alarms(self, overruled: Collection[str]) -> tuple[Alarm, ...]:
         """One that names the farms, if there are any."""

@@ -9,10 +9,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.bounded import Bounded, verdict_of
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import slot_in_words
+from lowmere.core.live.interface import Measured
 from lowmere.core.live.means import Flow, IntervalMeans, Intervals, LatestSums, last_hour
 from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
 from lowmere.core.live.meters import RELEARN_S
@@ -120,6 +122,16 @@ def overload_alarm(status: ConstraintStatus) -> Alarm | None:
     text += ", by the farms' sum" * (status.source == "farms")
     text += f". It is not certain, since {status.doubt}" * (status.verdict == "may_be_over")
     return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
+
+
+def measured_before(now: int, logs: list[ConstraintLog], alarms: tuple[Alarm, ...]) -> Measured:
+    """The hour before interval `now`: the first log's means, and every log's breaches before `alarms`."""
+    breaches = tuple(each for log in logs for each in breach_alarms(log.name, log.means.intervals, now))
+    means = map(logs[0].means.intervals.get, range(now - INTERVALS_PER_HOUR, now))
+    draw_kw, cap_kw = np.transpose(
+        [each[1:3] if each and each.is_covered else (np.nan, np.nan) for each in means]
+    )
+    return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
 
 
 def breach_alarms(name: str, intervals: Intervals, now: int) -> Iterator[Alarm]:

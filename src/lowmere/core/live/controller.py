@@ -8,53 +8,40 @@ A pure machine. A new owner goes on from the last one's `Handover`. Times are on
 
 import math
 from collections.abc import Collection
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Bools, pack
+from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.bounded import Bounded
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
+from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checking_meters import Answer, CheckingMeters, Question, tolerated_kw
-from lowmere.core.live.constraint import ConstraintLog, breach_alarms, possible_draw, slot_at
+from lowmere.core.live.constraint import ConstraintLog, measured_before, possible_draw, slot_at
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import Flow, Intervals
-from lowmere.core.live.meter_monitor import IMPOSSIBLE, METER_ERROR
+from lowmere.core.live.meter_monitor import IMPOSSIBLE
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterFindings, MeterReading
 from lowmere.core.live.recall import Recall
 from lowmere.core.live.record import Handover
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
 from lowmere.core.live.response_time import ResponseTimes
+from lowmere.core.live.sent import Sent, is_signal_due
 from lowmere.core.live.status import IMPORT, LiveStatus, Source
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, Quantity, Ranges, SumReading
 
-LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
 PAUSE_S = 2 * 3600.0  # after a lapse, if the allowances don't fit; a cut-off farm then keeps its share (P4)
 FULL = 0.95  # of the cap: above this the signal may be what holds batteries back, even from their own surplus
-FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
-ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
 SIGNAL_SHOWN_S = 2 * PERIOD_S
 SUM_LIFE_S = 1.2 * TICK_S
 NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
-
-
-class _Sent(NamedTuple):
-    """The last decision, and what it rested on."""
-
-    at_s: float
-    decision: Decision
-    seen: Measurement
-    reserves_kw: dict[str, float]
-    freed_kw: float  # of the guard, since two meters vouched for the sum
 
 
 class FeederController:
@@ -79,7 +66,7 @@ class FeederController:
         self._summed_flows: tuple[Flow, Flow] | None = None  # the import and export by the last sum of draws
         self._checking, self._beyond = CheckingMeters(), FarmsBeyond()
         self._recall = Recall()
-        self._sent: _Sent | None = None
+        self._sent: Sent | None = None
         self._has_new_reading = False
         self._began_s = math.inf
         self._known_s = -math.inf  # at the last tick
@@ -131,7 +118,7 @@ class FeederController:
         found = last.findings.get(self.log.name, MeterFindings())
         self._meters.inherit(now_s, last.status.meters, found)
         self._checking.inherit(now_s, found, self._meters.enrolled)
-        self._recall.metered_since_s = found.metered_since_s
+        self._recall.metered_since_s, self._recall.gaps = found.metered_since_s, found.gaps
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
@@ -162,13 +149,13 @@ class FeederController:
             return
         self._sum = reading
         if not self.is_metered:
-            self._recall.metered_since_s = None
+            self._recall.note_sum(now_s)
             self._checking.note_question(reading.taken_s)
             seen, reserves_kw, _ = self._measure(now_s, self._sums, reading)
             self._summed_flows = self._sums.flows(reading, seen, reserves_kw, self._cap_kw[slot_at(now_s)])
             self._note(now_s, *self._summed_flows)
             if not self.branch:
-                self._beyond.note(now_s, (self.site_ids[row] for row in np.flatnonzero(reading.is_beyond)))
+                self._beyond.note(now_s, self.site_ids, reading)
         else:
             check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
             was_kw, was_gain = check.corrected_kw(cap_kw, self._connection_kw), check.gain
@@ -230,23 +217,8 @@ class FeederController:
         return self._ranges.get(self.quantity)
 
     def is_due(self, now_s: float) -> bool:
-        """Whether it is time for a signal: every PERIOD_S, and sooner while the meters read over the cap.
-
-        It waits a little for a second meter's reading of the same moment. A cut is followed early only once
-        the reading can show it, or if the draw has risen further.
-        """
-        reading, sent = self._meters.reading, self._sent
-        waited_s = now_s - (sent.at_s if sent else self._began_s - 0.95 * PERIOD_S)
-        if not reading or 0 <= waited_s < LEAST_GAP_S:
-            return False
-        is_whole = reading.meters >= METERS_NEEDED and reading.newest_s - reading.oldest_s < LEAST_GAP_S
-        if not 0 <= waited_s < 0.95 * PERIOD_S + (0.0 if is_whole else LEAST_GAP_S):
-            return True
-        if not sent:
-            return False
-        is_news = not sent.decision.cut or reading.kw > sent.seen.draw_kw + 2 * sent.seen.noise_kw
-        is_shown = reading.oldest_s >= sent.at_s + sent.decision.response_s
-        return self.log.is_over and (is_shown or (is_news and sent.decision.discharge <= 0))
+        """Whether it is time for a signal by the meters."""
+        return is_signal_due(now_s, self._began_s, self._sent, self._meters.reading, self.log.is_over)
 
     def tick(self, now_s: float, connected: Bools | None = None) -> Decision | None:
         """The next signal, for `recipients`; None with no new reading, which lets grants lapse in the end.
@@ -272,15 +244,15 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
-            confirmed_kw = self._checking.confirmed_kw(now_s, self._cap_kw[slot], seen)
-            seen = seen._replace(unsure_kw=seen.unsure_kw - confirmed_kw)
+            seen = self._checking.judged(now_s, seen, self._cap_kw[slot], self._sums.lifted_kw(summed))
+            seen = seen._replace(unmeasured_kw_s=self._recall.unmeasured_kw_s(self._sums.highest_kw - cap_kw))
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
         else:
             return None
         ledger.note(now_s, decision.increment, self.recipients)
-        self._sent = _Sent(now_s, decision, seen, reserves_kw, freed_kw)
+        self._sent = Sent(now_s, decision, seen, reserves_kw, freed_kw)
         return decision
 
     def _cap_to_keep_kw(self, now_s: float) -> float:
@@ -301,15 +273,8 @@ class FeederController:
         unseen_kw: float,
     ) -> tuple[Measurement, Decision]:
         check, slot, response_s = self._meters.gain_check, slot_at(now_s), self.responses.allowed_s
-        # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
-        sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
-        is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
-        sure_kw += is_alone * ALONE_MARGIN * cap_kw
-        draw_kw = check.corrected_kw(sure_kw, self._connection_kw)
-        sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw)
         battery_kw = float(self._battery_kw @ self.recipients)
-        figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
-        seen = Measurement(reading.oldest_s, *figures)
+        seen = self._meters.measure(reading, cap_kw, self._connection_kw, unseen_kw, battery_kw)
         # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
         sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
         cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
@@ -354,6 +319,7 @@ class FeederController:
             excesses=self._checking.excesses,
             confirmed=self._checking.confirmed,
             metered_since_s=self._recall.metered_since_s,
+            gaps=self._recall.gaps,
         )
         return {self.log.name: found}
 
@@ -364,15 +330,7 @@ class FeederController:
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of the round that began in interval `now`."""
-        breaches = tuple(
-            each for log in self._logs for each in breach_alarms(log.name, log.means.intervals, now)
-        )
-        means = map(self.intervals.get, range(now - INTERVALS_PER_HOUR, now))
-        draw_kw, cap_kw = np.transpose(
-            [each[1:3] if each and each.is_covered else (np.nan, np.nan) for each in means]
-        )
-        alarms = self._alarms(max(self._known_s, now * INTERVAL_S))
-        return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
+        return measured_before(now, self._logs, self._alarms(max(self._known_s, now * INTERVAL_S)))
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, its last signal and its meters' faults, as of `now_s`."""
@@ -424,27 +382,28 @@ class FeederController:
 
     def question(self, now_s: float) -> Question | None:
         """What to ask the meters that check its sum; None if there are none, or no signal was just sent."""
-        sent, own = self._sent, self.branch or self._feeder
-        if not (self._is_checked and own and own.cap_kw and sent and 0 <= now_s - sent.at_s < TICK_S):
+        if not (
+            (sent := self._sent) and 0 <= now_s - sent.at_s < TICK_S and (asked := self._question(now_s))
+        ):
             return None
-        reserve_kw = sum(sent.reserves_kw.values()) - sent.reserves_kw.get("meter_excess_kw", 0.0)
-        counted_kw, unguarded_kw = float(sent.seen.draw_kw + reserve_kw), None
-        if len(self._meters.enrolled) >= METERS_NEEDED and not self._checking.is_doubted(now_s):
-            slack_kw = tolerated_kw(self._cap_kw[slot_at(now_s)], sent.seen.noise_kw)
-            unguarded_kw = float(counted_kw - sent.reserves_kw.get("guard_kw", 0.0) + slack_kw)
-        branch_id, export_kw = (own.branch_id, None) if isinstance(own, Branch) else ("", own.export_cap_kw)
-        caps = self._cap_kw[slot_at(now_s)], export_kw
-        return Question(counted_kw + float(sent.freed_kw), float(own.cap_kw), unguarded_kw, branch_id, caps)
+        return self._checking.about_sum(now_s, asked, sent, len(self._meters.enrolled))
 
     def question_with_no_sum(self, now_s: float) -> Question | None:
         """Asks those meters only whether they read over a cap; None unless its sums have stopped."""
-        own, summed_s = self.branch or self._feeder, self._sum.taken_s if self._sum else self._began_s
-        if self.is_metered or not (self._is_checked and own and own.cap_kw) or now_s - summed_s < 2 * TICK_S:
+        if self.is_metered or self._unsummed_s(now_s) < 2 * TICK_S or not (asked := self._question(now_s)):
             return None
         self._checking.note_question(now_s)
+        return asked
+
+    def _question(self, now_s: float) -> Question | None:
+        if not (self._is_checked and (own := self.branch or self._feeder) and own.cap_kw):
+            return None
         branch_id, export_kw = (own.branch_id, None) if isinstance(own, Branch) else ("", own.export_cap_kw)
         caps = self._cap_kw[slot_at(now_s)], export_kw
         return Question(float(IMPOSSIBLE * own.cap_kw), float(own.cap_kw), None, branch_id, caps)
+
+    def _unsummed_s(self, now_s: float) -> float:
+        return now_s - (self._sum.taken_s if self._sum else self._began_s)
 
     @property
     def _is_checked(self) -> bool:
@@ -460,8 +419,7 @@ class FeederController:
         return *found, *self._checking.alarms(self._meters.enrolled)
 
     def _notices(self, now_s: float) -> tuple[Alarm, ...]:
-        summed_s = self._sum.taken_s if self._sum else self._began_s
-        if self.is_metered or not self.site_ids or now_s - summed_s < NO_SUM_AFTER_S:
+        if self.is_metered or not self.site_ids or self._unsummed_s(now_s) < NO_SUM_AFTER_S:
             return ()
         text = "the live sum gives no reading, so farms keep to their fallback allowances"
         return (Alarm(AlarmKind.NO_LIVE_SUM, text),)

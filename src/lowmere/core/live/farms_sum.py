@@ -14,6 +14,7 @@ from lowmere.core.limits.reserve import FarmBounds, reserve
 from lowmere.core.live.beyond_listings import most_beyond_kw, told_beyond_kw
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import Flow
+from lowmere.core.live.meter_monitor import MOST_DRAW
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
@@ -45,6 +46,12 @@ class FarmsSum:
         self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
+        connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
+        self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+
+    def lifted_kw(self, reading: SumReading) -> float:
+        """The most that floors can have added to the reports of the farms that are present."""
+        return float((reading.least_kw - self._lowest_kw).clip(0) @ ~reading.absent)
 
     def flows(
         self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float], cap_kw: float
@@ -58,11 +65,11 @@ class FarmsSum:
         is_counted, absent = reading.age != NOT_COUNTED, reading.absent
         import_kw, low_kw = self._bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
-        lifted_kw = (low_kw - self._lowest_kw).clip(0)
-        unshown_kw = lifted_kw.sum() + self._uninstalled_export_kw
+        lifted_kw = self.lifted_kw(reading)
+        unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
         least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
-        if 0 < seen.draw_kw - cap_kw <= lifted_kw @ ~absent:
+        if 0 < seen.draw_kw - cap_kw <= lifted_kw:
             doubt = _LIFTED
         reserved_kw = sum(reserves_kw[each] for each in _FOR_ABSENT_FARMS)
         all_kw = (1 + self._bounds.losses) * (self._most_absent_kw - low_kw) @ absent
@@ -76,6 +83,7 @@ class FarmsSum:
             seen.noise_kw,
             seen.unsure_kw,
             unreserved_kw=unreserved_kw,
+            lifted_kw=lifted_kw,
         )
         return draw, draw.as_export(-reading.total_kw)
 

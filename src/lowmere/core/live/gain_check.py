@@ -16,6 +16,7 @@ It can't see an offset, such as load that bypasses both meters. journal/gain-che
 import math
 from collections import deque
 from collections.abc import Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -79,6 +80,12 @@ class _Estimate(NamedTuple):
 
     def sigmas_under(self, gain: float) -> float:
         return (gain - self.gain) / self.error
+
+
+def _rests_on_one(probes: list[_Probe]) -> bool:
+    """Whether some probe is such that the others alone would not even hint at an error."""
+    others = combinations(probes, len(probes) - 1)
+    return any(_Estimate.of(each).sigmas_under(SOUND_GAIN) < SURPRISE_SIGMAS for each in others)
 
 
 class GainFinding(NamedTuple):
@@ -293,6 +300,13 @@ class GainCheck:
         worst = max(pools, key=lambda each: each.sigmas_under(SOUND_GAIN), default=None)
         needed = SURPRISE_SIGMAS if self._found else FOUND_SIGMAS
         sigmas = worst.sigmas_under(SOUND_GAIN) if worst else 0.0
+        if (
+            worst
+            and sigmas > needed
+            and not self._found
+            and _rests_on_one(probes[-POOLS[pools.index(worst)] :])
+        ):
+            sigmas = needed
         self._found = worst if sigmas > needed else None
         self._patience_s = DOUBT_S if SURPRISE_SIGMAS < sigmas <= needed else UNTOLD_S
         if found := self._found:  # What deep dips have proved, later and shallower ones don't take back.

@@ -27,6 +27,7 @@ class Flow(NamedTuple):
     untold_kw: float = 0.0  # the most that a meter read beyond `kw`, if it told only that it was over the cap
     unreserved_kw: float = 0.0  # of the most: what absent farms can draw beyond the reserves
     period_s: float = 0.0  # since the last reading of the meter that has just given one
+    lifted_kw: float = 0.0  # the most of `kw` that may be only the floors of large farms' ranges
 
     @property
     def bounds_alone(self) -> Bounded:

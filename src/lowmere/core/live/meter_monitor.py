@@ -72,12 +72,12 @@ class FeederMeterMonitor:
     def compare(self, others: Collection["FeederMeterMonitor"], scale_kw: float) -> None:
         """Compare this meter with the others that have a fresh reading."""
         credible = [each for each in others if not each._is_higher]
-        is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
+        is_lower = any(is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
         elapsed_s, self._compared_s = (
             min(self.measured_s - self._compared_s, SILENT_S),
             self.measured_s,
         )
-        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / LATE_S)
+        self._under = is_lower + (self._under - is_lower) * math.exp(-elapsed_s / LATE_S)
         if not credible:
             # Those that left it behind have failed since, so it may have been right. But if it reads less
             # than they last did, going by it would release what they had withheld.
@@ -87,7 +87,7 @@ class FeederMeterMonitor:
         other_kw = max(each.kw for each in credible)
         if self.kw > MOST_DRAW * max(scale_kw, other_kw):
             self._is_higher = True
-        elif other_kw >= SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
+        elif other_kw >= SMALL_DRAW * scale_kw and not is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
         for each in credible:
             if len(each._recent) < TRIMMED_READINGS or each._recent[0][0] < self._still_s + SILENT_S:
@@ -142,6 +142,6 @@ class FeederMeterMonitor:
         return self.measured_s - self._left_behind_s >= SILENT_S
 
 
-def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
+def is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
     """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
     return other_kw - kw > METER_MISMATCH * max(abs(kw), abs(other_kw)) + METER_ERROR * scale_kw

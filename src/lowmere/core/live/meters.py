@@ -16,15 +16,21 @@ from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
     BY_COMPARISON,
     IMPOSSIBLE,
+    METER_ERROR,
     SILENT_S,
     FeederMeterMonitor,
     MeterFault,
+    is_under,
 )
+from lowmere.core.live.recall import SumGaps
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
 ALARM_AFTER_S = 60.0  # of a fault, so that a change of owner raises none
 RELEARN_S = ALARM_AFTER_S + 2 * SILENT_S  # that a new owner may need to raise such an alarm for itself
+FROZEN_DRAW = 0.98  # of the cap: the most draw for which a meter that seems frozen is believed
+ALONE_MARGIN = 0.005  # of the cap: one meter's error is not offset by going by the higher of two
 _FAULTS: dict[MeterFault, str] = {
     "silent": "has sent no reading, and is not used",
     "late": "sends its readings too late, and is not used",
@@ -60,6 +66,7 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     excesses: dict[str, tuple[float, float]] = {}  # by meter: when it read beyond the sum, and by how much
     confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks, and its kW
     metered_since_s: float | None = None  # since when they have steered, with no sum of draws
+    gaps: SumGaps | None = None  # while that sum steers
 
 
 class FeederMeters:
@@ -127,6 +134,9 @@ class FeederMeters:
         """Check the meters against a live sum of batteries' charging. `battery_kw` is by farm."""
         if not (reading := self.reading) or charging.taken_s - reading.oldest_s > TICK_S:
             return
+        if reading.lowest_kw < 0 and is_under(reading.lowest_kw, reading.kw, cap_kw):
+            self.gain_check.give_up_test(now_s)  # Under export, the higher of two may be the only faulty one.
+            return
         hidden_s, cap_kw = self.lag.hidden_s, max(cap_kw, 1.0)
         matched = self.lag.match(charging, reading.kw, cap_kw)
         if hidden_s != self.lag.hidden_s:
@@ -170,6 +180,19 @@ class FeederMeters:
                 used_ids[figures_kw.index(min(figures_kw))],
             )
         return self.reading
+
+    def measure(
+        self, reading: MeterReading, cap_kw: float, connection_kw: float, unseen_kw: float, battery_kw: float
+    ) -> Measurement:
+        """What the regulator makes of a reading. `connection_kw` is the largest of any farm."""
+        # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
+        sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
+        is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
+        sure_kw += is_alone * ALONE_MARGIN * cap_kw
+        draw_kw = self.gain_check.corrected_kw(sure_kw, connection_kw)
+        sure_kw = min(max(sure_kw, sure_kw / self.gain_check.sure_gain), draw_kw)
+        figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
+        return Measurement(reading.oldest_s, *figures)
 
     def flows(self, reading: MeterReading, possible: Bounded) -> tuple[Flow, Flow]:
         """The import and the export that a reading stands for."""

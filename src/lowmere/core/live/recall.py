@@ -2,15 +2,30 @@
 
 So after a gap in the readings, the owner asks each meter for its mean over the interval so far. It never asks
 about a time at which the farms' draws were summed, since the difference would show a missing farm (P5).
+Where the sum steers, a gap counts at the most that the feeder can draw, which only holds charging back.
 """
 
 import math
 from collections import deque
 from itertools import pairwise
+from typing import NamedTuple
 
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import LONGEST_STEP_S, Intervals, MeasuredInterval
+from lowmere.core.live.regulator import HELD_S
+
+
+class SumGaps(NamedTuple):
+    """When a sum of draws was last taken, and for how long its interval had been without one."""
+
+    summed_s: float
+    unsummed_s: float = 0.0
+
+    def with_sum(self, now_s: float) -> "SumGaps":
+        """These gaps, and any that a sum at this time has ended."""
+        gap_s = min(max(now_s - self.summed_s - HELD_S, 0.0), now_s % INTERVAL_S)
+        return SumGaps(now_s, gap_s + self.unsummed_s * (now_s // INTERVAL_S == self.summed_s // INTERVAL_S))
 
 
 class PastReadings:
@@ -39,6 +54,7 @@ class Recall:
 
     def __init__(self) -> None:
         self.metered_since_s: float | None = None  # No sum of draws has been taken since.
+        self.gaps: SumGaps | None = None  # while such sums are taken
         self._read_s, self._interval = -math.inf, -1  # in which the last gap ended
         self._asked: set[str] = set()
         self._answers: dict[str, tuple[float, float]] = {}  # the seconds covered, and the mean
@@ -49,7 +65,15 @@ class Recall:
             self.metered_since_s, self._interval = now_s, -1
         elif now_s - self._read_s > LONGEST_STEP_S:
             self._interval, self._asked, self._answers = int(now_s // INTERVAL_S), set(), {}
-        self._read_s = now_s
+        self._read_s, self.gaps = now_s, None
+
+    def note_sum(self, now_s: float) -> None:
+        """Note that the farms' draws have been summed."""
+        self.metered_since_s, self.gaps = None, (self.gaps or SumGaps(now_s)).with_sum(float(now_s))
+
+    def unmeasured_kw_s(self, excess_kw: float) -> float:
+        """What this interval's gaps between sums add, if the flow was so far over the cap in them."""
+        return max(excess_kw, 0.0) * self.gaps.unsummed_s if self.gaps else 0.0
 
     def ask(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds this meter is to give its mean; 0 if it need not, or has been asked."""

@@ -15,7 +15,8 @@ from lowmere.core.live.checking_meters import Answer
 from lowmere.core.protocol.codec import Message, decode
 from lowmere.core.protocol.messages import Address
 
-MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this.
+MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this, once its stamps are right
+RIGHT_S = 5.0  # to within this
 SET_BACK_AFTER = 3  # stamps that go on from an earlier time. No delay does that, so the clock has been set.
 EXCESS_STEP = 0.02  # of the cap
 MOST_EXCESS_STEPS = 100
@@ -179,7 +180,9 @@ class StampedAges:
             self._leads_s, self._newest_s = {}, stamp_s
         self._last_s, self._newest_s = stamp_s, max(self._newest_s, stamp_s)
         stretch, lead_s = int(uptime_s // MEMORY_S), stamp_s - now_s
-        over_wall_s, over_uptime_s = self._leads_s.get(stretch, (-math.inf, -math.inf))
+        none_s = -math.inf, -math.inf
+        kept_s = next(reversed(self._leads_s.values()), none_s) if abs(lead_s) > RIGHT_S else none_s
+        over_wall_s, over_uptime_s = self._leads_s.get(stretch, kept_s)
         self._leads_s[stretch] = max(over_wall_s, lead_s), max(over_uptime_s, stamp_s - uptime_s)
         self._leads_s = dict(sorted(self._leads_s.items())[-2:])  # so that a silence forgets nothing
         leads_s = (min(wall_s, up_s - (now_s - uptime_s)) for wall_s, up_s in self._leads_s.values())

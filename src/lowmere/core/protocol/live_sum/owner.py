@@ -121,6 +121,7 @@ class OwnerLiveSum:
             self._window.leave(self)
             self._tell_relays()
         self.plan = plan
+        self._deals_spent_until_s -= DEAL_EVERY_S  # No farm can force a new plan, so its deal is free.
         self._consider_deal(now_s)
 
     def joined(self, now_s: float, card: SignedMaskKey, ready: Ready, relay: str = LOCAL) -> None:
