@@ -11,3 +11,8 @@ Scaling each value's range by the withheld part would need no operator. It was n
 **Test.** `tests/hostile/test_false_gaps.py`.
 
 **Cost.** An overruled farm that really has a gap gets no award for up to a week.
+
+## Still open
+
+The summed days hold withheld time too, so the reserve for it now ends at their mean. That only narrows the fault. The days are each farm's highest demand in 90 minutes with no sun, which leaves a liar room. And they can't bound readings that a farm says it has lost.
+`test_a_farm_whose_whole_connection_fits_stops_no_round` is expected to fail.

@@ -17,4 +17,4 @@ With a large battery and a small load the guess was too high, and every farm had
 
 **Cost.** The sum's format rises, so farms and replicas of different releases make no sum together. With no meters, a new farm with no history takes its connection out of the awards for a day.
 
-Where other days have a reading, a gap or a zero is filled with the highest of them: see [a filled gap](a-filled-gap-asks-for-discharge.md).
+For a gap or a zero where other days have a reading, see [a filled gap](a-filled-gap-asks-for-discharge.md).

@@ -13,8 +13,4 @@ The second went by the number of missing readings. Another check made up for los
 
 **Cost.** For that week the lost time counts twice, in the mean and in the reserve, which can refuse rounds on a nearly full feeder, also after a power cut of an hour or more. An import of the history ends that. A farm that loses an hour in every week never lowers its peaks, and a false peak that is corrected in that week stays until the farm is overruled.
 
-## Still open: a peak of today
-
-A farm whose new peak was today, within its listing, has rounds refused while it is in the sum. If it is switched off or loses its disk, it counts at its peaks of before midnight, and a version is published. An independent check showed that at 938 of 900 kW.
-Declaring the peak at once would show its hour (P5). Counting every absent farm at its connection for the hours since midnight is left to try, and would refuse many more rounds.
-`test_an_overload_stays_refused_when_the_farm_whose_peak_was_today_is_switched_off` is expected to fail.
+A peak of the day itself has [its own rule](a-peak-that-was-never-declared.md).

@@ -34,6 +34,22 @@ def test_a_jump_causes_no_breach_and_costs_about_its_headroom(tmp_path):
     assert result.savings.sum() > 0.9 * lower_cap.savings.sum()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("listed_kw", "load_kw"), [(0.0, 14.0), (20.0, 480.0)])
+def test_a_site_that_is_listed_far_too_low_costs_no_more_than_one_that_is_listed_rightly(
+    listed_kw, load_kw, tmp_path
+):
+    def saving(import_kw):
+        case = ordinary(farms=40)
+        case.demand_kw[0] = load_kw * (1 + case.demand_kw[0] / case.demand_kw[0].max() / 20)
+        (feeder,) = case.fleet.feeders
+        sites = (replace(feeder.sites[0], import_kw=import_kw, share_kw=0.0), *feeder.sites[1:])
+        case.fleet = changed(case.fleet, feeders=(replace(feeder, sites=sites),))
+        return Result(case, tmp_path / str(import_kw)).savings.sum()
+
+    assert saving(listed_kw) > 0.95 * saving(1.1 * load_kw)
+
+
 STALE = {
     "in-the-sum": lambda c: c,
     "cut-off": lambda c: c.cut_off([0], at(1, 18)),

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.limits.reserve import live_limits
-from lowmere.core.live.beyond_listings import most_beyond_kw
+from lowmere.core.live.beyond_listings import MOST_DRAW, most_beyond_kw
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import MAX_FARM_MESSAGE_BYTES, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.core.protocol.owner.secagg_session import FARMS_PER_QUERY
@@ -255,10 +255,11 @@ def test_two_keepers_of_a_group_get_no_other_farm_named(farms, record_property):
 def test_a_farm_that_was_caught_cheating_takes_no_room_by_telling_of_load_beyond_its_connection():
     def reserved_kw():
         bounds = live_limits(world.terms.feeder, world.owner.news()[-1].merge_state).bounds
-        return most_beyond_kw(bounds, world.terms.feeder)[1]
+        return most_beyond_kw(bounds, world.terms.feeder).T
 
     world = Attacked()
     world.change("farm-00", MaskedShare, garbage)
-    assert world.play(1).named and reserved_kw().tolist() == [0] + [900] * 11
+    believed_kw = [100, 900, 900 + MOST_DRAW * world.terms.feeder.cap_kw]  # for each thing that it can tell
+    assert world.play(1).named and reserved_kw().tolist() == [[0, 0, 0]] + [believed_kw] * 11
     world.behave()
-    assert not world.play(2).named and reserved_kw().tolist() == [900] * 12
+    assert not world.play(2).named and reserved_kw().tolist() == [believed_kw] * 12

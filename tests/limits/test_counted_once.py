@@ -11,6 +11,7 @@ from lowmere.core.protocol.messages import Receipt, Update
 from lowmere.core.secagg.live.values import PlainSum, Ranges
 from tests.limits.coop import Coop, changed, steady_kw
 from tests.protocol.world import FIRST, World
+from tests.secagg.live_rig import Feeder
 
 ONE = "farm-03"
 
@@ -31,6 +32,16 @@ def test_a_farm_far_beyond_its_listing_counts_at_its_declared_peak_until_it_pass
     coop = Coop(changed([0], import_kw=50))
     coop.demand_kw[0] *= 30
     assert counted_kw(coop.run(), load_kw) == pytest.approx(expected_kw)
+
+
+def test_load_within_a_counted_peak_is_told_as_one_bit_a_tick_though_it_passes_ten_connections():
+    feeder, told = Feeder(), set()
+    feeder.farms[0].machine.counted_peak_kw = lambda: 5000.0
+    for kw in 5000, 101, 1001, 150, 999, 201, 5001:
+        feeder.next_kw = np.r_[float(kw), np.zeros(11)].copy
+        reading = feeder.run(3)[-1]
+        told.add((kw > 5000, reading.is_beyond[0], reading.is_far_beyond[0], reading.is_doubted is not None))
+    assert told == {(False, True, True, False), (True, True, True, True)}
 
 
 def test_a_farm_relies_on_its_declared_peak_only_while_the_last_outcome_counted_it():

@@ -74,7 +74,6 @@ def test_peaks_that_were_held_for_lost_days_fall_once_the_farm_has_a_week_again(
     assert coop.run().run(away=[0]).published
 
 
-@still_open("an absent farm counts at its peaks of before midnight")
 def test_an_overload_stays_refused_when_the_farm_whose_peak_was_today_is_switched_off():
     coop = Coop(changed([0], import_kw=2000), steady_kw(97))
     coop.demand_kw[0, WEEK : WEEK + 8] *= 18
@@ -151,10 +150,12 @@ def test_time_away_from_the_live_sum_is_reserved_for_and_asks_for_no_discharge()
     assert (terms.summed_kw + terms.absent_load_kw >= true_kw).all()
 
 
+@pytest.mark.parametrize("length", [80, DAY])
 @pytest.mark.parametrize("days", [1, 3, 6])
-def test_an_overload_that_was_read_asks_for_discharge_though_other_days_have_no_readings(days):
+def test_an_overload_that_was_read_asks_for_discharge_though_other_days_have_no_readings(days, length):
     coop = Coop(demand_kw=steady_kw(120.0))
-    coop.demand_kw[:, : days * DAY] = np.nan
+    for day in range(days):
+        coop.demand_kw[:, day * DAY : day * DAY + length] = np.nan
     assert unpack(coop.run().limit.required_discharge) == pytest.approx(1 / 3, abs=0.03)
     assert AlarmKind.OVERLOAD_FORECAST in coop.kinds
 
@@ -167,11 +168,19 @@ def test_days_with_no_readings_do_not_count_as_the_highest_day():
     assert coop.run().published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
 
 
-@still_open("a zero or a stuck reading is filled with the week's highest, which can ask for discharge")
 def test_a_site_that_is_idle_on_most_days_asks_for_no_discharge():
     coop = Coop(LARGE)
     coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
     assert not unpack(coop.run().limit.required_discharge).any()
+    assert AlarmKind.OVERLOAD_FORECAST not in coop.kinds
+    assert not coop.published  # A meter that has been dead for six days reads the same.
+
+
+@still_open("a site that is idle on most days counts as a dead meter, which can refuse rounds")
+def test_a_site_that_is_idle_on_most_days_stops_no_round():
+    coop = Coop(LARGE)
+    coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
+    assert coop.run().published
 
 
 def run_with_clipped_values(coop):
@@ -254,13 +263,13 @@ def test_load_beyond_a_listing_counts_from_the_round_after_it_is_drawn():
     assert not run_with_clipped_values(coop.run(hours=2)).published
 
 
-@still_open("on the day of a new peak, the cover for time away is in the sum, and can ask for discharge")
 def test_the_cover_for_time_away_after_a_new_peak_asks_for_no_discharge():
     coop = Coop(changed(range(3), import_kw=1000), steady_kw(96))
     coop.demand_kw[:3, WEEK] = 950
     coop.demand_kw[3:, ::DAY] /= 2
     coop.absences[:3] = [[(START + 4, START + 5)]] * 3
-    assert not unpack(coop.run(hours=3).limit.required_discharge).any()
+    assert coop.run(hours=3).award_terms.total_kw[4] > CAP_KW
+    assert not unpack(coop.limit.required_discharge).any()
 
 
 def test_short_peaks_beyond_a_listing_count_once_they_have_come_twice():

@@ -9,6 +9,7 @@ from lowmere.core.grid.site import DAY, Battery, Site, stored_after
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.bids import STEPS
 from lowmere.core.limits.envelope import SafetyLimits
+from lowmere.core.limits.gaps import by_slot
 from lowmere.core.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
 from lowmere.core.protocol.farm.local import ActiveLimits, bids_for, gaps
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -162,6 +163,7 @@ def test_a_gap_is_never_zero_load():
     for farm in (metered(demand_kw.ravel()), Farm.of(SITE)):
         load_kw, days_kw, bid_kw, *_ = checked(farm, NOW)
         is_told = gaps(farm, NOW).withheld_part == 1  # The check counts it as an absent farm there.
+        load_kw = load_kw + 20 * by_slot([gaps(farm, NOW).doubted])[0] / 7  # And for these days, at its peak.
         assert days_kw.min() >= 20 - 1e-9 and (is_told == (load_kw < 20 - 1e-9)).all() and is_told[6]
         assert (is_told[: bid_kw.shape[1]] | (bid_kw >= 20 - 1e-9)).all()
 

@@ -47,6 +47,7 @@ from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.sections import Sections
 from lowmere.core.limits.state import CheckState, LastSum
 from lowmere.core.limits.summed import LAYOUT, Summed
+from lowmere.core.limits.unsummed import Lacking, Unsummed, unsummed_load
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 # Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
@@ -97,6 +98,7 @@ class _Part(NamedTuple):
     farms: FarmBounds
     inside: Bools  # the farms that are in its sum
     summed: Summed
+    unsummed: Unsummed
     check: ConstraintCheck
     last_sum: LastSum | None  # before this round
 
@@ -172,13 +174,13 @@ def check_round(
     state = replace(
         state.issuing(outlook.now, allowance),
         last_sums={each: own.last_sum for each, own in ({"": whole} | branches).items()},
-        section_sums=sections.sums(loads_kw, parts[0].check.unsummed_kw),
+        section_sums=sections.sums(loads_kw, parts[0].unsummed.each_kw),
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
         branches_usual_price={each: own.limit.usual_price for each, own in branches.items()},
     )
-    passes = parts[0].check.has_readings and all(
+    passes = parts[0].unsummed.has_readings and all(
         each.checked_peak_kw <= each.cap_kw for each in (whole.result, *results.values())
     )
     result = CheckResult(**asdict(whole.result))
@@ -212,20 +214,19 @@ def _parts(
     sections: Sections,
 ) -> list[_Part]:
     """The whole feeder, and then each branch."""
-    held, withheld = state.held_allowance(), np.zeros((len(inside), DAY))
-    for row in np.flatnonzero(inside):
-        if (told := gaps.get(farms.site_ids[row], Gaps())) != Gaps():
-            has_lost = outlook.now < state.lost_until(farms.site_ids[row], told.gap_end, outlook.now)
-            withheld[row] = told.unread_part if has_lost else told.withheld_part
+    held, lacking = state.held_allowance(), Lacking.of(farms.site_ids, inside, gaps, state, outlook.now)
 
     def part(
         own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
     ) -> _Part:
         members, last_sum = np.isin(sections.numbers, numbers), state.last_sums.get(name)
         summed, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
-        unsummed = withheld[members], sections.overstated_kw(members, bounds)
-        check = ConstraintCheck(import_cap(own, caps, meters), own, bounds, is_in, summed, held, *unsummed)
-        return _Part(own, caps, bounds, is_in, summed, check, last_sum)
+        limit, overstated_kw = import_cap(own, caps, meters), sections.overstated_kw(members, bounds)
+        unsummed = unsummed_load(bounds, lacking.among(members), summed, last_sum, limit.cap_kw)
+        if not inside.any():  # No version can be published, and the live loop keeps room for that one farm.
+            unsummed = unsummed._replace(heard_kw=unsummed.declared_kw)
+        check = ConstraintCheck(limit, own, bounds, is_in, summed, held, unsummed, overstated_kw)
+        return _Part(own, caps, bounds, is_in, summed, unsummed, check, last_sum)
 
     parts = [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", *range(feeder.section_count))]
     for section, branch in enumerate(feeder.branches, 1):
@@ -274,14 +275,14 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, summed, check, last_sum = part
+    feeder, outlook, farms, inside, summed, unsummed, check, last_sum = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
     load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
-    read_kw = load_kw if check.has_readings else None
-    last_sum = standing_sum(last_sum, outlook, read_kw, check.load_alone.absent_load_kw, len(inside))
+    read_kw = load_kw if unsummed.has_readings else None
+    last_sum = standing_sum(last_sum, outlook, read_kw, unsummed, len(inside))
     limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
@@ -301,10 +302,10 @@ def _settled(
     if inside.any():
         raised = alarms.overloads(load_kw, check.load_alone, cap_kw, math.sqrt(totals) * noise_kw)
         raised += alarms.withheld_overload(
-            farms, check.unsummed_kw * inside[:, None], check.load_alone, cap_kw
+            farms, unsummed.each_kw * inside[:, None], check.load_alone, cap_kw
         )
         raised += alarms.overstated_peaks(summed, farms, inside)
-        if not check.has_readings:
+        if not unsummed.has_readings:
             result = replace(result, reason="no farm in the sum has a reading of the last week")
     else:
         raised = ((doubt,) if doubt else ()) + alarms.without_a_sum(check.load_alone, outlook)

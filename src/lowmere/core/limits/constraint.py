@@ -15,6 +15,7 @@ from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS, OPEN
 from lowmere.core.limits.summed import Summed
+from lowmere.core.limits.unsummed import Unsummed
 
 USED = 1 - 1e-4  # of a cap. The rest is left spare, since allowances and terms are stored in 32 bits.
 CLEAR_DAY = 3.0  # times the week's mean solar: the most that is expected
@@ -46,12 +47,11 @@ class ConstraintCheck:
         checked: Bools,
         summed: Summed,
         held: Floats,
-        withheld: Floats,
+        unsummed: Unsummed,
         overstated_kw: Floats,
     ) -> None:
         """`held` is the highest fallback allowance that an absent farm may still have.
 
-        `withheld` (farm x slot) is the part of its week that a checked farm left out of its mean load.
         Absent farms' usual peaks are known to be `overstated_kw` above their load.
         """
         self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
@@ -61,13 +61,10 @@ class ConstraintCheck:
             unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
             uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
         )
-        self.has_readings = bool((withheld[self._checked] < 1).any())
-        part = self._missing[:, None] + self._checked[:, None] * withheld
-        self.unsummed_kw = unsummed_kw = np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
-        self._unheard_kw = unsummed_kw[farms.is_unheard].sum(0)
+        self._unheard_kw, self._doubted_kw = unsummed.unheard_kw, unsummed.doubted_kw
         self.load_alone = Terms(
             summed.load_kw,
-            unsummed_kw[~farms.is_unheard].sum(0),
+            unsummed.heard_kw + unsummed.doubted_kw,
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
@@ -118,16 +115,22 @@ class ConstraintCheck:
         unsold = self._charging(unsold, losses, np.zeros(DAY), np.maximum(self._held, allowance))
         draws_kw = np.tile(unsold.summed_kw, (NO_SALE + 1, 1))
         draws_kw[:NO_SALE, slots] = bid_kw
-        totals_kw = unsold._replace(summed_kw=draws_kw).with_losses(losses).total_kw
+        unsummed_kw = np.tile(unsold.absent_load_kw, (NO_SALE + 1, 1))
+        unsummed_kw[:NO_SALE] -= self._doubted_kw  # Bids hold doubted readings at their most.
+        totals_kw = (
+            unsold._replace(summed_kw=draws_kw, absent_load_kw=unsummed_kw).with_losses(losses).total_kw
+        )
         if given_step is None:
             step = lowest_step((USED * self._limit.cap_kw - totals_kw)[:, slots])
         else:
             fits = at_step(totals_kw[:, slots], given_step) <= (1 + USED) / 2 * self._limit.cap_kw[slots]
             step = np.where(fits, given_step, NO_SALE)
         step = unpack(pack(step))
-        draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
-        sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
-        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
+        for kw in draws_kw, unsummed_kw:
+            kw[NO_SALE, slots] = at_step(kw[:, slots], step)
+        sold = unsold._replace(summed_kw=draws_kw[NO_SALE], absent_load_kw=unsummed_kw[NO_SALE])
+        is_sold = np.isin(np.arange(DAY), slots[step < NO_SALE])
+        return step, sold.with_losses(losses).where(is_sold, self._closed)
 
     def idle_terms(self) -> Terms:
         """What must fit under the cap before any fallback allowance does. It explains a closed slot."""

@@ -11,6 +11,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits.envelope import ALL_ZERO
 from lowmere.core.limits.state import LastSum
+from lowmere.core.limits.unsummed import Unsummed
 from lowmere.core.secagg.keepers import MIN_SUM
 
 DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
@@ -23,12 +24,11 @@ def required_discharge(load_kw: Floats, cap_kw: Floats) -> Floats:
 
 
 def standing_sum(
-    last: LastSum | None, outlook: RoundInputs, load_kw: Floats | None, absent_kw: Floats, farms: int
+    last: LastSum | None, outlook: RoundInputs, load_kw: Floats | None, unsummed: Unsummed, farms: int
 ) -> LastSum:
     """What stands after a round of so many installed `farms` that summed `load_kw`, or had no sum.
 
-    `absent_kw` is the usual peaks of the farms that the sum lacks. Those ask for no discharge, so where they
-    would overfill a cut, the sum has not checked it.
+    What is `unsummed` asks for no discharge, so where it would overfill a cut, the sum has not checked that.
     """
     cap_kw = caps_kw(outlook)
     last = last or LastSum(ALL_ZERO, pack(np.full(DAY, outlook.nominal_cap_kw)))
@@ -40,6 +40,7 @@ def standing_sum(
         last = LastSum(ALL_ZERO, pack(unpack(last.checked_cap_kw).clip(max=outlook.nominal_cap_kw)))
     # Load that needed discharge is not gone just because some of its farms are absent.
     was_kw, checked_kw = unpack(last.load_kw), unpack(last.checked_cap_kw)
-    load_kw = np.where(was_kw > checked_kw, was_kw.clip(load_kw, load_kw + absent_kw), load_kw)
-    left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + absent_kw
+    load_kw = np.where(was_kw > checked_kw, was_kw.clip(load_kw, load_kw + unsummed.most_kw), load_kw)
+    reserve_kw = unsummed.declared_kw + unsummed.doubted_kw
+    left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + reserve_kw
     return LastSum(pack(load_kw), pack(np.where(left_kw <= cap_kw, cap_kw, np.maximum(checked_kw, cap_kw))))

@@ -1,17 +1,15 @@
 """What a farm says in the clear of the gaps in its mean load, and what follows for the sum.
 
-It tells only which times it lacks, and nothing that depends on a reading (P5). Time that it withholds, and
-readings that it has lost, are reserved for as if the farm were absent.
+It tells only which times it lacks or doubts, and the size of no reading (P5). `unsummed.py` has the reserve.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.scales import BLOCK
 from lowmere.core.secagg.keepers import MIN_SUM
@@ -23,17 +21,19 @@ class Gaps(Struct, frozen=True, array_like=True):
     withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # `withheld_part`, in 255ths
     unread: Annotated[bytes, Meta(max_length=DAY)] = b""  # days in `long_gaps`, which the others stand for
     gap_end: int = 0  # as in its `Declaration`, which may have come too late
+    doubted: Annotated[bytes, Meta(max_length=DAY)] = b""  # days with a zero, a stuck reading or a short gap
+    today: Annotated[bytes, Meta(max_length=DAY)] = b""  # in 255ths, the part withheld since midnight UTC
 
     @property
     def withheld_part(self) -> Floats:
         """By slot, the part of its week that the farm has left out of its mean."""
-        return np.frombuffer(self.withheld.ljust(DAY, b"\0"), np.uint8) / 255
+        return by_slot([self.withheld]).ravel() / 255
 
-    @property
-    def unread_part(self) -> Floats:
-        """By slot, the part of its week that is withheld or unread."""
-        days = np.frombuffer(self.unread.ljust(DAY, b"\0"), np.uint8)
-        return (days / WEEK_DAYS).clip(self.withheld_part, 1)
+
+def by_slot(told: Iterable[bytes]) -> Floats:
+    """Farm x slot, from one field of each farm's `Gaps`."""
+    rows = b"".join(each.ljust(DAY, b"\0") for each in told)
+    return np.frombuffer(rows, np.uint8).reshape(-1, DAY).astype(float)
 
 
 def exposed_farms(gaps: Mapping[str, Gaps]) -> set[str]:
@@ -43,8 +43,8 @@ def exposed_farms(gaps: Mapping[str, Gaps]) -> set[str]:
     """
     if sum(255 not in each.withheld for each in gaps.values()) >= MIN_SUM:
         return set()
-    by_slot = np.reshape([each.withheld_part < 1 for each in gaps.values()], (-1, DAY))
-    shows = np.hstack([by_slot, by_slot.reshape(-1, DAY // BLOCK, BLOCK).all(2)])  # farm x value
+    is_told = by_slot(each.withheld for each in gaps.values()) < 255
+    shows = np.hstack([is_told, is_told.reshape(-1, DAY // BLOCK, BLOCK).all(2)])  # farm x value
     is_kept = np.ones(len(gaps), bool)
     while (is_exposed := is_kept & shows[:, shows[is_kept].sum(0) < MIN_SUM].any(1)).any():
         is_kept &= ~is_exposed

@@ -3,6 +3,9 @@
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
 farm that the live sum lacked. A farm therefore withholds the time that it was away from its mean.
+
+The mean holds only what was read, since it can ask for discharge. The days and the bids allow charging, so in
+those a zero, a stuck reading or a short gap counts as the highest at its time of day.
 """
 
 from collections.abc import Iterable
@@ -11,19 +14,16 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
-from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
+from lowmere.core.grid.history import EQUAL_KW, WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.peaks import (
-    HIGHEST_GRAIN,
-    USUAL_GRAIN,
     last_gap_end,
     long_gaps,
     possible_demand_kw,
-    rounded_up,
 )
-from lowmere.core.limits.scales import BID_SPAN, BLOCK, DAY_PARTS
+from lowmere.core.limits.scales import BID_SPAN, BLOCK
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import ValueKind
 
@@ -52,6 +52,11 @@ class Summed(NamedTuple):
         worst_kw: Floats = self.days_kw.max(0)[near // BLOCK].max(1)
         return worst_kw
 
+    def most_load_kw(self) -> Floats:
+        """By slot, a bound on the mean load that holds all withheld time and all doubted readings."""
+        most_kw: Floats = self.days_kw.mean(0).repeat(BLOCK)
+        return most_kw
+
     def solar_kw(self) -> Floats:
         """By slot, about the week's mean solar: by how much its block's demand is above its load."""
         solar_kw: Floats = self.days_kw.mean(0) - self.load_kw.reshape(-1, BLOCK).max(1)
@@ -79,16 +84,17 @@ def farms_values(
     Each of its `absences` is a start and an end, in intervals and fractions of one.
     """
     by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
-    load_kw = is_metered * (demand_kw - week.solar_kw)
     is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
-    load_kw = np.where(is_read, load_kw, (is_read * load_kw).sum(0) / is_read.sum(0).clip(1))
+    load_kw, guessed_kw = (
+        np.where(is_read, kw, (is_read * kw).sum(0) / is_read.sum(0).clip(1))
+        for kw in (is_metered * (demand_kw - week.solar_kw), _guessed_kw(site, week))
+    )
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
-    withheld = _withheld(week, now, absences)
-    undeclared_kw = is_metered * _undeclared_kw(is_metered * demand_kw, withheld, now)
-    mean_kw = ((1 - withheld) * load_kw).mean(0) + undeclared_kw
+    told = 1 - _withheld(week, now, absences)
+    mean_kw = (told * load_kw).mean(0)
     return LAYOUT.pack(
-        load_kw=mean_kw[by_slot],
+        load_kw=(mean_kw - (told * guessed_kw).mean(0))[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
         planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
@@ -96,32 +102,29 @@ def farms_values(
     )
 
 
-def farms_gaps(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
+def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
     """What a farm says beside its values.
 
     It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
     """
-    figures = np.ceil(255 * _withheld(week, now, absences).mean(0)), long_gaps(week).sum(0)
-    withheld, unread = (
-        bytes(each[slots_from(-now)].astype(np.uint8)) if each.any() else b"" for each in figures
+    withheld, is_today = _withheld(week, now, absences), slots_from(now) < now % DAY
+    figures = (
+        np.ceil(255 * withheld.mean(0)),
+        long_gaps(week).sum(0),
+        (_guessed_kw(site, week) > 0).sum(0),
+        np.ceil(255 * withheld[-1] * is_today),
     )
-    return Gaps(withheld, unread, last_gap_end(week, now))
+    left_out, unread, doubted, today = (
+        bytes(each[slots_from(-now)].astype(np.uint8)).rstrip(b"\0") for each in figures
+    )
+    return Gaps(left_out, unread, last_gap_end(week, now), doubted, today)
 
 
-def _undeclared_kw(demand_kw: Floats, withheld: Floats, now: int) -> Floats:
-    """By interval, what the reserve for today's withheld time lacks, as declared peaks end at midnight."""
-    part = withheld.mean(0)
-
-    def reserve_kw(week_kw: Floats) -> Floats:
-        peaks_kw = rounded_up(week_kw.mean(0)[slots_from(-now)].reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
-        usual_kw = peaks_kw.repeat(DAY // DAY_PARTS)[slots_from(now)]
-        least_kw: Floats = np.minimum(part * rounded_up(week_kw.max(), HIGHEST_GRAIN), usual_kw)
-        return least_kw
-
-    is_today = np.arange(WEEK).reshape(WEEK_DAYS, DAY) >= WEEK - now % DAY
-    most_kw = (is_today * withheld).mean(0) * rounded_up(demand_kw.max(), HIGHEST_GRAIN)
-    lacking_kw: Floats = np.minimum(reserve_kw(demand_kw) - reserve_kw(~is_today * demand_kw), most_kw)
-    return lacking_kw
+def _guessed_kw(site: Site, week: Week) -> Floats:
+    """Day x column: how far a zero, a stuck reading or a short gap was filled in above what was read."""
+    is_filled = week.is_sound.any(0) & ~week.is_sound & ~long_gaps(week)
+    above_kw = possible_demand_kw(site, week) - np.fmax(week.read_kw, 0)
+    return np.where(is_filled & (above_kw > EQUAL_KW), above_kw, 0.0)
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:

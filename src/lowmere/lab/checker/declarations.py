@@ -15,6 +15,7 @@ from lowmere.lab.checker.unmasking import range_of
 from lowmere.lab.checker.updates import Choices
 
 MAX_PEAK = 1.1  # times the farm's connection: a higher declaration gets it named
+HELD_ROUNDS = 7 * 24
 
 
 class Declarations:
@@ -26,6 +27,8 @@ class Declarations:
         self._usual_kw: dict[str, Floats] = {}  # by part of the day
         self._highest_kw: dict[str, float] = {}
         self._may_be_beyond: set[str] = set()
+        self._gap_ends: dict[str, int] = {}
+        self._held_until: dict[str, int] = {}  # by farm that lost readings, the round when its peaks may fall
 
     def add(self, round: int, counted: Choices) -> None:
         """Takes a round's counted updates."""
@@ -36,9 +39,14 @@ class Declarations:
             figures_kw = [kw for kw in figures_kw if kw.min() >= 0 and kw.max() <= 4 * MAX_READING_KW]
             if len(updates) != 1:
                 self._usual_kw[site_id], self._highest_kw[site_id] = np.zeros(DAY_PARTS), 0.0
+                self._gap_ends[site_id] = 0
             elif figures_kw:
                 self._usual_kw[site_id], self._highest_kw[site_id] = figures_kw[0][:-1], figures_kw[0].max()
-                if not any(each.gap_end for each in updates):  # Such a one may lower no peak.
+                (gap_end,) = (each.gap_end or 0 for each in updates)
+                if gap_end > self._gap_ends.get(site_id, gap_end):
+                    self._held_until[site_id] = round + HELD_ROUNDS
+                self._gap_ends[site_id] = gap_end
+                if not gap_end or round >= self._held_until.get(site_id, 0):
                     self._may_be_beyond.discard(site_id)
             is_lost = not updates and self._observed.may_have_lost(site_id, round)
             if is_lost or any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in figures_kw):

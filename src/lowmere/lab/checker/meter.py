@@ -8,7 +8,6 @@ import numpy as np
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.fleet.folder import Fleet
 
@@ -50,10 +49,7 @@ class SiteTraces:
         A gap of an hour or more has the other days' mean.
         """
         week = self._week_before(now)
-        starts = np.convolve(week.is_missing.ravel(), np.ones(4), "valid") == 4
-        is_read = np.convolve(starts, np.ones(4)).reshape(7, DAY) == 0
-        loads_kw = np.where(week.is_sound.any(0) & is_read, self._with_spikes_kw(week) - week.solar_kw, 0.0)
-        return np.where(is_read, loads_kw, loads_kw.sum(0) / is_read.sum(0).clip(1))
+        return _over_read_days(week, self._with_spikes_kw(week) - week.solar_kw)
 
     def planned_load_kw(self, now: int) -> Floats:
         """By interval from `now`, the mean load that the farm bids by: with no spikes, and gaps filled."""
@@ -68,21 +64,21 @@ class SiteTraces:
 
     def hiding_kw(self, now: int) -> Floats:
         """By interval from `now`, the change in that mean when its load while it was absent is left out."""
-        intervals = np.arange(now - 7 * DAY, now).reshape(7, DAY)
-        away = sum(
-            (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1) for first, end in self.absences
-        )
-        week, is_today = self._week_before(now), intervals >= now - now % DAY
-        demand_kw, away = week.is_sound.any(0) * self._with_spikes_kw(week), away + np.zeros((7, DAY))
-        reserves_kw = []
-        for kw in ~is_today * demand_kw, demand_kw:  # as it was declared, and with today
-            highest_kw = 1.25 ** np.ceil(np.log(max(kw.max(), 1.0)) / np.log(1.25))
-            peaks_kw = np.roll(kw.mean(0), now % DAY).reshape(DAY_PARTS, -1).max(1).clip(1)
-            usual_kw = (1.1 ** np.ceil(np.log(peaks_kw) / np.log(1.1))).repeat(DAY // DAY_PARTS)
-            reserves_kw.append(np.minimum(away.mean(0) * highest_kw, np.roll(usual_kw, -(now % DAY))))
-        grown_kw = np.minimum(reserves_kw[1] - reserves_kw[0], (is_today * away).mean(0) * highest_kw)
-        added_kw: Floats = week.is_sound.any(0) * grown_kw - (away * self.loads_kw(now)).mean(0)
+        added_kw: Floats = -(self._away(now) * self.loads_kw(now)).mean(0)
         return added_kw
+
+    def filled_kw(self, now: int) -> Floats:
+        """By interval from `now`, how much of what is left of that mean was filled in, and not read."""
+        week = self._week_before(now)
+        above_kw = (self._with_spikes_kw(week) - np.nan_to_num(week.read_kw).clip(0)).clip(0)
+        filled_kw: Floats = ((1 - self._away(now)) * _over_read_days(week, above_kw)).mean(0)
+        return filled_kw
+
+    def _away(self, now: int) -> Floats:
+        intervals, away = np.arange(now - 7 * DAY, now).reshape(7, DAY), np.zeros((7, DAY))
+        for first, end in self.absences:
+            away += (end - intervals).clip(0, 1) - (first - intervals).clip(0, 1)
+        return away
 
     def demands_kw(self, now: int) -> Floats:
         """Day x slot: the last week's demand, with each spike that the farm could really have drawn.
@@ -112,3 +108,10 @@ class SiteTraces:
             span = slice(self._end - self._first, end - self._first)
             self._readings.record(self._end, self._demand_kw[span], self._solar_kw[span])
             self._end = end
+
+
+def _over_read_days(week: Week, kw: Floats) -> Floats:
+    starts = np.convolve(week.is_missing.ravel(), np.ones(4), "valid") == 4
+    is_read = np.convolve(starts, np.ones(4)).reshape(7, DAY) == 0
+    kw = np.where(week.is_sound.any(0) & is_read, kw, 0.0)
+    return np.where(is_read, kw, kw.sum(0) / is_read.sum(0).clip(1))

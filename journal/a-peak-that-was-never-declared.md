@@ -1,0 +1,21 @@
+# A farm that was switched off on the day of a new peak got a version published
+
+**How it showed.** Found by an independent check of the rounds. A farm had a new peak within its listing, and rounds were refused. It was switched off, and a version was published at a true 938 of 900 kW (P3).
+
+**Cause.** An absent farm counted at its declared peaks, which end at midnight so that they show no reading's hour (P5).
+
+**Fix.** No declaration covers a farm's last day, so that day is bounded by its connection (`core/limits/unsummed.py`). As in the fault model, this counts for any one farm that is absent or has lost readings.
+Where a sum has shown an overload, it counts for all of them: the overload stands while they could account for it. Neither rule needs new state.
+
+| option | why not |
+|---|---|
+| Declare a new peak at once | It shows the peak's hour |
+| Every absent farm at its connection for a day, always | Connections add up to several caps. At three, a quarter of the farms would take 11% of the cap. Argued, and not built |
+| The same in a round with no sum | Nothing is published then. A metered feeder of six farms got awards up to 89% of its cap, where it had over 95% |
+
+**Tests.** `tests/limits/test_least_and_most.py`, with a seeded one that the true mean lies between the sum and the sum with its reserve.
+
+**Cost.** While farms are absent, a seventh of the largest one's connection is not awarded, and can refuse a round on a nearly full feeder. Together with [the fix for filled readings](a-filled-gap-asks-for-discharge.md), single studies with no meter went from 0.702 of the optimum to 0.702 on 30 homes, and from 0.744 to 0.742 on 29 businesses.
+A discharge can outlast its overload while absent farms could account for the difference.
+
+Several farms that all have new peaks, and all leave before a sum shows an overload, are outside the fault model.

@@ -1,0 +1,103 @@
+"""The mean load that the hourly sum may lack. The sum is the least, and with this it is the most.
+
+    an absent farm, time withheld, readings lost or doubted   its declared peak, up to its usual peak
+    time withheld since midnight                              its connection: no declared peak covers today
+    the last day of any one farm that is absent or lost it    likewise
+    an overload that a sum has shown                          stands while all such days could account for it
+
+None of it starts a discharge. Arrays are by slot, or farm x slot.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.core.grid.arrays import Bools, Floats, unpack
+from lowmere.core.grid.history import WEEK_DAYS
+from lowmere.core.limits.gaps import Gaps, by_slot
+from lowmere.core.limits.reserve import FarmBounds
+from lowmere.core.limits.state import CheckState, LastSum
+from lowmere.core.limits.summed import Summed
+
+
+class Lacking(NamedTuple):
+    """The parts of each farm's week for which the sum's mean has no sound reading."""
+
+    is_absent: Bools  # by farm. The other parts are then 0.
+    withheld: Floats
+    today: Floats  # the part of the week that was withheld since midnight
+    lost: Floats  # beyond what is withheld
+    doubted: Floats
+
+    @classmethod
+    def of(
+        cls, site_ids: Sequence[str], inside: Bools, gaps: Mapping[str, Gaps], state: CheckState, now: int
+    ) -> "Lacking":
+        """From what the farms that are `inside` the sum of interval `now` have told."""
+        told = [
+            gaps.get(each, Gaps()) if is_in else Gaps() for each, is_in in zip(site_ids, inside, strict=True)
+        ]
+        until = [state.lost_until(each, own.gap_end, now) for each, own in zip(site_ids, told, strict=True)]
+        withheld = by_slot(each.withheld for each in told) / 255
+        unread = by_slot(each.unread for each in told).clip(max=WEEK_DAYS)
+        return cls(
+            ~inside,
+            withheld,
+            np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
+            np.greater(until, now)[:, None] * (unread / WEEK_DAYS - withheld).clip(0),
+            (by_slot(each.doubted for each in told) / (WEEK_DAYS - unread).clip(1)).clip(max=1),
+        )
+
+    def among(self, farms: Bools) -> "Lacking":
+        """The rows of some of the farms."""
+        return Lacking(self.is_absent[farms], *(each[farms] for each in self[1:]))
+
+
+class Unsummed(NamedTuple):
+    """What is reserved for the farms of one feeder or branch, in kW."""
+
+    has_readings: bool  # whether the sum holds any
+    each_kw: Floats  # by farm
+    doubted_kw: Floats  # that doubted readings may hide. It is in none of the next four.
+    unheard_kw: Floats  # for farms that have declared no peaks
+    declared_kw: Floats  # for the others, as far as they have told
+    heard_kw: Floats  # the same with a last day that was not declared, which is what must fit
+    most_kw: Floats  # the same with every such day
+
+
+def unsummed_load(
+    farms: FarmBounds, lacking: Lacking, summed: Summed, last: LastSum | None, cap_kw: Floats
+) -> Unsummed:
+    """The reserve beside these farms' sum, given the `last` one before it."""
+    is_absent, import_kw, is_heard = lacking.is_absent[:, None], farms.import_kw[:, None], ~farms.is_unheard
+
+    def at_peaks_kw(part: Floats) -> Floats:
+        return np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
+
+    # The summed days hold all that was withheld or doubted, unless it was beyond a connection.
+    spare_kw = (summed.most_load_kw() + farms.beyond_kw.sum() - summed.load_kw).clip(0)
+    doubts_kw = at_peaks_kw(lacking.doubted)
+    withheld_kw = at_peaks_kw(lacking.withheld - lacking.today) + lacking.today * import_kw
+    withheld_kw = np.minimum(withheld_kw, import_kw)
+    possible = (spare_kw / (doubts_kw + withheld_kw).sum(0).clip(1e-9)).clip(max=1)
+    gone_kw = at_peaks_kw(is_absent + lacking.withheld + lacking.lost) - at_peaks_kw(lacking.withheld)
+    reserved_kw = possible * withheld_kw + gone_kw
+    declared_kw = reserved_kw[is_heard].sum(0)
+
+    # An absent farm's new day may have replaced one with no load. A lost day is at its peak already.
+    rise_kw = np.where(is_absent, import_kw, (lacking.lost > 0) * (import_kw - farms.highest_kw[:, None]))
+    last_day_kw = np.minimum(rise_kw / WEEK_DAYS, import_kw - gone_kw)[is_heard]
+    heard_kw, most_kw = declared_kw + last_day_kw.max(0, initial=0), declared_kw + last_day_kw.sum(0)
+    if last:
+        was_kw = unpack(last.load_kw)
+        heard_kw = np.where(was_kw > cap_kw, (was_kw - summed.load_kw).clip(heard_kw, most_kw), heard_kw)
+    return Unsummed(
+        bool((lacking.withheld[~lacking.is_absent] < 1).any()),
+        doubts_kw + withheld_kw + gone_kw,
+        possible * doubts_kw.sum(0),
+        reserved_kw[~is_heard].sum(0),
+        declared_kw,
+        heard_kw,
+        most_kw,
+    )

@@ -1,0 +1,92 @@
+"""Discharge goes by the load that was read, and a version by the most that the load can be (P3)."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.alarms import AlarmKind
+from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY, Branch
+from lowmere.core.limits.scales import BID_SPAN
+from tests.limits.coop import FARMS, FEEDER, START, Coop, changed, steady_kw
+from tests.seeding import drawn
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_true_mean_load_lies_between_the_sum_and_the_sum_with_its_reserve(seed):
+    """Meters die, stick and drop readings. Farms with new peaks are away, and one is then switched off."""
+    rng, coop = np.random.default_rng(drawn(seed)), Coop()
+    day_kw = rng.uniform(20, 60, (FARMS, DAY))
+    coop.demand_kw[:] = np.tile(day_kw, 16) * rng.uniform(0.5, 1, coop.demand_kw.shape)
+    coop.demand_kw[:, 6 * DAY : WEEK] = day_kw  # No fault hides more than was once read at its time of day.
+    coop.demand_kw[:5, WEEK : WEEK + 8] = rng.uniform(300, 400, (5, 8))
+    true_kw = coop.demand_kw.copy()
+    for row in range(5, FARMS):
+        first = int(rng.integers(1, 5 * DAY))
+        length, kw = [(60, 0.0), (60, true_kw[row, first] / 4), (3, np.nan)][row % 3]
+        coop.demand_kw[row, first : first + length] = min(kw, 10.0)
+    coop.absences[1:20] = [[(START - rng.uniform(0, 2 * DAY), START + rng.uniform(1, 8))] for _ in range(19)]
+    terms = coop.run(hours=3).run(away=[0]).award_terms
+    mean_kw = true_kw[:, coop.column - WEEK : coop.column].sum(0).reshape(7, DAY).mean(0)
+    least_kw, reserve_kw = np.roll([terms.summed_kw, terms.absent_load_kw], -coop.slot, 1)[:, BID_SPAN:]
+    assert (least_kw <= mean_kw[BID_SPAN:]).all() and (mean_kw[BID_SPAN:] <= least_kw + reserve_kw).all()
+    assert coop.published
+
+
+@pytest.mark.parametrize("shown_kw", [0.0, 5.0], ids=["dead", "stuck"])
+def test_an_overload_stays_refused_and_unsold_when_the_meter_behind_it_fails(shown_kw):
+    coop = Coop(changed([0], import_kw=3500))
+    coop.demand_kw[0] *= 100
+    coop.demand_kw[0, 3 * DAY :] = shown_kw
+    assert not coop.run().published and coop.charging_kw(1) == (0, 0)
+    assert not unpack(coop.limit.required_discharge).any() and AlarmKind.OVERLOAD_FORECAST not in coop.kinds
+
+
+def test_an_idle_pump_hides_no_overload_that_was_read():
+    coop = Coop(changed([0], import_kw=3500), steady_kw(120.0))
+    coop.demand_kw[0, :DAY] *= 25
+    coop.demand_kw[0, DAY:] = 0
+    read_kw = coop.demand_kw[:, :WEEK].sum(0).reshape(7, DAY).mean(0)
+    assert unpack(coop.run().limit.required_discharge) == pytest.approx(2 * (1 - 4000 / read_kw), rel=1e-4)
+
+
+def with_new_peaks(rows, feeder=FEEDER):
+    coop = Coop(changed(rows, feeder, import_kw=700), steady_kw(96))
+    coop.demand_kw[rows, WEEK : WEEK + 8] *= 6.5
+    return coop.run(hours=3)
+
+
+def test_an_overload_stays_refused_while_all_the_farms_whose_peaks_were_today_are_off():
+    coop = with_new_peaks(range(4))
+    assert not coop.published
+    for hours in 1, 1, 20, 24:
+        coop.now += 4 * (hours - 1)
+        assert not coop.run(away=range(4)).published
+    coop.now += 6 * DAY
+    assert coop.run().published and not unpack(coop.limit.required_discharge).any()
+
+
+def test_a_branchs_overload_of_today_stays_refused_when_the_branch_has_no_sum():
+    feeder = changed(range(8), replace(FEEDER, branches=(Branch("mill", 400.0),)), branch_id="mill")
+    coop = Coop(feeder)
+    coop.demand_kw[:8, WEEK : WEEK + 8] *= 10
+    assert coop.run().published and not coop.run(hours=2).published
+    assert not coop.run(left_out=range(8), hours=2).published
+
+
+def test_a_peak_that_no_sum_held_counts_when_its_farm_is_switched_off():
+    coop = Coop(changed([0], import_kw=2000), steady_kw(97))
+    coop.demand_kw[0, WEEK : WEEK + 4] *= 18
+    assert coop.run().published and not coop.run(away=[0]).published
+    assert not unpack(coop.limit.required_discharge).any()
+
+
+@pytest.mark.parametrize("kept", [0, WEEK - 8], ids=["an empty disk", "an old one"])
+def test_an_overload_stays_refused_when_the_farm_whose_peak_was_today_loses_it(kept):
+    coop = Coop(changed([0], import_kw=2000), steady_kw(97))
+    coop.demand_kw[0, WEEK : WEEK + 8] *= 18
+    coop.run(hours=3).demand_kw[0, kept : WEEK + 12] = np.nan
+    for hours in 1, 21, 12:
+        coop.now += 4 * (hours - 1)
+        assert not coop.run().published
