@@ -158,7 +158,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
 - [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
-- [A filled gap can ask for discharge (open in part)](a-filled-gap-asks-for-discharge.md)
+- [A filled gap asked for discharge](a-filled-gap-asks-for-discharge.md)
+- [A farm that was switched off on the day of a new peak got a version published](a-peak-that-was-never-declared.md)
+- [Where the fixes since 0.5.0 lost saving](where-the-saving-went.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
 - [`--out` deleted another program's files](a-folder-that-was-not-a-run.md)
