@@ -12,6 +12,6 @@
 - Letting one meter shed only until another witness shows no export. Unlisted solar of 150 kW then held export at 128 kW of 100 beside a meter with no sign, and a reversed one took every share.
 - Judging a meter again just after it had passed. With all solar shed its export can fall no further, and the releases gave a quarter-hour of 380 kW. A clear fall now stands for 15 minutes.
 
-**Cost.** In studies of 24 farms, the trials lose up to 5% of the solar beside a reversed meter, which is under an alarm. A checking meter that reads high now sheds solar, as a steering one does: at twice the truth, export is 307 kW of 700, where it was 686. Its answers are those of a sound meter beside unlisted solar and a low one. `meters_differ` now names a meter that reads more export than the sum and its reserves.
+**Cost.** In studies of 24 farms, the trials lose up to 5% of the solar beside a reversed meter, which is under an alarm. A checking meter that reads high now sheds solar, as a steering one does: at twice the truth, export is 307 kW of 700, where it was 686. Its answers are those of a sound meter beside unlisted solar and a low one. `meters_differ` now names a meter that reads more export than the sum and its reserves, or that alone has held export down for 15 minutes.
 
 **Test.** `tests/live_loop/test_export_meters.py`.

@@ -93,6 +93,16 @@ def test_unlisted_export_beyond_the_cap_is_made_room_for_on_one_checking_meters_
     assert "more export than the farms' sum" in str(run.rows("rounds")[-1]["alarms"])
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("gain", "unlisted_kw"), [(1.15, 0), (1.0, 0), (1.0, 120)])
+def test_solar_is_not_shed_in_silence_on_one_of_two_checking_meters_word(
+    tmp_path, monkeypatch, gain, unlisted_kw
+):
+    with_readings(monkeypatch, lambda meter, kw: (kw - unlisted_kw) * gain**meter)
+    alarms = str([row["alarms"] for row in study(on_one_branch(meters=2), tmp_path).rows("rounds")])
+    assert ("more export than another meter" in alarms) == (gain > 1)
+
+
 def believed_through(exports_kw):
     """Whether a meter is believed at each signal, if solar is shed whenever it is."""
     trials, believed = SheddingTrials(), []

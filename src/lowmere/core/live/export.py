@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
@@ -25,7 +26,7 @@ from lowmere.core.live.constraint import slot_at
 from lowmere.core.live.export_meters import LoneExport, SheddingTrials, SignDispute, UnlistedExport
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
-from lowmere.core.live.meter_monitor import METER_ERROR
+from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
@@ -107,14 +108,22 @@ class ExportController:
         self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
         blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
         is_shown, sure_kw, most_kw = seen.draw_kw > self.cap_kw + 2 * seen.noise_kw, 0.0, seen.reserve_kw
+        clear_kw = METER_MISMATCH * self.cap_kw + METER_ERROR * self._rating_kw
         for meter_id in told.keys() | self._unlisted.keys():
             beyond_kw, export_kw = told.get(meter_id, (0.0, 0.0))
-            unlisted = self._unlisted.pop(meter_id, UnlistedExport())
-            if not self.trials.is_set_aside(now_s, meter_id, export_kw):
+            unlisted = self._unlisted.pop(meter_id, UnlistedExport(clear_kw))
+            if (meter_id in told or unlisted.kw) and not self.trials.is_set_aside(now_s, meter_id, export_kw):
                 unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw)
                 sure_kw, most_kw = max(sure_kw, unlisted.kw), max(most_kw, beyond_kw, unlisted.kw)
                 self._unlisted[meter_id] = unlisted
         return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=most_kw - sure_kw)
+
+    def alarms(self) -> tuple[Alarm, ...]:
+        """For a checking meter on whose word export has long been held down, if another never agreed."""
+        lasting = {name: each.kw for name, each in self._unlisted.items() if each.lasted_s >= INTERVAL_S}
+        text = "reads more export than another meter, so one of them is wrong. The signal goes by the higher"
+        doubted = sorted(name for name, kw in lasting.items() if kw and not all(lasting.values()))
+        return tuple(Alarm(AlarmKind.METERS_DIFFER, f"meter {name} {text}") for name in doubted)
 
     def by_sum(self, now_s: float, reading: SumReading, response_s: float) -> Measurement:
         """The export by a sum of draws. An absent farm's last report may have been an import."""

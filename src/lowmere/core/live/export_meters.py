@@ -125,8 +125,11 @@ class UnlistedExport:
     it told is given up only slowly, and more is sought step by step while it reads over the cap.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, clear_kw: float) -> None:
+        """`clear_kw` is more than two sound meters differ by."""
+        self._clear_kw = clear_kw
         self.kw, self._unshown = 0.0, 0  # and for how many signals the sum has been under the cap
+        self.lasted_s = 0.0  # for which there has been clearly some, or none
 
     def note(self, is_over_cap: bool, is_shown: bool, told_kw: float, reserve_kw: float) -> None:
         """Call it for each signal, with whether the meter, and the sum, are over the cap.
@@ -135,9 +138,11 @@ class UnlistedExport:
         """
         self._unshown = 0 if is_shown else self._unshown + 1
         told_kw = told_kw if is_over_cap else min(told_kw, self.kw)  # Only that word is put to the test.
-        step_kw, untold_kw = reserve_kw / STEPS, self.kw - told_kw - reserve_kw
+        was_kw, step_kw, untold_kw = self.kw, reserve_kw / STEPS, self.kw - told_kw - reserve_kw
         if is_over_cap and self._unshown > LATE_ANSWERS and untold_kw < 0:
             self.kw += step_kw
         else:
             self.kw -= max(step_kw, untold_kw) / EASED_IN
         self.kw = max(self.kw, told_kw)
+        has_lasted = min(self.kw, was_kw) > self._clear_kw or self.kw == was_kw == 0
+        self.lasted_s = (self.lasted_s + PERIOD_S) * has_lasted

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterator, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.alarms import AlarmKind
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
@@ -200,6 +200,10 @@ class FeederLoop(FeederController):
     def _present_logs(self) -> list[ConstraintLog]:
         branches = [own.log for own in self._branches.values()]
         return [self.log, *branches, *[self._export_log] * bool(self._export)]
+
+    def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
+        is_checked = self._fresh_sum(now_s) and not self.is_metered
+        return super()._alarms(now_s) + (self._export.alarms() if self._export and is_checked else ())
 
     def findings(self) -> dict[str, MeterFindings]:
         """What has been found against the meters at the head and on each branch."""
