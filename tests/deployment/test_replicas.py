@@ -120,6 +120,22 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
 
 
+def test_replacements_that_overlap_with_no_quorum_both_revoke_their_keys(tmp_path: Path) -> None:
+    with running_coop(tmp_path, replicas=3) as coop:
+        coop.keys.save(tmp_path / "keys")
+        settled(coop)
+        eventually((coop.replicas[0].disk / "operators").exists)
+        for replica in coop.replicas[1:]:
+            replica.stop()
+        both = [
+            coop.start("replicas", "replace", *words, "--config", coop.operator)
+            for words in (["replica-1", "--stolen"], ["replica-2"])
+        ]
+        assert [each.wait() for each in both] == [1, 1]
+        listed = CoopFolder(coop.operator).lists.list_cache.replicas
+        assert listed.holds_charging and [each.since > 1 for each in listed.replicas] == [False, True, True]
+
+
 def test_a_change_does_not_shut_out_an_old_machine_that_came_back_after_its_replacement(
     tmp_path: Path,
 ) -> None:

@@ -1,6 +1,7 @@
 """How commands reach the operator's API, and print what it says."""
 
 import contextlib
+import fcntl
 import functools
 import http.client
 import inspect
@@ -85,6 +86,24 @@ def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
     functools.update_wrapper(run, command)
     vars(run)["__signature__"] = inspect.Signature(parameters)
     run.__annotations__ = {each.name: each.annotation for each in parameters}
+    return run
+
+
+def one_at_a_time(command: Callable[..., None]) -> Callable[..., None]:
+    """The command, once no other is changing the co-op's folder. Each replica list must follow the last."""
+
+    @functools.wraps(command)
+    def run(api: ApiClient, *given: Any, **named: Any) -> None:
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):  # The command says what is wrong with the folder.
+                lock = stack.enter_context((api.config.parent / "keys/lock").open("a"))
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    typer.echo("Waiting for another command that is changing the co-op's folder.", err=True)
+                    fcntl.flock(lock, fcntl.LOCK_EX)
+            command(api, *given, **named)
+
     return run
 
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 import msgspec
 import typer
 
-from lowmere.cli.remote import IN_DOUBT, UNCHANGED, ApiClient, NoQuorum, ReplicaToml, segment
+from lowmere.cli.remote import IN_DOUBT, UNCHANGED, ApiClient, NoQuorum, ReplicaToml, one_at_a_time, segment
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -82,6 +82,7 @@ def list_replicas(
 
 
 @replicas.command()
+@one_at_a_time
 def add(
     api: ApiClient,
     replica: Annotated[str, typer.Argument(metavar="NAME=HOST[:PORT]", help="Its name and address.")],
@@ -134,6 +135,7 @@ def add(
 
 
 @replicas.command()
+@one_at_a_time
 def replace(
     api: ApiClient,
     replica: Annotated[
@@ -184,6 +186,7 @@ def replace(
 
 
 @replicas.command()
+@one_at_a_time
 def remove(
     api: ApiClient, name: Annotated[str, typer.Argument(help="The replica's name.")], stolen: Stolen = False
 ) -> None:
@@ -207,6 +210,7 @@ def remove(
 
 
 @replicas.command()
+@one_at_a_time
 def confirm(
     api: ApiClient,
     digest: Annotated[
@@ -253,6 +257,7 @@ def confirm(
 
 
 @replicas.command()
+@one_at_a_time
 def renew(
     api: ApiClient,
     replica: Annotated[

@@ -8,7 +8,7 @@ import msgspec
 import typer
 
 from lowmere.cli.inputs import FeederId
-from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.cli.remote import ApiClient, feeder_path, one_at_a_time, segment
 from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
 from lowmere.errors import UserError
 
@@ -113,6 +113,7 @@ def confirm_clock(api: ApiClient) -> None:
     api.change("POST", "confirm-clock", {"now": now.isoformat()})
 
 
+@one_at_a_time
 def skip_rounds(
     api: ApiClient, yes: Annotated[bool, typer.Option("--yes", help="Don't ask.")] = False
 ) -> None:

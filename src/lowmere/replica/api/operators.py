@@ -4,6 +4,7 @@ from datetime import UTC, datetime
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.caller import revision_base
@@ -49,10 +50,7 @@ async def list_changes(
     """Every change, with who made it. The newest comes first."""
     changes = await read_changes(call.client, limit)
     return [
-        ListedAuditEntry(
-            datetime.fromtimestamp(each.time_s, UTC), each.who, each.what, each.kind, each.target, each.value
-        )
-        for each in changes
+        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), *astuple(each)[1:]) for each in changes
     ]
 
 
