@@ -7,8 +7,11 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.outcome import policy_sha256
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.store import layout
+from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import pack, unpack
 from tests.deployment.coop import CommandLine, Coop, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms
@@ -66,6 +69,19 @@ def test_a_running_cluster_gets_its_caps_back_and_forgets_nothing_else(coop):
         assert coop.ask("why", "feeder", held)["outcome"] == "published"
         assert coop.request("GET", "/api/v1/changes", token)[0] == 401
         assert farms[8].machine.heard_round == shut_out
+
+
+def test_a_backup_that_has_more_than_the_store_is_kept(coop):
+    (file := coop.folder / "daily").touch()
+    for _ in range(2):
+        coop.ask("backup", file)
+    backup, lost = unpack(file.read_bytes()), {layout.CHANGES + "1": encode(AuditEntry(0, "me", "lost"))}
+    for fuller in replace(backup, values=backup.values | lost), replace(backup, cluster_id="another"):
+        file.write_bytes(pack(fuller))
+        done = coop.run("backup", file)
+        (kept,) = coop.folder.glob("daily.kept-*")
+        assert (done.returncode, kept.name in done.stderr, kept.read_bytes()) == (0, True, pack(fuller))
+        kept.unlink()
 
 
 def test_a_bad_file_changes_nothing(coop):

@@ -37,7 +37,7 @@ from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts
 from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.follower import Turn
-from lowmere.store.audit import AuditEntry
+from lowmere.store.audit import AuditEntry, CapsEntry
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import Enrolment, MeterEnrolment
@@ -61,7 +61,7 @@ KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, 
 KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
 KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
 KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
-KINDS |= by_name(Absences, OpenAdrLink, Turn, TariffTerms)
+KINDS |= by_name(Absences, OpenAdrLink, Turn, TariffTerms, CapsEntry)
 RATES = "Europe/Dublin", 0.5, 0.25, (Rate("23:00", "08:00", ("sat",), (1,), 0.125, 0.0625),)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
@@ -136,6 +136,10 @@ def test_every_released_layout_can_be_read(name: str) -> None:
 def test_farms_messages_are_as_they_were_released_unless_the_greeting_has_a_higher_format() -> None:
     changed = [name for name, kind in FARM_MESSAGES.items() if [written(kind)] != released(name)[-1:]]
     assert not changed or written(Hello)[0] > released("Hello")[-1][0]
+
+
+def test_an_earlier_release_reads_an_entry_that_names_its_caps() -> None:
+    assert encode(decode(written(CapsEntry), AuditEntry)) == released("AuditEntry")[-1]
 
 
 def test_an_earlier_farms_greeting_is_refused_in_so_many_words() -> None:

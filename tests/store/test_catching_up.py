@@ -299,6 +299,43 @@ async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tm
     assert await state_of(empty) == await state_of(store)
 
 
+@pytest.mark.parametrize(("before", "after"), [(None, "b"), ("a", "b"), ("a", None)])
+async def test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_one(
+    tmp_path, monkeypatch, before, after
+):
+    async def survey(*_):
+        return {"a": Status("a", "", "voting")}
+
+    (config,), call = configs_from_init(tmp_path), await founded()
+    old, new = (
+        with_a_witness(replace(config, outside_copy=each and str(tmp_path / each)))
+        for each in (before, after)
+    )
+    await OutsideCopy(old, call.client, CLOCK).catch_up()
+    image = copy.deepcopy(call.client)
+    shutil.copytree(data := config.member.data_dir, tmp_path / "image")
+    await revoke_farm(call, "farm-0")
+    await OutsideCopy(new, call.client, CLOCK).catch_up()
+    shutil.rmtree(data)
+    (tmp_path / "image").rename(data)
+    monkeypatch.setattr(SupervisorClient, "survey", survey)
+    monkeypatch.setattr(start_gate, "Client", lambda *_: image)
+    await asyncio.wait_for(start_gate.pass_gate(old, CLOCK, print), 20)
+    assert await state_of(image) == await state_of(call.client)
+
+
+async def test_changes_that_wait_together_share_one_write(tmp_path):
+    store, looks = Member((await founded()).client), itertools.count()
+
+    async def go_on_with_a_round(operations):
+        if Get(layout.SETTINGS) in operations:
+            store.store.put(KEYS.tip, encode(Tip(round=1, number=next(looks))))
+
+    store.before, outside = go_on_with_a_round, OutsideCopy(*with_copies(tmp_path), store, CLOCK)
+    await asyncio.gather(*(outside.catch_up() for _ in range(20)))
+    assert next(looks) == 1
+
+
 async def test_with_no_state_folder_only_several_replicas_start_without_a_file(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
     assert not with_a_witness(configs_from_init(tmp_path / "three", 3)[0]).outside_copy

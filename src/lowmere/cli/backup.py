@@ -22,12 +22,16 @@ Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 def backup(api: ApiClient, file: File) -> None:
     """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
     from lowmere.store.backup import save, unpack
+    from lowmere.store.divergence import keep_if_it_has_more
 
     with writing(file):
         if file.exists() and not _is_a_backup(file):
             raise UserError(f"{file} is not a backup, so it was not replaced")
         data = api.ask("GET", "backup", into=bytes)
         taken = unpack(data)
+        earlier = file.read_bytes() if file.exists() else b""
+        if earlier and (kept := keep_if_it_has_more(file, lambda: unpack(earlier), taken)):
+            typer.echo(f"lowmere: the earlier {kept}", err=True)
         save(file, taken)
     result = {
         "file": str(file),

@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.errors import Unavailable, UserError
+from lowmere.core.protocol.codec import encode
+from lowmere.errors import Unavailable
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
@@ -25,7 +25,7 @@ from lowmere.store import layout
 from lowmere.store.backup import Backup, read_store, read_store_again, save, unpack
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, under
 from lowmere.store.copy_notes import CopyNote, read_coming_votes, until_copied
-from lowmere.store.divergence import has_lost
+from lowmere.store.divergence import keep_if_it_has_more
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
@@ -56,6 +56,7 @@ class OutsideCopy:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
         self._writing = asyncio.Lock()
+        self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
         self._holds = 0  # the revision of the file's last change, round entry or vote
         self._last_read: _Read | None = None
         self._written: dict[tuple[int, ...], Backup] = {}  # the last file, by `_identity`
@@ -73,9 +74,12 @@ class OutsideCopy:
         try:
             async with asyncio.timeout(WRITE_S):
                 while True:
+                    if not self._next_write:
+                        self._next_write = asyncio.create_task(self._write_if_behind())
+                        self._next_write.add_done_callback(lambda done: done.cancelled() or done.exception())
                     try:
                         # A write that is given up on keeps the lock, or it could later replace a newer file.
-                        return await asyncio.shield(self._write_if_behind())
+                        return await asyncio.shield(self._next_write)
                     except StoreUnavailable as error:  # as when a new replica list restarts etcd
                         reason = str(error)
                         await asyncio.sleep(RETRY_S)
@@ -88,7 +92,7 @@ class OutsideCopy:
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            for prefix in layout.CHANGES, layout.COMING_VOTES:
+            for prefix in layout.NOTICE, layout.COMING_VOTES:
                 tasks.create_task(self._watch(prefix))
             tasks.create_task(self._read_whole_each_interval())
             told = ""
@@ -135,10 +139,11 @@ class OutsideCopy:
 
     async def _write_if_behind(self) -> None:
         async with self._writing:
+            self._next_write = None
             gap, settings, *latest = await self._client.read(
                 Get(layout.GAP),
                 Get(layout.SETTINGS),
-                under(layout.CHANGES, 1, descending=True),
+                Get(layout.NOTICE),
                 under(layout.TIPS),
                 under(layout.VOTES),
                 under(layout.COMING_VOTES),
@@ -167,24 +172,17 @@ class OutsideCopy:
         """A file with anything that the store lacks is kept under another name."""
         member = self._config.member
         is_lost = self._is_spare() and _make_folder_for(self._path) and not self._path.exists()
-        try:
-            old = None if is_lost else self._written.get(_identity(self._path)) or read_copy(self._config)
-            reason = "the store lacks some of it" if old and has_lost(backup.values, old.values) else ""
-        except (UserError, Malformed, ValueError) as error:
-            reason = str(error)
-        if reason:  # It is copied and not moved, so that no crash leaves the place without a file.
-            kept = Path(f"{self._path}.kept-{time.time_ns()}")
-            write_atomically(kept, self._path.read_bytes(), 0o600)
-            log.error("%s is kept as %s, since %s; see `lowmere restore`", self._path, kept, reason)
+        if not is_lost and (kept := keep_if_it_has_more(self._path, self._read_file, backup)):
+            log.error("%s", kept)
         save(self._path, backup)
         self._written = {identity: backup} if (identity := _identity(self._path)) else {}
-        marks = [MemberDisk(member).outside_copy_mark]
-        is_on_own_path = len(current_peers(member)) == 1 and self._path != _default_copy(member)
-        if is_on_own_path and not self._config.needs_its_copy and _make_folder_for(_second_mark(member)):
-            marks.append(_second_mark(member))
-        for mark in marks:
+        marks = [_second_mark(member)] if _make_folder_for(_second_mark(member)) else []
+        for mark in (*marks, MemberDisk(member).outside_copy_mark):
             if not _is_marked(mark, self._path):
                 write_atomically(mark, bytes(self._path.absolute()))
+
+    def _read_file(self) -> Backup | None:
+        return self._written.get(_identity(self._path)) or read_copy(self._config)
 
     def _is_spare(self) -> bool:
         """Whether nobody asked for this copy, and other replicas hold every change too."""
@@ -221,6 +219,16 @@ def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
     return config
 
 
+def with_later_copy(config: ReplicaConfig) -> ReplicaConfig | None:
+    """The config with the copy that was last written, if the replica's folder is too old to name that one."""
+    with contextlib.suppress(OSError):
+        last = Path(os.fsdecode(_second_mark(config.member).read_bytes()))
+        is_named = last == Path(str(config.outside_copy)).absolute()
+        if not (is_named or _is_marked(MemberDisk(config.member).outside_copy_mark, last)):
+            return replace(config, outside_copy=str(last))
+    return None
+
+
 def read_copy(config: ReplicaConfig) -> Backup | None:
     """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
 
@@ -232,7 +240,6 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
         if not (data := path.read_bytes()) and not _is_marked(mark, path):
             return None
     except FileNotFoundError:
-        path.parent.stat()
         if _is_marked(mark, path):
             raise OSError(
                 f"it is gone. Mount its storage; or if it is lost for good, delete {mark}"
@@ -241,6 +248,7 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
             raise OSError(
                 "it is missing. Mount its storage; or if it is new or lost for good, make it as an empty file"
             ) from None
+        path.parent.stat()
         return None
     check_cluster(backup := unpack(data), config.member.cluster_id)
     return backup

@@ -20,7 +20,7 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.outside_copy import read_copy
+from lowmere.replica.outside_copy import read_copy, with_later_copy
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
@@ -55,7 +55,10 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
         report(COMPARING)
         while True:
             voter = await _voter_after(member, link, lambda name: name < member.name)
-            if not (doubt := await _try_once(config, clock, voter)):
+            doubt = ""
+            if later := with_later_copy(config):
+                doubt = await _try_once(later, clock, voter)
+            if not (doubt := doubt or await _try_once(config, clock, voter)):
                 break
             if doubt not in (told, COMPARING):
                 log.error("%s", told := doubt)

@@ -60,7 +60,7 @@ class AuditKind(StrEnum):
 
 
 class AuditEvent(NamedTuple):
-    """A change, as its maker describes it. The fields are those of `AuditEntry`."""
+    """A change, as its maker describes it. The fields are those of `CapsEntry`."""
 
     what: str
     kind: AuditKind = AuditKind.OTHER
@@ -78,7 +78,12 @@ class AuditEntry(Struct, frozen=True):
     kind: AuditKind = AuditKind.OTHER
     target: str = ""  # the feeder, farm, login or replica; empty if it is all of them, or several
     value: float | None = None  # a cap or share in kW, or the version to go back to
-    cap_ids: tuple[str, ...] = ()  # of the temporary caps that it set; an earlier release named none
+
+
+class CapsEntry(AuditEntry, frozen=True):
+    """An entry that names the caps that it set. An earlier release reads past them, and rewrites no entry."""
+
+    cap_ids: tuple[str, ...] = ()
 
 
 class _BeatTime(Struct, frozen=True):
@@ -107,10 +112,8 @@ async def change(
         try:
             if not key:
                 key, time_s = await _next_key_and_time(client)
-            recorded = [
-                Put(key, encode(AuditEntry(time_s, who, *what)), needs_witness=True),
-                Put(layout.NOTICE, b""),
-            ]
+            entry = CapsEntry(time_s, who, *what) if what.cap_ids else AuditEntry(time_s, who, *what[:-1])
+            recorded = Put(key, encode(entry), needs_witness=True), Put(layout.NOTICE, b"")
             result = await client.txn(
                 [NoneNewer(key, end, 0), *conditions], [*writes, *recorded], [Get(key, end, 1)], DEADLINE_S
             )
@@ -127,8 +130,13 @@ async def change(
 
 async def _next_key_and_time(client: Client) -> tuple[str, float]:
     """A key that sorts after every stored change, whatever the clocks say, and the time by most replicas."""
-    beats, newest = await client.read(under(layout.WORKERS), under(layout.CHANGES, 1, descending=True))
-    time_s = await agreed_time_s(client, beats)
+
+    def last_since(time_s: float) -> Get:  # etcd reads a whole range to find its last key.
+        return Get(f"{layout.CHANGES}{int(time_s * 1e9):020}", under(layout.CHANGES).end, 1, descending=True)
+
+    beats, newest = await client.read(under(layout.WORKERS), last_since(own_s := time.time()))
+    if (time_s := await agreed_time_s(client, beats)) < own_s:
+        (newest,) = await client.read(last_since(time_s))
     last_ns = int(newest[0].key.removeprefix(layout.CHANGES).partition("-")[0]) if newest else 0
     return f"{layout.CHANGES}{max(int(time_s * 1e9), last_ns + 1):020}-{secrets.token_hex(4)}", time_s
 

@@ -12,9 +12,9 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.store import layout
-from lowmere.store.client import Client, Item, StoreUnavailable, revision_of, under
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
 
-LOOKS, LOOK_S = 100, 0.05  # The change is in force meanwhile.
+CHANGE_S, LOOK_S = 5.0, 0.05  # The change is in force meanwhile.
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
 
@@ -37,19 +37,15 @@ def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
 
 async def until_copied(client: Client) -> None:
     """Waits a few seconds at most, until most of the copies that can be written hold every change so far."""
-    revision = None
-    for _ in range(LOOKS):
-        try:
-            items, changes = await client.read(
-                under(layout.COPIES), under(layout.CHANGES, 1, descending=True)
-            )
-        except StoreUnavailable:
-            return
-        revision = revision or revision_of(changes)
-        working = [each for each in fresh_notes(items).values() if not each.failure]
-        if not working or 2 * sum(each.revision >= revision for each in working) > len(working):
-            return
-        await asyncio.sleep(LOOK_S)
+    with contextlib.suppress(StoreUnavailable, TimeoutError):
+        async with asyncio.timeout(CHANGE_S):
+            revision = revision_of(*await client.read(Get(layout.NOTICE)))
+            while True:
+                notes = fresh_notes(*await client.read(under(layout.COPIES)))
+                working = [each for each in notes.values() if not each.failure]
+                if not working or 2 * sum(each.revision >= revision for each in working) > len(working):
+                    return
+                await asyncio.sleep(LOOK_S)
 
 
 async def until_held(client: Client, revision: int, names: Collection[str], own_name: str) -> None:

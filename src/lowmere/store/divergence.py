@@ -1,13 +1,17 @@
 """What a store lacks that a backup holds: changes, outcomes, and the history of rounds and draws."""
 
-from collections.abc import Mapping
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
 
-from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Settings
+from lowmere.errors import UserError
+from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.audit import AuditEntry, AuditKind
-from lowmere.store.backup import awaits_votes, backed_up_rounds, heads_and_votes
+from lowmere.store.audit import AuditKind, CapsEntry
+from lowmere.store.backup import Backup, awaits_votes, backed_up_rounds, heads_and_votes
 from lowmere.store.draws import KEPT_DAYS, Draws
 from lowmere.store.feeder_log import Tip, last_outcome
 from lowmere.store.layout import FeederKeys
@@ -18,13 +22,13 @@ NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  
 Values = Mapping[str, bytes]
 
 
-def entries_only_in(these: Values, others: Values) -> list[AuditEntry]:
+def entries_only_in(these: Values, others: Values) -> list[CapsEntry]:
     """The entries of one audit log that the other lacks."""
     only = (key for key in these if key.startswith(layout.CHANGES) and key not in others)
-    return [decode(these[key], AuditEntry) for key in only]
+    return [decode(these[key], CapsEntry) for key in only]
 
 
-def changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
+def changes_only_in(these: Values, others: Values) -> list[CapsEntry]:
     """The same, without restores and recoveries."""
     return [each for each in entries_only_in(these, others) if each.kind not in NOT_CHANGES]
 
@@ -69,6 +73,19 @@ def has_lost(live: Values, saved: Values) -> bool:
         or _lacks_draws(keys, live, missing)
         for keys in (FeederKeys(layout.feeder_of(key)) for key in theirs if key.startswith(layout.HEADS))
     )
+
+
+def keep_if_it_has_more(file: Path, read: Callable[[], Backup | None], new: Backup) -> str:
+    """Copies a file that is about to be replaced, if it may have more than the `new` backup, and says so."""
+    try:
+        if not (old := read()) or (old.cluster_id == new.cluster_id and not has_lost(new.values, old.values)):
+            return ""
+        reason = "the store lacks some of it"
+    except (UserError, Malformed, ValueError) as error:
+        reason = str(error)
+    kept = Path(f"{file}.kept-{time.time_ns()}")
+    write_atomically(kept, file.read_bytes(), 0o600)  # not moved, so that no crash leaves the place empty
+    return f"{file} is kept as {kept}, since {reason}; see `lowmere restore`"
 
 
 def may_repeat_a_round(live: Values, saved: Values, first_round: int) -> bool:

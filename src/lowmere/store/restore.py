@@ -25,7 +25,7 @@ from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, cap_id, change
+from lowmere.store.audit import AuditEvent, AuditKind, CapsEntry, cap_id, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store
 from lowmere.store.client import (
     Client,
@@ -196,7 +196,7 @@ def _may_be_later(live: Values, saved: Values) -> Values:
     return later
 
 
-def _may_have_set(entry: AuditEntry, cap: TemporaryCap) -> bool:
+def _may_have_set(entry: CapsEntry, cap: TemporaryCap) -> bool:
     """An earlier release recorded only a cap's size, and of an OpenADR event's only the lowest."""
     if entry.cap_ids or entry.kind != AuditKind.CAP:
         return cap_id(cap) in entry.cap_ids
