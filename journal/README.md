@@ -88,6 +88,7 @@ older ones describe designs and files that have since been replaced. [The manual
 
 - [A backup that caught a version before its signatures](a-backup-just-before-the-signatures.md)
 - [`backup` onto a link left the real backup stale](a-backup-onto-a-link.md)
+- [The daily backup replaced the only one that held the lost changes](a-backup-over-a-fuller-one.md)
 - [A used backup was not refilled to the end](a-backup-refilled-in-part.md)
 - [A thief's bar on rises in shares never ended](a-bar-on-rises-that-never-ended.md)
 - [A battery locked out its own farm's sun](a-battery-that-locked-out-the-sun.md)
@@ -159,7 +160,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
 - [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
 - [A filled gap asked for discharge](a-filled-gap-asks-for-discharge.md)
+- [A folder from before `outside_copy` was set answered from its old state](a-folder-from-before-its-copy-moved.md)
 - [A farm that was switched off on the day of a new peak got a version published](a-peak-that-was-never-declared.md)
+- [Two commands in the co-op's folder undid each other](two-commands-in-the-coops-folder.md)
 - [Where the fixes since 0.5.0 lost saving](where-the-saving-went.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)
