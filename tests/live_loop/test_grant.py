@@ -80,6 +80,9 @@ def test_room_that_a_farm_did_not_take_at_once_is_gone_unless_all_batteries_fit(
     assert farm.hear(increment=increment, seconds=2) == approx(5, abs=0.01)
     farm.load_kw = LOAD_KW
     assert farm.run(22).max() == approx(later_kw, abs=0.01)
+    assert farm.state["grant_kw"] == approx(increment * BATTERY_KW), (
+        "or the farmer's page would blame the feeder"
+    )
 
 
 def test_a_repeated_or_earlier_signal_adds_nothing():

@@ -78,7 +78,10 @@ def long_lapsed(states: Any) -> None:
 
 @numba.njit(cache=True)
 def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
-    """Bring `state.grant_kw` up to date at a sample. Only a signal that is newer than the last one counts."""
+    """Bring `state.grant_kw` up to date at a sample, and return whether charging may rise within it.
+
+    Only a signal that is newer than the last one counts.
+    """
     row = state.sample_count % _SAMPLES
     state.samples[row, 0], state.samples[row, 1] = uptime_s, measured_kw
     state.sample_count += 1
@@ -87,13 +90,12 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
     is_new = state.signal_s < signal.issued_s  # though it may have lapsed while the farm had no sound sample
     if is_new:
         _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)
-    elif signal.increment < 1:
-        state.grant_kw = min(state.grant_kw, max(setpoint_kw, 0.0))
     if is_new or uptime_s < state.lapses_s:
         state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
     if uptime_s >= state.lapses_s:
         climbed_kw = battery_kw * max(uptime_s - state.lapses_s - state.pause_s, 0.0) / CLIMB_S
         state.grant_kw, state.releases_awards = min(state.kept_kw + climbed_kw, battery_kw), False
+    return is_new or signal.increment >= 1 or uptime_s >= state.lapses_s
 
 
 @numba.njit(cache=True)

@@ -103,13 +103,15 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
-        renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
+        may_rise = renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
         exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
             exported_kw = leave_kw(state, uptime_s, sample, inputs.bounds, signal)
             state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(state, sample, was_limit_kw, exported_kw, inputs.battery.kw)
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
+        if not may_rise:
+            state.setpoint_kw = min(state.setpoint_kw, max(was_kw, 0.0))
         if inputs.bounds.export_share_kw < np.inf:
             state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
     return verdict
