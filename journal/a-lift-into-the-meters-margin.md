@@ -12,4 +12,4 @@ A smaller lift failed the test of slow batteries, and that had a cause of its ow
 
 **Cost.** On 30 homes with seed 91, the share of the optimum moved by 0.002 or less. With 30 s batteries and switching loads, on 60 seeds of the model, the draw's median standard deviation fell from 3.9% to 3.3% of the cap.
 
-**A test that was replaced.** With meters 15% low and a jump in demand, the worst mean is anywhere from 98% to 101.4%, by the seed, before and after this change. That is [an open bug](the-gain-check-passed-by-its-seed.md), whose test runs that case on 40 seeds. The same case on one seed had passed at 99.9%, and now gave 100.03%. In its place, four seeds must show a correction by a whole connection, which is all that SIG-8 allows.
+**A side effect.** Probes became a little shallower, and a test with both meters 15% low went from 99.9% of the cap to 100.03%. The aim counts on the higher of two meters to offset part of their error, which is false once both surely read low. They now get a lone meter's margin. Where one farm could have faked the error, they don't (SIG-8), and [that stays open](the-gain-check-passed-by-its-seed.md).

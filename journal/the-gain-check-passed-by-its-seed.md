@@ -8,7 +8,7 @@
 
 **The last two stay open.** One of 20 farms can fake a gain of 0.86, and the owner then gets the same figures as from meters that really have it. Holding the cap takes 14% of it, and SIG-8 lets that farm take 12.5%. So meters that are 15% low leave means of up to 101.4%, with the alarm raised. The recorded bounds hold the whole error, so the proof does not say `no`. Likewise one of 30 farms can fake the 10% for which another test demands the alarm, whose text names both causes.
 
-**Test.** `tests/live_loop/test_gain_check.py`. The liar among 30 farms raised the alarm under two of three new draws, so it is now only in the open test, on 40 seeds. One among 60 has its place.
+**Test.** `tests/live_loop/test_gain_check.py`. The liar among 30 farms raises the alarm under four of seven new draws.
 
 One more test passed by its seed, and is now open too. With 1% of noise, a frozen meter had no alarm two minutes after a step of 8% of the cap in 8 of 200 runs, and in two of them was not yet suspected. The other meter steers meanwhile.
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
-from tests.live_loop.feeder_model import BOTH, CAP_KW, CARRYING, FIRST, FeederModel, sound
+from tests.live_loop.feeder_model import BOTH, CARRYING, FIRST, FeederModel, sound
 from tests.open_bugs import still_open
 
 ONE_FARM_OR_BOTH_METERS = still_open("one farm's false battery power looks just like meters that read low")
@@ -35,24 +35,15 @@ def test_meters_that_begin_to_read_low_together_are_found_in_minutes_and_cause_n
     assert feeder.worst_mean < 1
 
 
-def worst_mean_at_15_percent_low(jump_kw, **options):
-    feeder = FeederModel(**options)
+@pytest.mark.parametrize("jump_kw", [0, 100], ids=["steady", "demand jumps"])
+def test_an_error_that_one_of_20_farms_could_fake_is_corrected_and_causes_no_breach(jump_kw):
+    feeder = FeederModel()
     feeder.run(900)
     reading_low(feeder, 0.85).other_kw += jump_kw
     feeder.run(300)
     assert is_found(feeder) and feeder.releases_awards
     feeder.run(600 + 2 * 3600)
-    return feeder.worst_mean
-
-
-def test_an_error_that_one_of_20_farms_could_fake_is_corrected_and_causes_no_breach(jump_kw=0):
-    assert worst_mean_at_15_percent_low(jump_kw) < 1
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_an_error_that_shallow_probes_cannot_prove_is_corrected_by_a_whole_connection(seed):
-    read_kw = 0.85 * CAP_KW * worst_mean_at_15_percent_low(100, seed=seed)
-    assert read_kw < 0.99 * CAP_KW - FeederModel().import_kw.max()
+    assert feeder.worst_mean < 1
 
 
 @pytest.mark.parametrize("gain", [0.9, 0.85, 0.75, 0.5])
@@ -125,7 +116,7 @@ def test_meters_that_read_a_tenth_low_are_found_within_three_hours_while_farms_a
     assert is_found(feeder)
 
 
-@pytest.mark.parametrize("farms", [100, 60])
+@pytest.mark.parametrize("farms", [100, 30])
 def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
     feeder = FeederModel(allowance_kw=0.0, farms=farms)
     for _ in range(3600):

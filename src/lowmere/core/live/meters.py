@@ -188,7 +188,8 @@ class FeederMeters:
         # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
         sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
         is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
-        sure_kw += is_alone * ALONE_MARGIN * cap_kw
+        are_both_low = self.gain_check.sure_gain < 1  # so the higher offsets no error either
+        sure_kw += (is_alone or are_both_low) * ALONE_MARGIN * cap_kw
         draw_kw = self.gain_check.corrected_kw(sure_kw, connection_kw)
         sure_kw = min(max(sure_kw, sure_kw / self.gain_check.sure_gain), draw_kw)
         figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
