@@ -18,9 +18,12 @@ Steering by the count at all times was tried. It charged a full battery after a 
 
 The alarm for a stuck figure was also false for 7 of 50 sound gauges that were both late and coarse, in two days each. It now waits for twice the margin.
 
+On more seeds of the tests' loads, none of 1,500 dead gauges spent the backup. Of 500 sound ones, with efficiencies from 0.92 to 0.98 where 0.95 is listed, one raised an alarm in two days.
+A first version let a gauge stray by a tenth more while it followed the energy, and one sine in 600 dead gauges then cost 2 kWh of the 40.
+
 **Test.** `tests/farm/test_backup.py` and `test_gauge.py` run with no reserve again, as they did for 0.5.0.
 
 **Cost.** About 900 small writes on a day with a full cycle, on such farms only. A battery with less than its listed losses leaves a few kWh unused until its next long cycle.
 
 **Still open.** With the reserve gone, a figure that is too high and yet moves with the energy is believed, on an empty disk, after an outage or after a cycle.
-A battery that really holds that much gives the same samples, so a rule that refuses one idles the other. Of 600 seeded dead gauges, one sine followed the energy by chance, and cost 2 kWh of 40.
+A battery that really holds that much gives the same samples, so a rule that refuses one idles the other.

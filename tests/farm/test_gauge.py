@@ -101,7 +101,7 @@ def dead_gauge(kind, farm, draw):
     return held(farm, draw.choice([TURN_S, 120, 290]), figure)
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", [*range(5), 173])
 @pytest.mark.parametrize(
     "kind", ["stuck", "flickering", "wandering", "swinging", "falling again and again", "anything"]
 )

@@ -186,7 +186,7 @@ class ChargeCounter:
         count, stretch, error_kwh = self.count, self._stretch, hidden_kwh(site, GAUGE_REPORT_S)
         stretch.least_lead_kwh = min(stretch.least_lead_kwh, max(count.figure_kwh - count.kwh, 0.0))
         drift_kwh = DRIFT * abs(stretch.added_kwh)
-        if abs(count.figure_kwh - stretch.figure_kwh - stretch.added_kwh) > error_kwh + drift_kwh:
+        if abs(count.figure_kwh - stretch.figure_kwh - stretch.added_kwh) > error_kwh:
             self._stretch = _Stretch(count.figure_kwh)
         elif stretch.added_kwh >= STRETCH * error_kwh:
             self._stretch = _Stretch(count.figure_kwh, follows_charging=True)

@@ -120,7 +120,7 @@ async def _discharge_to(bench: Bench, reserve_kwh: float, idle: DeviceSample, as
     site, last = bench.site, idle
     step_kwh = GAUGE_STEP * site.battery.kwh
     for_s = (idle.stored_kwh - reserve_kwh) / drained_kwh(site, bench.power_kw, 1)
-    plan = f"discharge to its highest reserve, {_percent(bench, reserve_kwh)}%, for {for_s / 60:.0f} minutes"
+    plan = f"discharge to its reserve, {_percent(bench, reserve_kwh)}%, for {for_s / 60:.0f} minutes"
     if for_s > UNASKED_S:
         if not (ask and ask(f"The battery must {plan}. Go on?")):
             raise Undecided(f"the battery must {plan}: agree to that at a terminal, or first use its charge")
