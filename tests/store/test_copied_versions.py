@@ -5,15 +5,20 @@ import copy
 import random
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Decided
+from lowmere.replica.api import rounds
+from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.coordinator import signing
 from lowmere.replica.coordinator.signing import Signer
+from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.replica.outside_copy import OutsideCopy
 from lowmere.replica.start_gate import catch_up
 from lowmere.store import copy_notes, layout
@@ -22,8 +27,11 @@ from lowmere.store.backup import read_store, read_store_again, unpack
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Delete, Put
 from lowmere.store.copy_notes import CopyNote
+from lowmere.store.divergence import has_lost
+from lowmere.store.draws import add_draws
 from lowmere.store.feeder_log import Tip, withdraw_future_rounds
 from lowmere.store.votes import read_head
+from tests.coordinator.test_proof import draw
 from tests.deployment.coop import FEEDER, in_background, until
 from tests.protocol.replicas import credentials
 from tests.protocol.test_signer import KEYS, A, Cluster
@@ -130,12 +138,77 @@ async def test_a_refusal_that_farms_may_hold_is_not_run_again_after_a_rollback(t
     assert KEYS.evidence(1) in image.items
 
 
+async def test_a_refusal_is_not_listed_as_ended_while_no_copy_holds_it(monkeypatch, store):
+    monkeypatch.setattr(signing, "COPY_S", 0.01)
+    monkeypatch.setattr(rounds, "VOTE_S", 0)
+    store.write(replace(store.outcome(1, version=0), policy=STARTING_POLICY))
+    await store.new_signers("a")[0]._look()
+    call = RequestContext("me", store, SimpleNamespace(cluster_key=A.cluster_key.hex()), store.clock, None)
+    assert await rounds.list_rounds(call, "feeder") == []
+    assert [each.outcome for each in await rounds.list_rounds(call, "feeder", waiting=True)] == ["waiting"]
+
+
 async def test_several_replicas_publish_though_no_copy_is_heard_of(monkeypatch, store):
     monkeypatch.setattr(signing, "COPY_S", 0.1)
     store.decide(1)
     for signer in store.new_signers("abc")[:2]:
         await signer._look()
     assert await store.version() == 1
+
+
+async def test_a_replica_whose_vote_waits_for_the_copies_counts_as_signing(store):
+    store.decide(1)
+    async with in_background(*(each.run() for each in store.new_signers("abc"))):
+        await until(lambda: sum(key.startswith(layout.COMING_VOTES) for key in store.items) == 2)
+        assert not await VoteWatch().missing(store, A.replicas, ())
+
+
+async def test_nobody_waits_for_a_dead_replicas_copy(monkeypatch, store):
+    monkeypatch.setattr(signing, "COPY_S", 3600)
+    notes = CopyNote(time.time(), 2**40), CopyNote(time.time(), failure="no room"), CopyNote(time.time())
+    for name, note in zip("abc", notes, strict=True):
+        store.put(layout.COPIES + name, encode(note))
+    store.decide(1)
+    for signer in store.new_signers("abc")[:2]:
+        await asyncio.wait_for(signer._look(), 20)
+    assert await store.version() == 1
+
+
+async def test_a_lone_replica_goes_on_though_its_copy_is_slower_than_each_wait(tmp_path, monkeypatch, store):
+    monkeypatch.setattr(signing, "COPY_S", 0.01)
+    (signer,) = store.new_signers("a")
+    store.decide(1)
+    assert not await signer._look()
+    await OutsideCopy(*with_copies(tmp_path), store, store.clock).catch_up()
+    monkeypatch.setattr(signing, "COPY_S", 20)
+    assert await signer._look() and await store.version() == 1
+
+
+async def test_a_draw_that_is_stored_late_is_copied(tmp_path, monkeypatch, store):
+    monkeypatch.setattr("lowmere.replica.outside_copy.FOLLOW_S", 0.01)
+    async with in_background(OutsideCopy(*with_copies(tmp_path), store, store.clock).follow()):
+        await until((tmp_path / "a").exists)
+        store.put(*(late := day_of_draws("a", 1).popitem()))
+        await until(lambda: late in unpack((tmp_path / "a").read_bytes()).values.items(), 20)
+
+
+async def test_evidence_that_expires_while_the_store_is_read_is_not_lost(store):
+    for round in 1, 20, SETTINGS.evidence_rounds:
+        store.decide(round)
+    live = dict(saved := await read_store(store))
+    del live[KEYS.evidence(1)]
+    assert not has_lost(live, saved)
+    del live[KEYS.evidence(20)]
+    assert has_lost(live, saved)
+
+
+async def test_an_old_disks_round_in_progress_is_not_shown_after_it_has_caught_up(tmp_path, store):
+    store.put(KEYS.progress, b"collecting")
+    (config,), image = with_copies(tmp_path), copy.deepcopy(store)
+    store.decide(1)
+    await OutsideCopy(config, store, store.clock).catch_up()
+    await catch_up(config, image, store.clock, 0)
+    assert KEYS.progress not in image.items
 
 
 async def test_a_restart_while_a_vote_waits_restores_nothing(tmp_path, monkeypatch, store):
@@ -170,6 +243,9 @@ async def test_a_read_that_goes_on_from_the_last_finds_what_a_whole_one_does(sto
                 assert await withdraw_future_rounds(store, "feeder", 0, first_round=round + 1)
             case 4:
                 store.items = dict(image)
+            case 5:
+                for day in step // 10, max(step // 10 - 1, 0):
+                    await add_draws(store, "feeder", {(day * DAY + step, "import"): draw()}, ())
             case _:
                 store.decide(round := round + chance.randint(1, 2))
         if chance.random() < 0.7:
@@ -188,7 +264,7 @@ async def test_a_change_or_a_round_is_copied_without_reading_the_history(tmp_pat
     assert unpack((tmp_path / "a").read_bytes()).values == await read_store(store)
 
 
-async def test_each_quarter_hour_brings_the_draws_in_and_lets_history_expire(tmp_path, monkeypatch, store):
+async def test_history_that_has_expired_leaves_the_copy_within_a_quarter_hour(tmp_path, monkeypatch, store):
     monkeypatch.setattr("lowmere.replica.outside_copy.FOLLOW_S", 0.01)
     for round in 1, 2000:
         store.decide(round)

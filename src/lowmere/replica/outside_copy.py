@@ -35,7 +35,7 @@ from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
 
-FOLLOW_S = 5.0  # between looks for the rest of a round. A change or an outcome is copied at once.
+FOLLOW_S = 5.0  # between looks for draws and open rounds. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
 DRAWS_S = 30.0  # after the end of a quarter-hour, by when its draws are stored
@@ -58,6 +58,7 @@ class OutsideCopy:
         self._writing = asyncio.Lock()
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
         self._holds = 0  # the revision of the file's last change, round entry or vote
+        self._has_draws = asyncio.Event()  # that the file may lack
         self._last_read: _Read | None = None
         self._written: dict[tuple[int, ...], Backup] = {}  # the last file, by `_identity`
         self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
@@ -93,7 +94,8 @@ class OutsideCopy:
         """Keeps the file up to date, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             for prefix in layout.NOTICE, layout.COMING_VOTES:
-                tasks.create_task(self._watch(prefix))
+                tasks.create_task(self._watch(prefix, self._has_news))
+            tasks.create_task(self._watch(layout.DRAWS, self._has_draws))
             tasks.create_task(self._read_whole_each_interval())
             told = ""
             while True:
@@ -109,14 +111,14 @@ class OutsideCopy:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_news.wait(), FOLLOW_S)
 
-    async def _watch(self, prefix: str) -> None:
+    async def _watch(self, prefix: str, written: asyncio.Event) -> None:
         while True:
             with contextlib.suppress(StoreUnavailable):
-                await self._client.watch(under(prefix), self._has_news.set)
+                await self._client.watch(under(prefix), written.set)
             await asyncio.sleep(RETRY_S)
 
     async def _read_whole_each_interval(self) -> None:
-        """That brings in the draws. It can take seconds, so changes and outcomes are copied meanwhile."""
+        """That drops what has expired. It can take seconds, so changes and outcomes are copied meanwhile."""
         while True:
             await asyncio.sleep(FOLLOW_S)
             if (last := self._last_read) and last.interval != (interval := self._interval()):
@@ -151,9 +153,11 @@ class OutsideCopy:
             revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
             if not settings or marker_in(gap).is_restoring:
                 return
-            if revision == self._holds:
+            if revision == self._holds and not self._has_draws.is_set():
                 await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
                 return
+            self._holds = 0
+            self._has_draws.clear()
             coming = await read_coming_votes(self._client)
             if (last := self._last_read) and last.gap == gap:
                 read = last._replace(values=await read_store_again(self._client, last.values))

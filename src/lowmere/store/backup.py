@@ -126,7 +126,7 @@ async def read_store(client: Client, votes_wait_s: float = 0.0) -> dict[str, byt
 async def read_store_again(client: Client, known: Mapping[str, bytes]) -> dict[str, bytes]:
     """As `read_store`, given what an earlier read found, with no restore since. It reads little history.
 
-    Draws stay as they were `known`, and so does history that has since expired or been packed.
+    History that has since expired or been packed stays as it was `known`.
     """
     last_change = max((key for key in known if key.startswith(layout.CHANGES)), default=layout.CHANGES)
     gets = [
@@ -148,16 +148,28 @@ async def read_store_again(client: Client, known: Mapping[str, bytes]) -> dict[s
         _follows(values.get(each.head), known.get(each.head)) for each in decided
     ):
         return await read_store(client)
-    spans = []
+    days: dict[str, set[int]] = {}  # of each feeder's draws, of which only the last two are still written
+    for key in (key for key in known if key.startswith(layout.DRAWS)):
+        days.setdefault(layout.feeder_of(key.rsplit("/", 2)[0]), set()).add(layout.day_of(key))
+    spans, recent_draws = [], []
+    for keys in feeders:
+        recent = sorted(days.get(layout.feeder_of(keys.head), set()) | {0})[-2:]
+        spans.append(Get(keys.draws(recent[0]), keys.draws(layout.LAST)))
+        recent_draws += [keys.draws(day) for day in recent]
     for keys in decided:
         first = last_outcome(known[keys.head]).round + 1 if keys.head in known else 0
         spans += [Get(key(first), key(layout.LAST)) for key in (keys.evidence, keys.version)]
     rounds = (await client.txn((), spans, deadline_s=DEADLINE_S)).items if spans else []
     values |= {
-        each.key: each.value for items in rounds for each in items if each.revision <= present.revision
+        each.key: each.value
+        for items in rounds
+        for each in items
+        if each.revision <= present.revision or each.key.startswith(layout.DRAWS)
     }
-    kept, read = (*HISTORY, layout.CLAIMS), (layout.UNSIGNED, *claims)
-    return {key: known[key] for key in known if key.startswith(kept) and not key.startswith(read)} | values
+    kept, read = tuple({*HISTORY, layout.CLAIMS} - {layout.UNSIGNED}), {*claims, *recent_draws}
+    return {
+        key: known[key] for key in known if key.startswith(kept) and key[: key.rfind("/") + 1] not in read
+    } | values
 
 
 def _follows(head: bytes | None, earlier: bytes | None) -> bool:

@@ -48,16 +48,16 @@ async def until_copied(client: Client) -> None:
                 await asyncio.sleep(LOOK_S)
 
 
-async def until_held(client: Client, revision: int, names: Collection[str], own_name: str) -> None:
-    """Waits until most of these replicas' copies hold the revision, or all that can be written.
+async def until_held(client: Client, revision: int, signers: Collection[str], own_name: str) -> None:
+    """Waits until the revision is in as many copies as a majority's `signers` can write. Others may be dead.
 
     It knows that its own has a copy, and a lone one's must hold it. Raises StoreUnavailable.
     """
     while True:
         notes = {own_name: CopyNote(0.0)} | fresh_notes(*await client.read(under(layout.COPIES)))
-        working = [notes[name] for name in names if name in notes and not notes[name].failure]
-        enough = min(len(names) // 2 + 1, len(working)) if len(names) > 1 else 1
-        if sum(each.revision >= revision for each in working) >= enough:
+        working = {name: note for name, note in notes.items() if not note.failure}
+        enough = len(working.keys() & signers) if len(signers) > 1 else 1
+        if sum(each.revision >= revision for each in working.values()) >= enough:
             return
         await asyncio.sleep(LOOK_S)
 

@@ -111,6 +111,7 @@ def _lacks_digests(keys: FeederKeys, live: Values, missing: Values) -> bool:
 
 def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values) -> bool:
     kept = min(decode(live[layout.SETTINGS], Settings).evidence_rounds, backed_up_rounds(live))
+    kept -= kept // 100  # Rounds that end while the store is read let the oldest expire.
     first = max(last_outcome(live[keys.head]).round - kept + 1, 0)
     end = decode(live[keys.head], Head).withdrawn_from or layout.LAST
     return bool(_between(missing, keys.evidence(first), keys.evidence(end)))

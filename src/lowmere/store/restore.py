@@ -147,8 +147,9 @@ async def restore(
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
         # A signer that found the digest of an older head would put a refusal in place of its restored vote.
         heads = (each.key for each in writes if each.key.startswith(layout.HEADS))
-        digests = [Delete(layout.FeederKeys(layout.feeder_of(key)).digest) for key in heads]
-        for batch in _batches([*digests, *writes]):
+        feeders = (layout.FeederKeys(layout.feeder_of(key)) for key in heads)
+        outdated = [Delete(key) for keys in feeders for key in (keys.digest, keys.progress)]
+        for batch in _batches([*outdated, *writes]):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
         gap = RecoveryMarker(first_round, hold.recovery_epoch, "", no_rises_until_s)
         is_unsure = is_whole or copy_of or last.is_restoring or hold.recovery_epoch > last.recovery_epoch

@@ -21,7 +21,7 @@ from lowmere.core.protocol.signer import Digest, Vote, signed_by, skew_s
 from lowmere.runtime.clock import Clock
 from lowmere.store.client import Client, Get, Item, RevisionIs, under, value_of
 from lowmere.store.feeder_log import FeederLog, Fenced, last_outcome
-from lowmere.store.layout import DIGESTS, GAP, HEADS, SETTINGS, FeederKeys
+from lowmere.store.layout import COMING_VOTES, DIGESTS, GAP, HEADS, SETTINGS, FeederKeys
 from lowmere.store.recovery_marker import marker_in
 
 FIRST_WAIT_S, LONGEST_WAIT_S = 0.004, 0.1  # between the owner's reads
@@ -119,6 +119,7 @@ class StoredHead(NamedTuple):
     outcome: Outcome
     is_signed: bool  # by a majority, so farms can have it
     is_given_up: bool  # It is a version that no majority would sign, and is never sent.
+    awaits_copies: bool = False  # The vote that completes its majority waits for the outside copies.
 
     @property
     def is_waiting(self) -> bool:
@@ -142,14 +143,17 @@ async def read_head(
     """
     verified = partial(verify_list, cluster_key=cluster_key)
     while True:
-        heads, votes, marks = await client.read(Get(keys.head), under(keys.votes), Get(keys.given_up))
+        heads, votes, marks, coming = await client.read(
+            Get(keys.head), under(keys.votes), Get(keys.given_up), under(COMING_VOTES + keys.votes)
+        )
         if not (head := value_of(heads, Head, None)):
             return None
         is_given_up = _is_given_up(marks, head)
         is_signed = bool(head.withdrawn_from) or has_a_majority(votes_in(votes), head, verified)
         if is_signed or is_given_up or time.monotonic() >= until_s:
             outcome = decode(head.outcome.body, Outcome)
-            return StoredHead(head, outcome, is_signed and not is_given_up, is_given_up)
+            awaits_copies = not is_signed and has_a_majority(votes_in(votes + coming), head, verified)
+            return StoredHead(head, outcome, is_signed and not is_given_up, is_given_up, awaits_copies)
         await asyncio.sleep(LOOK_S)
 
 

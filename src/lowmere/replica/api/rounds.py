@@ -169,9 +169,9 @@ async def _ended_rounds(
 
 
 def _ending(evidence: Evidence, after: Evidence | None, mark: bytes | None, last: StoredHead) -> Ending:
-    if not evidence.version:
-        return "refused"
     is_last = evidence.round == last.outcome.round
+    if not evidence.version:
+        return "waiting" if is_last and last.awaits_copies else "refused"
     if mark == SIGNATURES_LOST and not (is_last and (last.is_signed or last.is_waiting)):
         return "unknown"
     if is_last:

@@ -16,10 +16,19 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.messages import SignedReplicaList
-from lowmere.core.protocol.outcome import Outcome
+from lowmere.core.protocol.outcome import Outcome, signers
 from lowmere.core.protocol.records import Evidence, Head
 from lowmere.core.protocol.replica_list import Credentials, verify_list
-from lowmere.core.protocol.signer import NOTHING_TO_SIGN, Digest, DigestRead, LastSigned, Position, vote_on
+from lowmere.core.protocol.signer import (
+    NOTHING_TO_SIGN,
+    Digest,
+    DigestRead,
+    LastSigned,
+    Position,
+    Vote,
+    signed_by,
+    vote_on,
+)
 from lowmere.replica.coordinator.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import write_atomically
@@ -66,6 +75,7 @@ class ComingVote(NamedTuple):
 
     signature: bytes
     revision: int
+    signers: set[bytes]  # the keys of that majority
     round_s: float  # It is not held for longer.
 
 
@@ -236,9 +246,10 @@ class Signer:
         """Waits for the copies. A lone replica can't go on without, since no other disk has its store."""
         own = self._credentials()
         names = {each.signing_key: each.name for each in own.replicas.replicas}
+        majority = {names[key] for key in names.keys() & coming.signers}
         try:
             async with asyncio.timeout(min(COPY_S, coming.round_s)), self._polling:
-                await until_held(self._client, coming.revision, names.values(), names.get(own.public_key, ""))
+                await until_held(self._client, coming.revision, majority, names.get(own.public_key, ""))
         except TimeoutError:
             return len(names) > 1
         return True
@@ -284,9 +295,10 @@ class Signer:
                     newest = max((each.revision for each in items), default=0)
                     conditions.append(NoneNewer(keys.votes, under(keys.votes).end, newest))
                 elif not has_a_majority(seen.votes, head, verified):
-                    result = await self._client.txn(conditions, [coming], (), self._deadline_s)
-                    if result.succeeded:
-                        return ComingVote(vote.signature, result.revision, outcome.length_s)
+                    majority = signers(signed_by([*others, vote], head.outcome.body), own.replicas)
+                    return ComingVote(
+                        vote.signature, await self._announce(coming), majority, outcome.length_s
+                    )
             writes = Put(key, coming.value), Delete(coming.key)
             result = await self._client.txn(conditions, writes, (), self._deadline_s)
             if not result.succeeded:
@@ -299,6 +311,16 @@ class Signer:
         if vote.signature or vote.refusal:
             self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
         return None
+
+    async def _announce(self, coming: Put) -> int:
+        """Stores a coming vote, and returns its revision. It is stored once, so a slow copy can catch up."""
+        (stored,) = (await self._client.txn((), [Get(coming.key)], (), self._deadline_s)).items
+        if any(each.signature == decode(coming.value, Vote).signature for each in votes_in(stored)):
+            return stored[0].revision
+        result = await self._client.txn([unchanged(coming.key, stored)], [coming], (), self._deadline_s)
+        if not result.succeeded:
+            raise StoreUnavailable("an earlier try came first")
+        return result.revision
 
     async def _evidence_of(self, head: Head, keys: layout.FeederKeys, read: list[Item]) -> Evidence | None:
         """The evidence of the head's round, if it can be decoded. It is usually among what was `read`."""

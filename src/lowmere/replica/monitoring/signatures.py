@@ -29,20 +29,22 @@ class VoteWatch:
 
     async def missing(self, client: Client, listed: ReplicaList, up: Collection[str]) -> set[MissingVote]:
         """The votes that are missing. It waits up to VOTE_S for any that a replica in `up` newly lacks."""
-        digests, votes = await client.read(under(layout.DIGESTS), under(layout.VOTES))
+        gets = under(layout.VOTES), under(layout.COMING_VOTES)
+        digests, votes, coming = await client.read(under(layout.DIGESTS), *gets)
         until_s = time.monotonic() + VOTE_S
         while True:
-            missing = _missing(digests, votes, listed)
+            # Only a lone replica's vote can wait for the outside copies for long.
+            missing = _missing(digests, votes + coming if listed.majority > 1 else votes, listed)
             of_those_up = {each for each in missing if each.replica in up}
             if of_those_up <= self._missing or time.monotonic() >= until_s:
                 self._missing = of_those_up
                 return missing
             await asyncio.sleep(LOOK_S)
-            (votes,) = await client.read(under(layout.VOTES))
+            votes, coming = await client.read(*gets)
 
 
 def _missing(digests: list[Item], votes: list[Item], listed: ReplicaList) -> set[MissingVote]:
-    stored = {item.key: item.value for item in votes}
+    stored = {item.key.removeprefix(layout.COMING_VOTES): item.value for item in votes}
     return {
         MissingVote(feeder_id, replica.name)
         for digest in digests
