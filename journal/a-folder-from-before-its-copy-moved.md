@@ -8,4 +8,4 @@
 
 **Test.** `test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_one` in `tests/store/test_catching_up.py`.
 
-**Cost.** A lone replica that loses `data` just as it is given a new path waits for the old file, or for an empty one in its place. A whole machine's rollback takes the state folder too, so take a new image after moving the copy.
+**Cost.** At first a lone replica also waited for a copy that the operator had given up by deleting the disk's mark. A folder with no mark now passes over a later copy that can't be read. A whole machine's rollback takes the state folder too, so take a new image after moving the copy.

@@ -11,3 +11,5 @@
 **Cost.** Two small reads every 2 s on each replica.
 
 **Left.** A rotation that no other replica saw is known only once the farm connects. Its test is expected to fail.
+That takes a thief who holds a replica at the moment of the rotation. Having most replicas note the new keys before the farm is welcomed would not stop him, since he can own the feeder and send that welcome.
+The farm could ask most replicas for its new certificate, and they could distrust a key that has asked. But with the old keys he can rotate too, and nothing tells that from the farm's second try. Only a new invitation ends it.

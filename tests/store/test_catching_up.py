@@ -299,13 +299,30 @@ async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tm
     assert await state_of(empty) == await state_of(store)
 
 
+async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd) -> None:
+    async def survey(*_):
+        return {"a": Status("a", "", "voting")}
+
+    monkeypatch.setattr(SupervisorClient, "survey", survey)
+    monkeypatch.setattr(start_gate, "Client", lambda *_: store)
+    await asyncio.wait_for(start_gate.pass_gate(config, CLOCK, print), 20)
+
+
+async def test_a_copy_that_was_given_up_as_lost_is_not_waited_for(tmp_path, monkeypatch):
+    (config,), store = with_copies(tmp_path), (await founded()).client
+    await OutsideCopy(config, store, CLOCK).catch_up()
+    (tmp_path / "a").unlink()
+    Path(config.member.data_dir, "outside-copy").unlink()
+    (new := tmp_path / "new").touch()
+    await pass_the_gate(monkeypatch, moved := replace(config, outside_copy=str(new)), store)
+    await OutsideCopy(moved, store, CLOCK).catch_up()
+    assert new.stat().st_size
+
+
 @pytest.mark.parametrize(("before", "after"), [(None, "b"), ("a", "b"), ("a", None)])
 async def test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_one(
     tmp_path, monkeypatch, before, after
 ):
-    async def survey(*_):
-        return {"a": Status("a", "", "voting")}
-
     (config,), call = configs_from_init(tmp_path), await founded()
     old, new = (
         with_a_witness(replace(config, outside_copy=each and str(tmp_path / each)))
@@ -318,9 +335,7 @@ async def test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_o
     await OutsideCopy(new, call.client, CLOCK).catch_up()
     shutil.rmtree(data)
     (tmp_path / "image").rename(data)
-    monkeypatch.setattr(SupervisorClient, "survey", survey)
-    monkeypatch.setattr(start_gate, "Client", lambda *_: image)
-    await asyncio.wait_for(start_gate.pass_gate(old, CLOCK, print), 20)
+    await pass_the_gate(monkeypatch, old, image)
     assert await state_of(image) == await state_of(call.client)
 
 

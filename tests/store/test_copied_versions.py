@@ -60,6 +60,9 @@ class SlowStore(Cluster):
             for own in credentials(SIGNING, names)
         ]
 
+    def evidence(self, outcome):
+        return replace(super().evidence(outcome), version=outcome.round if outcome.published else None)
+
     def decide(self, round: int) -> None:
         self.write(self.outcome(round))
         self.put(KEYS.version(round), b"digest")

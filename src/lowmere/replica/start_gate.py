@@ -30,6 +30,7 @@ from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.copy_notes import read_coming_votes
 from lowmere.store.divergence import changes_only_in, entries_only_in, has_lost, is_behind, may_repeat_a_round
 from lowmere.store.etcd.config import MemberConfig
+from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.recovery_marker import marker_in
@@ -58,6 +59,8 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
             doubt = ""
             if later := with_later_copy(config):
                 doubt = await _try_once(later, clock, voter)
+                if doubt != COMPARING and not MemberDisk(member).outside_copy_mark.exists():
+                    doubt = ""  # The operator deletes that mark to say that a copy is lost for good.
             if not (doubt := doubt or await _try_once(config, clock, voter)):
                 break
             if doubt not in (told, COMPARING):
