@@ -61,10 +61,13 @@ def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, mo
 
 
 @pytest.mark.slow
-def test_one_reversed_meter_leaves_leases_to_farms_whose_neighbours_use_their_solar(tmp_path, monkeypatch):
+@pytest.mark.parametrize("pumps", [2.0, 3.5])  # With more, curtailment fills the import cap.
+def test_one_reversed_meter_leaves_leases_to_farms_whose_neighbours_use_their_solar(
+    tmp_path, monkeypatch, pumps
+):
     with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
     fleet = sunny_under(100.0, metered=True)
-    fleet.solar_kw[4:], fleet.demand_kw[4:] = 0.0, 2 * fleet.demand_kw[4:]
+    fleet.solar_kw[4:], fleet.demand_kw[4:] = 0.0, pumps * fleet.demand_kw[4:]
     curtailed_kw = read_run(study(fleet, tmp_path).path, fleet).powers.curtailed_kw
     assert curtailed_kw[:, 4:].mean() < fleet.solar_kw.mean() / 10  # Their shares are a 25th of it.
 
@@ -118,10 +121,29 @@ def test_a_burst_of_sun_in_every_other_trial_sets_no_meter_aside():
     assert all(believed_through([300, 500, 500, 90] * 9))
 
 
-def test_a_meter_that_was_set_aside_is_tried_again_after_an_hour_or_once_it_shows_more():
-    believed = believed_through([300, 500] * 2 + [300] * 360)
-    assert not any(believed[3:-1]) and believed[-1]
-    assert believed_through([300, 500] * 2 + [650])[-1]
+@pytest.mark.parametrize("exports_kw", [[300] * 99, [300, 400, 400, 500] + [560] * 99])
+def test_a_meter_is_believed_if_there_is_nothing_to_shed_or_a_release_undoes_no_growth(exports_kw):
+    assert all(believed_through(exports_kw))
+
+
+def test_a_meter_that_was_set_aside_is_tried_again_after_five_minutes_or_once_it_shows_more():
+    believed = believed_through([300, 500] * 2 + [300] * 30)
+    assert not any(believed[4:-1]) and believed[-1]
+    assert believed_through([300, 500] * 2 + [300, 650])[-1]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("steer", [True, False])
+def test_a_burst_of_unlisted_solar_beyond_all_shedding_sets_no_sound_meter_aside(
+    tmp_path, monkeypatch, steer
+):
+    fleet = sunny_under(100.0, metered=True) if steer else on_one_branch(2, 100.0)
+    fleet.solar_kw[:], fleet.demand_kw[:] = fleet.solar_kw / 20, fleet.demand_kw / 10
+    sites = tuple(replace(site, battery=replace(site.battery, kwh=0.1)) for site in fleet.feeders[0].sites)
+    fleet = dataclasses.replace(fleet, feeders=(replace(fleet.feeders[0], sites=sites),))
+    unlisted_kw = iter(np.repeat([300.0, 120.0], [2 * 350, 9999]))  # by reading, so for nearly an hour
+    with_readings(monkeypatch, lambda meter, kw: (abs if meter else float)(kw - next(unlisted_kw)))
+    assert from_round_2(study(fleet, tmp_path), "export") + 120 / 100 < 1
 
 
 def test_a_dip_in_load_is_no_export_over_the_cap():

@@ -54,6 +54,7 @@ class ExportController:
         self._ledger: Ledger | None = None
         self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
         self._used = 1.0  # the part of that which batteries were last measured to take
+        self._charging_kw = 0.0  # from the grid, if a sum has shown that since the last signal
         self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
         self.dispute, self.trials = SignDispute(), SheddingTrials()
         self._unlisted: dict[str, UnlistedExport] = {}  # by checking meter
@@ -83,10 +84,11 @@ class ExportController:
         counted_s = response_s + rounding_s(now_s, reading.oldest_s)
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
         export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
-        alone = LoneExport(reading.lowest_id, export_kw) if min(reading.kw, export_kw) > 0 else None
+        shown = LoneExport(reading.lowest_id, export_kw, self._charging_kw > export_kw / 2)
+        alone, self._charging_kw = shown if min(reading.kw, export_kw) > 0 else None, 0.0
         lag_s = now_s - reading.oldest_s + response_s
         self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
-        if alone and self.trials.is_set_aside(now_s, *alone) and not self.dispute.is_export(now_s):
+        if alone and self.trials.is_set_aside(now_s, *alone[:2]) and not self.dispute.is_export(now_s):
             export_kw = -reading.kw
         reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
         return Measurement(
@@ -102,8 +104,10 @@ class ExportController:
         response_s: float,
     ) -> Measurement:
         """A sum's measurement, given what the checking meters tell, and which read over the cap."""
-        is_alone = len(over_cap) == 1 and over_cap[0] in told
-        alone = LoneExport(over_cap[0], told[over_cap[0]].export_kw) if is_alone else None
+        alone = None
+        if len(over_cap) == 1 and (own := told.get(over_cap[0])):
+            is_mirrored = math.isclose(own.export_kw, -seen.draw_kw, rel_tol=0.2, abs_tol=2 * seen.noise_kw)
+            alone = LoneExport(over_cap[0], own.export_kw, is_mirrored)
         lag_s = now_s - seen.taken_s + response_s + ANSWER_LAG_S
         self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
         blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
@@ -146,7 +150,8 @@ class ExportController:
 
     def note_charging(self, batteries: SumReading) -> None:
         """Take a sum of the charging from the grid, which is usually far less than was granted."""
-        most_kw = max(batteries.total_kw, 0.0) + self._granted_kw @ batteries.absent
+        self._charging_kw = max(batteries.total_kw, 0.0)
+        most_kw = self._charging_kw + self._granted_kw @ batteries.absent
         self._used = min(float(most_kw / max(self._granted_kw.sum(), 1.0)), 1.0)
 
     def note_grants(self, now_s: float, farms: Bools, cut: float, increment: float) -> None:

@@ -1,20 +1,23 @@
 """What the export's loop concludes from meters that contradict each other, or the live sum.
 
 As for import, it goes by the witness that shows the most: either meter, or the farms' sum. But shedding for
-a reversed meter would never end. So a meter that alone shows an export is believed only while shedding helps.
+a reversed meter would never end. So a meter that alone shows an export is set aside if shedding adds to it.
 """
 
 import math
 from typing import NamedTuple
 
-from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.meter_monitor import METER_ERROR
+from lowmere.core.live.meter_monitor import METER_MISMATCH
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.live.regulator import PERIOD_S
 
 CLEAR_RISE = 0.1  # of the import cap: more than two meters' noise
 REFUTED_S = 3600.0
 TRIAL_S = 4 * PERIOD_S  # after the response time, for curtailment to show in the readings
+LEAST_CLEAR = 0.03  # of the larger cap: more than one step in a checking meter's answer
+NEARLY_FULL = 0.7  # of the import cap: shedding is paced by the room left, and may then never show clearly
+SET_ASIDE_S = 0.0, 0.0, 300.0, REFUTED_S  # by the failed trials in a row
+BELIEVED_S = 300.0  # between the trials of a meter that does not fail them
 LATE_ANSWERS = 3  # signals for which meters may still tell of an excess that the sum has shown
 STEPS, EASED_IN = 5, 30  # signals: in which hidden export is sought, and in which one such step is given back
 
@@ -61,25 +64,32 @@ class LoneExport(NamedTuple):
 
     meter_id: str
     kw: float
+    is_opposed: bool = False  # The farms' sum shows an import of about that size.
+
+
+class _Failures(NamedTuple):
+    in_a_row: int = 0
+    until_s: float = -math.inf  # up to which time and export its meter is set aside
+    most_kw: float = 0.0
 
 
 class SheddingTrials:
-    """Sets a meter aside if an export over the cap, which it alone shows, does not fall when solar is shed.
+    """Sets a meter aside if an export over the cap, which it alone shows, grows when solar is shed.
 
-    A change in load can spoil a trial. So after one failure the solar is released and shed again, and it
-    takes a second in a row. The meter is tried again after an hour, or once it shows clearly more.
+    One that stays is no evidence unless the farms oppose it, since they may have had nothing to shed. And a
+    change in load can spoil a trial. So solar is released and shed again, and it takes two failures in a row.
     """
 
     def __init__(self) -> None:
         self._trial: tuple[LoneExport, float] | None = None  # and when shedding for it began
         self._untried: LoneExport | None = None
-        self._failed: dict[str, tuple[float, float]] = {}  # by meter: up to what time and kW it is set aside
-        self._passed_s: dict[str, float] = {}
+        self._failed: dict[str, _Failures] = {}  # by meter, if its last trial ended with a release
+        self._believed_until_s: dict[str, float] = {}
         self.released_until_s = -math.inf
 
     def is_set_aside(self, now_s: float, meter_id: str, export_kw: float) -> bool:
         """Whether a meter is not believed when it shows this export."""
-        until_s, most_kw = self._failed.get(meter_id, (-math.inf, 0.0))
+        _, until_s, most_kw = self._failed.get(meter_id, _Failures())
         return now_s < until_s and export_kw < most_kw
 
     def note_reading(
@@ -87,35 +97,39 @@ class SheddingTrials:
     ) -> None:
         """Call it before each signal. The caps are the larger and the export's. A signal shows in `lag_s`."""
         rating_kw, cap_kw = caps_kw
-        shown = shown if shown and shown.kw > cap_kw and not self.is_set_aside(now_s, *shown) else None
-        if self._trial and now_s >= self._trial[1] + lag_s:
-            (tried, began_s), self._trial = self._trial, None
+        shown = shown if shown and shown.kw > cap_kw and not self.is_set_aside(now_s, *shown[:2]) else None
+        if self._trial and (shown_for_s := now_s - self._trial[1] - lag_s) >= 0:
+            tried = self._trial[0]
+            clear_kw = max(METER_MISMATCH * tried.kw, LEAST_CLEAR * rating_kw)
             if not shown or shown.meter_id != tried.meter_id:
-                self._failed.pop(tried.meter_id, None)
-            else:
-                self._judge(now_s, (tried, began_s), shown.kw, CLEAR_RISE * rating_kw, lag_s)
-        has_passed = shown and now_s < self._passed_s.get(shown.meter_id, -math.inf) + INTERVAL_S
-        self._untried = None if self._trial or has_passed else shown
+                self._believe(tried.meter_id, now_s)
+            elif abs(shown.kw - tried.kw) > clear_kw or shown_for_s >= TRIAL_S:
+                shown = shown._replace(is_opposed=shown.is_opposed or tried.is_opposed)
+                self._judge(now_s, shown, shown.kw - tried.kw, clear_kw, lag_s)
+        is_believed = shown and now_s < self._believed_until_s.get(shown.meter_id, -math.inf)
+        self._untried = None if self._trial or is_believed else shown
 
-    def note_shedding(self, now_s: float) -> None:
-        """Note that the signal sheds solar."""
+    def note_shedding(self, now_s: float, of_import_cap: float = 0.0) -> None:
+        """Note that the signal sheds solar. A nearly full import cap opposes that, and wins."""
         if self._untried:
-            self._trial = self._untried, now_s
+            self._trial = self._untried._replace(is_opposed=of_import_cap > NEARLY_FULL), now_s
 
-    def _judge(
-        self, now_s: float, trial: tuple[LoneExport, float], export_kw: float, clear_kw: float, lag_s: float
-    ) -> None:
-        """A slow fall ends the trial with no finding, and the next begins."""
-        (meter_id, was_kw), began_s = trial
-        fall_kw, is_due = was_kw - export_kw, now_s >= began_s + lag_s + TRIAL_S
-        if fall_kw > clear_kw:
-            self._failed.pop(meter_id, None)
-            self._passed_s[meter_id] = now_s
-        elif fall_kw < -clear_kw or (is_due and fall_kw < 2 * METER_ERROR * export_kw):
-            self._failed[meter_id] = now_s + REFUTED_S * (meter_id in self._failed), export_kw + clear_kw
-            self.released_until_s = now_s + lag_s
-        elif not is_due:
-            self._trial = trial
+    def _judge(self, now_s: float, shown: LoneExport, rise_kw: float, clear_kw: float, lag_s: float) -> None:
+        last, has_grown = self._failed.get(shown.meter_id), rise_kw > clear_kw
+        has_failed = has_grown or shown.is_opposed
+        if rise_kw < -clear_kw or (last and not has_failed):
+            self._believe(shown.meter_id, now_s + BELIEVED_S)
+            return
+        in_a_row = has_failed * min((last or _Failures()).in_a_row + 1, len(SET_ASIDE_S) - 1)
+        # A cloud's edge can span two trials, so at first the release must undo the growth.
+        is_sure = shown.is_opposed or SET_ASIDE_S[in_a_row] == REFUTED_S
+        most_kw = shown.kw + (2 * clear_kw if is_sure else -clear_kw / 2)
+        self._failed[shown.meter_id] = _Failures(in_a_row, now_s + SET_ASIDE_S[in_a_row], most_kw)
+        self._trial, self.released_until_s = None, now_s + lag_s
+
+    def _believe(self, meter_id: str, until_s: float) -> None:
+        self._failed.pop(meter_id, None)
+        self._trial, self._believed_until_s[meter_id] = None, until_s
 
 
 class UnlistedExport:

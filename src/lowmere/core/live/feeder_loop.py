@@ -158,7 +158,7 @@ class FeederLoop(FeederController):
             draw_kw = import_kw if import_kw < read.kw else draw_kw
         lease = export.sparing(lease, reached, draw_kw, reserves_kw, cap_kw)
         if lease.export_shed > 0:
-            export.trials.note_shedding(now_s)
+            export.trials.note_shedding(now_s, draw_kw / max(cap_kw, 1.0))
         if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
             self._meters.gain_check.give_up_test(now_s)
         signals = []
