@@ -238,6 +238,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [One faulty meter convicted both, on a feeder that exports](one-low-meter-under-export.md)
 - [A few changes of roster stopped the live sum for minutes](roster-changes-stopped-the-sum.md)
 - [A farm took room with five reports, and was not named](five-reports-that-took-room.md)
+- [A round called a low meter silent](a-low-meter-called-silent.md)
 - [A load's short pauses hid it from checking meters](a-load-that-pauses.md)
 - [A lone replica's backup, restored into a grown cluster](a-lone-backup-in-a-grown-cluster.md)
 - [With default settings, a lone replica answered from an old disk](a-lone-replica-with-no-witness.md)

@@ -346,3 +346,11 @@ def test_a_hidden_delay_is_told_and_costs_no_room_and_is_forgotten_once_mended()
     feeder.meters = dict.fromkeys(BOTH, sound)
     feeder.run(2 * 3600)
     assert not feeder.alarm_text
+
+
+def test_a_round_that_follows_a_reading_but_no_signal_does_not_call_a_low_meter_silent():
+    feeder = FeederModel()
+    feeder.meters["main"] = FAILURES["half"]
+    feeder.run(127)
+    (alarm,) = feeder.live.measured(FIRST).alarms
+    assert "main reads less" in alarm.text

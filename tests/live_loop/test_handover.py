@@ -9,6 +9,7 @@ from lowmere.core.protocol.settings import outlook_at
 from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, sound
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 
 def delayed(readings):
@@ -102,6 +103,15 @@ def test_a_gap_with_no_surge_holds_no_charging_back():
 @pytest.mark.parametrize("owners", [0, 1, 2])
 def test_a_surge_that_no_sum_saw_causes_no_breach(owners):
     assert after_a_gap(1800.0, meters=(), owners=owners).worst_mean < 1
+
+
+@still_open("the first minute of a gap between sums counts as at the aim")
+def test_a_surge_in_a_short_gap_between_sums_causes_no_breach():
+    feeder = FeederModel(600.0, 0.0, meters=(), farms=100)
+    for feeder.has_owner, load_kw, seconds in (True, 600, 301), (False, 2000, 49), (True, 600, 550):
+        feeder.set_load(load_kw)
+        feeder.run(seconds)
+    assert feeder.worst_mean < 1
 
 
 def test_a_gap_between_sums_asks_for_no_discharge_and_holds_charging_back_only_in_its_quarter_hour():

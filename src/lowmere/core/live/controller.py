@@ -330,7 +330,8 @@ class FeederController:
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of the round that began in interval `now`."""
-        return measured_before(now, self._logs, self._alarms(max(self._known_s, now * INTERVAL_S)))
+        latest_s = max(self._known_s, self._meters.arrived_s, now * INTERVAL_S)
+        return measured_before(now, self._logs, self._alarms(latest_s))
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, its last signal and its meters' faults, as of `now_s`."""

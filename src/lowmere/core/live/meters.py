@@ -76,6 +76,7 @@ class FeederMeters:
         self.enrolled: frozenset[str] = frozenset()
         self.gain_check, self.lag = GainCheck(), MeterLag()
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
+        self.arrived_s = -math.inf  # the last reading of any
         self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
         self._sound_s: dict[str, float] = {}  # when each last had no fault
         self._suspects: frozenset[str] = frozenset()  # those whose gain or delay has been found wrong
@@ -112,7 +113,7 @@ class FeederMeters:
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float, usual_cap_kw: float) -> None:
         """Take an enrolled meter's reading. One from the future counts as taken now."""
-        monitor = self._monitors.get(meter_id)
+        monitor, self.arrived_s = self._monitors.get(meter_id), now_s
         if not monitor or monitor.arrived_s > now_s + SILENT_S:  # The clock was set back.
             monitor = self._monitors[meter_id] = FeederMeterMonitor()
             self._sound_s[meter_id] = now_s

@@ -13,7 +13,8 @@ from typing import NamedTuple
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import LONGEST_STEP_S, Intervals, MeasuredInterval
-from lowmere.core.live.regulator import HELD_S
+
+STANDS_S = 60.0  # a sum, if none follows. An ordinary takeover is shorter, and must cost little charging.
 
 
 class SumGaps(NamedTuple):
@@ -24,7 +25,7 @@ class SumGaps(NamedTuple):
 
     def with_sum(self, now_s: float) -> "SumGaps":
         """These gaps, and any that a sum at this time has ended."""
-        gap_s = min(max(now_s - self.summed_s - HELD_S, 0.0), now_s % INTERVAL_S)
+        gap_s = min(max(now_s - self.summed_s - STANDS_S, 0.0), now_s % INTERVAL_S)
         return SumGaps(now_s, gap_s + self.unsummed_s * (now_s // INTERVAL_S == self.summed_s // INTERVAL_S))
 
 

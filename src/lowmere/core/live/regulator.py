@@ -26,7 +26,6 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Intervals, mean_noise_kw
 
 PERIOD_S = 10.0  # between signals
-HELD_S = 2 * PERIOD_S  # for which a reading stands if no other follows it
 MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the very end of an interval
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
@@ -138,7 +137,7 @@ class Regulator:
         interval, into_s = divmod(now_s, INTERVAL_S)
         if interval != self._interval:
             self._interval, self._ahead, self._surely_ahead = int(interval), 0.0, 0.0
-        held_s = min(max(now_s - self._decided_s, 0.0), into_s, HELD_S)
+        held_s = min(max(now_s - self._decided_s, 0.0), into_s, 2 * PERIOD_S)
         self._ahead += self._over_kw * held_s
         denied_kw = seen.disputable_kw * seen.is_denied
         self._surely_ahead += _less(self._surely_over_kw, denied_kw) * held_s

@@ -4,6 +4,7 @@ It is the higher meter's, or else the farms' live sum. No round or signal waits 
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable
@@ -13,6 +14,7 @@ from lowmere.alarms import Alarm
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import encode
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
@@ -29,7 +31,10 @@ async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterab
     """Records a worker's feeders, for as long as the worker runs."""
     recorder = DrawRecorder(client, clock)
     while True:
-        await asyncio.sleep(EVERY_S)
+        # A simulation runs many ticks in a second, and the next owner takes unstored ones for a gap.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(EVERY_S):
+                await clock.sleep_until(clock.now_s() + TICK_S)
         try:
             await recorder.record(list(owners()))
         except StoreUnavailable:
