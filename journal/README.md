@@ -777,3 +777,4 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A new replica list on a stalled disk stopped the battery](other-writes-on-a-stalled-disk.md)
 - [Both pages left the export cap out of their reasons](reasons-that-left-out-the-export-cap.md)
 - [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)
+- [A farm that lost its disk stopped hiding its absences](a-lost-disk-forgot-its-absences.md)

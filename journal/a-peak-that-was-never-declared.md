@@ -4,14 +4,15 @@
 
 **Cause.** An absent farm counted at its declared peaks, which end at midnight so that they show no reading's hour (P5).
 
-**Fix.** No declaration covers a farm's last day, so that day is bounded by its connection (`core/limits/unsummed.py`). As in the fault model, this counts for any one farm that is absent or has lost readings.
-Where a sum has shown an overload, it counts for all of them: the overload stands while they could account for it. Neither rule needs new state.
+**Fix.** No declaration covers a farm's last day, so that day is bounded by its connection (`core/limits/unsummed.py`). As in the fault model, this counts for any one absent farm.
+Where a sum has shown an overload, it counts for all that are absent or have lost readings: the overload stands while they could account for it. Neither rule needs new state.
 
 | option | why not |
 |---|---|
 | Declare a new peak at once | It shows the peak's hour |
 | Every absent farm at its connection for a day, always | Connections add up to several caps. At three, a quarter of the farms would take 11% of the cap. Argued, and not built |
-| The same in a round with no sum | Nothing is published then. A metered feeder of six farms got awards up to 89% of its cap, where it had over 95% |
+| Any one farm with a new gap too, always | An hour's gap then refused rounds where connections were large beside the cap |
+| Any one absent farm in a round with no sum too | Nothing is published then. A metered feeder of six farms got awards up to 89% of its cap, where it had over 95% |
 
 **Tests.** `tests/limits/test_least_and_most.py`, with a seeded one that the true mean lies between the sum and the sum with its reserve.
 

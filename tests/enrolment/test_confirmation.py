@@ -14,6 +14,7 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Rejected
 from lowmere.core.protocol.overrides import GoBack, Overrides
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -177,13 +178,14 @@ async def test_what_looks_right_in_the_review_does_no_harm_later(tmp_path):
         no_key = replace(register.of(FARMS[0]), key=decode(claim.value, KeyClaim).tls_key)
         gap = encode(RecoveryMarker(recovery_epoch=2**30))
         await store.txn((), [register.put({FARMS[0]: no_key}), Put(KEYS.caps, cap), Put(layout.GAP, gap)])
+        await store.txn((), [Put(KEYS.absences, encode(Absences(past=[("invented", 0.0, 1e12)])))])
         await store.call("lease/grant", {"ID": 7, "TTL": 86400}, dict)
         for key in KEYS.caps, KEYS.roster, KEYS.claim(FARMS[1]):
             await store.call("kv/put", {"key": key.encode(), "ignore_value": True, "lease": 7}, dict)
 
     async def later(store, settings):
         """The lease runs out, and there is a recovery. Every etcd restarts for the new replica list."""
-        keys = KEYS.caps, KEYS.roster, KEYS.claim(FARMS[1]), layout.GAP
+        keys = KEYS.caps, KEYS.roster, KEYS.claim(FARMS[1]), layout.GAP, KEYS.absences
         async with asyncio.timeout(120):
             while True:
                 with contextlib.suppress(StoreUnavailable):
@@ -194,9 +196,10 @@ async def test_what_looks_right_in_the_review_does_no_harm_later(tmp_path):
                 await asyncio.sleep(0.2)
 
     async with confirmed_after(tmp_path, mischief) as (store, review):
-        caps, roster, claim, gaps = await later(store, convert(review["settings"], Settings))
+        caps, roster, claim, gaps, absences = await later(store, convert(review["settings"], Settings))
         found = {
             "leased keys stay": [each.value for each in caps] == [cap] and bool(roster and claim),
+            "its absences go": not any(b"invented" in each.value for each in absences),
             "a recovery is marked": marker_in(gaps).end > 0,
             "a farm with no true key is listed": review["feeders"][0]["farms_to_shut_out"] == [FARMS[0]],
         }

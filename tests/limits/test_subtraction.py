@@ -132,6 +132,20 @@ def test_a_farm_that_is_checked_before_it_is_counted_again_hides_its_absence_so_
         assert world.disks[ONE].absences == ((FIRST + 1, FIRST + min(interval, 8)),)
 
 
+def test_a_farm_that_has_lost_its_disk_is_told_of_the_last_weeks_absences_again():
+    world, away = World(), [*range(10, 40), *range(60, 100)]
+    record = decode(encode(live_sums(world, range(110), away)), Absences)
+    hidden = world.disks[ONE].absences
+    assert len(hidden) == 2 and not record.ended
+    for kept in (), hidden[:1], hidden:
+        world.disks[ONE] = replace(world.disks[ONE], absences=kept)
+        world.farms[ONE] = world.boot(ONE)
+        for site_id, absence in record.earlier(ONE):
+            world.tell(site_id, absence)
+        assert world.disks[ONE].absences == hidden
+    assert not live_sums(world, [9 * DAY * TICKS], (), record=record).earlier(ONE)
+
+
 def test_an_absence_ends_when_the_sums_do():
     """Replicas may die one by one. Their farms must not then count at their peaks for the whole outage."""
     world = World()

@@ -36,7 +36,7 @@ notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
-absences/F            when its live sum lacked each farm, until that farm has been told
+absences/F            when its live sum lacked each farm, for a week
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -68,6 +68,7 @@ DELETED = NOTICE + "/deleted"
 GAP = ROOT + "gap"
 REPLICA_LIST = ROOT + "replica-list"
 UNREVIEWED = ROOT + "unreviewed"
+ABSENCES = ROOT + "absences/"
 DISPUTES = ROOT + "disputes/"
 GIVEN_UP = ROOT + "given-up/"
 WORKERS = ROOT + "workers/"
@@ -150,7 +151,7 @@ class FeederKeys:
         self.reports = f"{ROOT}reports/{name}"
         self.report_counts = REPORT_COUNTS + name
         self.live = LIVE + name
-        self.absences = f"{ROOT}absences/{name}"
+        self.absences = ABSENCES + name
         self.named = f"{NOTES}named/{name}"
         self.tip = TIPS + name
         self.head = HEADS + name

@@ -2,8 +2,8 @@
 
     an absent farm, time withheld, readings lost or doubted   its declared peak, up to its usual peak
     time withheld since midnight                              its connection: no declared peak covers today
-    the last day of any one farm that is absent or lost it    likewise
-    an overload that a sum has shown                          stands while all such days could account for it
+    the last day of any one absent farm                       likewise
+    an overload that a sum has shown                          stands while absent or lost days can explain it
 
 None of it starts a discharge. Arrays are by slot, or farm x slot.
 """
@@ -86,9 +86,11 @@ def unsummed_load(
     declared_kw = reserved_kw[is_heard].sum(0)
 
     # An absent farm's new day may have replaced one with no load. A lost day is at its peak already.
-    rise_kw = np.where(is_absent, import_kw, (lacking.lost > 0) * (import_kw - farms.highest_kw[:, None]))
+    is_unread = is_absent | (lacking.withheld == 1)
+    rise_kw = np.where(is_unread, import_kw, (lacking.lost > 0) * (import_kw - farms.highest_kw[:, None]))
     last_day_kw = np.minimum(rise_kw / WEEK_DAYS, import_kw - gone_kw)[is_heard]
-    heard_kw, most_kw = declared_kw + last_day_kw.max(0, initial=0), declared_kw + last_day_kw.sum(0)
+    heard_kw = declared_kw + last_day_kw[lacking.is_absent[is_heard]].max(0, initial=0)
+    most_kw = declared_kw + last_day_kw.sum(0)
     if last:
         was_kw = unpack(last.load_kw)
         heard_kw = np.where(was_kw > cap_kw, (was_kw - summed.load_kw).clip(heard_kw, most_kw), heard_kw)

@@ -140,7 +140,9 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     writes += [Put(layout.OPERATORS, encode([login])), Put(layout.REPLICA_LIST, encode(signed))]
     farms = sum(len(each.roster.sites) for each in found.feeders)
     what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
-    done = Delete(layout.UNREVIEWED), Delete(layout.DISPUTES, under(layout.DISPUTES).end)
+    # Farms drop their absences on this list, and must not be told a thief's again.
+    dropped = (Delete(prefix, under(prefix).end) for prefix in (layout.DISPUTES, layout.ABSENCES))
+    done = Delete(layout.UNREVIEWED), *dropped
     await call.commit(AuditEvent(what), *writes, *done)
     kept.offer(signed)
     return Done(

@@ -120,6 +120,8 @@ class LiveSum:
 
     def joined(self, card: SignedMaskKey, ready: Ready | None, relay: str = LOCAL) -> None:
         """A farm has connected."""
+        if not (ready and ready.stocks):  # It has restarted.
+            self._tell(self.absences.earlier(card.site_id))
         if not ready:
             self.left(card.site_id)
             return

@@ -12,9 +12,13 @@ from itertools import compress
 import numpy as np
 from msgspec import Struct
 
+from lowmere.core.grid.history import WEEK
+from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.messages import Absence
 from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
+
+MOST_KEPT = 10_000  # past absences of one feeder, which keeps its record well within the store's limit
 
 
 class Absences(Struct):
@@ -25,11 +29,14 @@ class Absences(Struct):
     ended: dict[str, Absence] = {}  # until its farm has gone on reporting after being told
     summed_until_s: float = 0.0  # the end of the last interval in which a sum lacked any farm
     roster: bytes = b""  # a checksum of the id of each farm that the last owner knew of
+    past: list[tuple[str, float, float]] = []  # the last week's, oldest first, since a farm may lose its disk
 
     def note(self, site_ids: Sequence[str], reading: SumReading) -> list[tuple[str, Absence]]:
         """Take a sum over these farms. Returns what to tell those that are back."""
         if (now_s := reading.taken_s) > self.summed_until_s + INTERVAL_S:  # With no sums, none was lacked.
             self._end(list(self.lacked_since_s), self.summed_until_s)
+        if self.past and self.past[0][2] < now_s - (WEEK + DAY) * INTERVAL_S:
+            self.past = [each for each in self.past if each[2] >= now_s - (WEEK + DAY / 2) * INTERVAL_S]
         is_of_draws = reading.quantity == Quantity.DRAW
         lacked = np.flatnonzero(reading.age == NOT_COUNTED).tolist() if is_of_draws else []
         self.began_s = min(self.began_s, now_s) if is_of_draws else math.inf
@@ -47,10 +54,16 @@ class Absences(Struct):
             if site_id in self.lacked_since_s:
                 yield site_id, Absence(self.lacked_since_s[site_id], min(now_s, self.summed_until_s))
 
+    def earlier(self, site_id: str) -> list[tuple[str, Absence]]:
+        """What to tell again to a farm that has connected, and may be on an old or an empty disk."""
+        return [(site_id, Absence(first_s, end_s)) for each, first_s, end_s in self.past if each == site_id]
+
     def _end(self, site_ids: Iterable[str], end_s: float) -> None:
         for site_id in site_ids:
             first_s, untold = self.lacked_since_s.pop(site_id), self.ended.get(site_id)
             self.ended[site_id] = Absence(untold.first_s if untold else first_s, end_s)
+            self.past.append((site_id, first_s, end_s))
+        del self.past[:-MOST_KEPT]
 
     def _tell(self, site_ids: Sequence[str], reading: SumReading) -> list[tuple[str, Absence]]:
         silent = {site_ids[row] for row in np.flatnonzero(reading.age).tolist()}
