@@ -236,6 +236,8 @@ class ControlLoop:
         if self._is_commanding:
             now_s = self._clock.uptime_s()
             setpoint_kw, hold_s = self._timed(command, now_s)
+            if setpoint_kw < command.setpoint_kw:  # The owner will see that, and may grant the room again.
+                self.battery.control_state["setpoint_kw"] = setpoint_kw
             try:
                 if self._cross_check.must_stop(now_s, setpoint_kw):
                     await self._driver.stop_battery()
