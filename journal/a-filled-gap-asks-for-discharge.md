@@ -14,6 +14,9 @@ The bids and the days keep the filled readings, so awards and the fallback allow
 | A second row in the sum | It needs another format of the wire |
 | Take such readings as read, and reserve nothing | A dead meter would get a version published (P3) |
 
+An independent check broke the first form of this twice. Steady sites' doubts used up the bound of the summed days, so a farm with an empty disk was under-reserved, and awards came to 1,055 of 900 kW. Withheld time now comes first.
+And a replica that did not know the new field reserved nothing for a dead meter. Doubts are now told as withheld time too. Such a replica still counts today's time away at the declared peak, so upgrade replicas before farms.
+
 **Tests.** `tests/limits/test_least_and_most.py`, and those on an idle site and on time away in `tests/limits/test_missing_readings.py`.
 
 **Cost.** Replicas learn the times of day at which a farm's meter was at zero or flat, though not which, nor its figure. The live sum already told most of these as they happened. Bids less the mean show the filled amount for six quarter-hours, as the mean less the live sum did for all.

@@ -9,6 +9,7 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.protocol.farm import local
 from tests.limits.coop import FARMS, FEEDER, START, Coop, changed, steady_kw
 from tests.seeding import drawn
 
@@ -43,12 +44,28 @@ def test_an_overload_stays_refused_and_unsold_when_the_meter_behind_it_fails(sho
     assert not unpack(coop.limit.required_discharge).any() and AlarmKind.OVERLOAD_FORECAST not in coop.kinds
 
 
+def test_a_dead_meter_is_reserved_for_by_a_replica_that_knows_nothing_of_doubts(monkeypatch):
+    coop, gaps = Coop(changed([0], import_kw=3500)), local.gaps
+    monkeypatch.setattr(local, "gaps", lambda *args: replace(gaps(*args), doubted=b"", today=b""))
+    coop.demand_kw[0] *= 100
+    coop.demand_kw[0, 3 * DAY :] = 0
+    assert not coop.run().published
+
+
 def test_an_idle_pump_hides_no_overload_that_was_read():
     coop = Coop(changed([0], import_kw=3500), steady_kw(120.0))
     coop.demand_kw[0, :DAY] *= 25
     coop.demand_kw[0, DAY:] = 0
     read_kw = coop.demand_kw[:, :WEEK].sum(0).reshape(7, DAY).mean(0)
     assert unpack(coop.run().limit.required_discharge) == pytest.approx(2 * (1 - 4000 / read_kw), rel=1e-4)
+
+
+def test_steady_sites_take_nothing_from_the_reserve_for_a_farm_with_an_empty_disk():
+    coop = Coop(changed([0], import_kw=1000))
+    coop.demand_kw[0] *= 30
+    coop.demand_kw[1:, DAY:] = 25.0
+    coop.run().demand_kw[0, : coop.column + 4] = np.nan
+    assert coop.run().published and 0.8 * FEEDER.cap_kw < coop.awarded_draw_kw() <= FEEDER.cap_kw
 
 
 def with_new_peaks(rows, feeder=FEEDER):

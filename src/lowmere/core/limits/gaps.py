@@ -18,16 +18,12 @@ from lowmere.core.secagg.keepers import MIN_SUM
 class Gaps(Struct, frozen=True, array_like=True):
     """One farm's, by slot. Any bytes have a meaning, and none mean that it has no gaps."""
 
-    withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # `withheld_part`, in 255ths
+    withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # in 255ths, the part of its week that it lacks
     unread: Annotated[bytes, Meta(max_length=DAY)] = b""  # days in `long_gaps`, which the others stand for
     gap_end: int = 0  # as in its `Declaration`, which may have come too late
-    doubted: Annotated[bytes, Meta(max_length=DAY)] = b""  # days with a zero, a stuck reading or a short gap
+    # How much of `withheld` is zeros, stuck readings or short gaps. To ignore this only reserves more.
+    doubted: Annotated[bytes, Meta(max_length=DAY)] = b""
     today: Annotated[bytes, Meta(max_length=DAY)] = b""  # in 255ths, the part withheld since midnight UTC
-
-    @property
-    def withheld_part(self) -> Floats:
-        """By slot, the part of its week that the farm has left out of its mean."""
-        return by_slot([self.withheld]).ravel() / 255
 
 
 def by_slot(told: Iterable[bytes]) -> Floats:

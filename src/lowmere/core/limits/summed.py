@@ -108,12 +108,10 @@ def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float,
     It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
     """
     withheld, is_today = _withheld(week, now, absences), slots_from(now) < now % DAY
-    figures = (
-        np.ceil(255 * withheld.mean(0)),
-        long_gaps(week).sum(0),
-        (_guessed_kw(site, week) > 0).sum(0),
-        np.ceil(255 * withheld[-1] * is_today),
-    )
+    away, days = np.ceil(255 * withheld.mean(0)), long_gaps(week).sum(0)
+    doubts = np.ceil(255 * (_guessed_kw(site, week) > 0).sum(0) / (WEEK_DAYS - days).clip(1))
+    doubts = np.minimum(doubts, (254 - away).clip(0))  # 255 means that the slot holds no reading.
+    figures = away + doubts, days, doubts, np.ceil(255 * withheld[-1] * is_today)
     left_out, unread, doubted, today = (
         bytes(each[slots_from(-now)].astype(np.uint8)).rstrip(b"\0") for each in figures
     )

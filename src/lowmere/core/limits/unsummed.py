@@ -39,14 +39,15 @@ class Lacking(NamedTuple):
             gaps.get(each, Gaps()) if is_in else Gaps() for each, is_in in zip(site_ids, inside, strict=True)
         ]
         until = [state.lost_until(each, own.gap_end, now) for each, own in zip(site_ids, told, strict=True)]
-        withheld = by_slot(each.withheld for each in told) / 255
+        lacked = by_slot(each.withheld for each in told) / 255
+        withheld = (lacked - by_slot(each.doubted for each in told) / 255).clip(0)
         unread = by_slot(each.unread for each in told).clip(max=WEEK_DAYS)
         return cls(
             ~inside,
             withheld,
             np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
             np.greater(until, now)[:, None] * (unread / WEEK_DAYS - withheld).clip(0),
-            (by_slot(each.doubted for each in told) / (WEEK_DAYS - unread).clip(1)).clip(max=1),
+            lacked - withheld,
         )
 
     def among(self, farms: Bools) -> "Lacking":
@@ -80,7 +81,9 @@ def unsummed_load(
     doubts_kw = at_peaks_kw(lacking.doubted)
     withheld_kw = at_peaks_kw(lacking.withheld - lacking.today) + lacking.today * import_kw
     withheld_kw = np.minimum(withheld_kw, import_kw)
-    possible = (spare_kw / (doubts_kw + withheld_kw).sum(0).clip(1e-9)).clip(max=1)
+    possible = (spare_kw / withheld_kw.sum(0).clip(1e-9)).clip(max=1)
+    # Doubts get only what is left, since a sale goes by the bids' own figure for them.
+    doubted_kw = np.minimum(doubts_kw.sum(0), (spare_kw - withheld_kw.sum(0)).clip(0))
     gone_kw = at_peaks_kw(is_absent + lacking.withheld + lacking.lost) - at_peaks_kw(lacking.withheld)
     reserved_kw = possible * withheld_kw + gone_kw
     declared_kw = reserved_kw[is_heard].sum(0)
@@ -97,7 +100,7 @@ def unsummed_load(
     return Unsummed(
         bool((lacking.withheld[~lacking.is_absent] < 1).any()),
         doubts_kw + withheld_kw + gone_kw,
-        possible * doubts_kw.sum(0),
+        doubted_kw,
         reserved_kw[~is_heard].sum(0),
         declared_kw,
         heard_kw,
