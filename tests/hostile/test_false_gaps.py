@@ -1,4 +1,4 @@
-"""A farm that adds its whole connection to the sum, and says that it has withheld its whole week."""
+"""A farm that adds its whole connection to the sum, and says that it has withheld or lost its week."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,15 +11,20 @@ from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, SETTINGS, World
 
 LIAR = "farm-03"
+WITHHELD, LOST = Gaps(bytes([255] * DAY)), Gaps(b"", bytes([7] * DAY), FIRST)
 
 
-def with_a_liar() -> World:
+def with_a_liar(told: Gaps = LOST) -> World:
     world = World(import_kw=200, export_kw=0)
     liar = world.farms[LIAR]
     liar.battery.history.record(FIRST - WEEK, np.full(WEEK, 200.0), np.zeros(WEEK))
     assert world.play(1).version
-    liar.round._gaps = lambda *_: Gaps(bytes([255] * DAY))
+    liar.round._gaps = lambda *_: told
     return world
+
+
+def test_withheld_time_counts_only_as_far_as_the_summed_days_leave_it_possible():
+    assert with_a_liar(WITHHELD).play(2).version
 
 
 @still_open("a farm that falsely tells of gaps counts twice until it is overruled")
