@@ -778,3 +778,4 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Both pages left the export cap out of their reasons](reasons-that-left-out-the-export-cap.md)
 - [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)
 - [A farm that lost its disk stopped hiding its absences](a-lost-disk-forgot-its-absences.md)
+- [A late battery that was stopped resumed with no increment](a-stopped-battery-resumed-ungranted.md)
