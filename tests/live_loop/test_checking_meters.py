@@ -101,7 +101,8 @@ def test_batteries_that_start_and_stop_make_no_sound_meter_object(delay_s):
     for turn in range(30):
         feeder.want[:] = turn % 2
         feeder.run(93)
-    assert feeder.live.findings()["import"].objected_s is None and AlarmKind.METERS_DIFFER not in feeder.told
+    assert feeder.live.findings()["import"].objected_s is None
+    assert set(feeder.told) <= {AlarmKind.SECOND_METER_MISSING}
 
 
 def test_an_excess_ends_once_the_meters_have_denied_it_for_two_minutes_and_not_by_their_silence():
