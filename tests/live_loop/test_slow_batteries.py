@@ -1,5 +1,7 @@
 """Batteries that answer late, or never: what their farms measure and report, and how the feeder fares."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -57,6 +59,17 @@ async def test_two_batteries_that_ignore_their_commands_are_reported_and_the_cap
     running.forced_kw = idle.forced_kw = None
     await plant.run(20)
     assert not running.program.loop.troubles and not idle.program.loop.troubles
+
+
+@pytest.mark.slow
+@still_open("a battery that ignored its commands is tried again only after a pause")
+async def test_a_battery_that_obeys_again_is_cleared_within_20_s_whatever_the_loads(tmp_path, monkeypatch):
+    start = Plant.start
+    for seed in range(1, 20):
+        monkeypatch.setattr(Plant, "start", partial(start, seed=seed))
+        await test_two_batteries_that_ignore_their_commands_are_reported_and_the_cap_is_held(
+            tmp_path / str(seed)
+        )
 
 
 async def test_a_battery_that_stalls_on_a_full_feeder_is_reported(tmp_path):
@@ -151,6 +164,15 @@ async def test_a_battery_that_becomes_slow_is_measured_again(tmp_path):
     farm.delay_s = 30
     assert not await steered(farm, 320, up_and_down)
     assert farm.program.loop.battery.response.reported_s == 35
+
+
+@pytest.mark.slow
+@still_open("under some loads, a battery that has become slow is still reported as prompt")
+async def test_a_battery_that_becomes_slow_is_measured_again_whatever_the_loads(tmp_path, monkeypatch):
+    rig = PhysicalRig
+    for seed in range(42_000, 42_200):
+        monkeypatch.setitem(globals(), "PhysicalRig", partial(rig, seed=seed))
+        await test_a_battery_that_becomes_slow_is_measured_again(tmp_path / str(seed))
 
 
 @pytest.mark.parametrize(("stored_kwh", "fields"), [(182.0, {}), (15.0, DISCHARGE)], ids=["full", "empty"])
