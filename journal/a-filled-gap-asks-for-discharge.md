@@ -28,6 +28,15 @@ The reserve is coarser than the fill, so rounds are refused a little sooner. The
 | 269 homes in winter | 0.824 | 0.836 | 0.864 |
 | 29 businesses | 0.709 | 0.754 | 0.783 |
 
+That table is from before flat readings of over half were left filled, as below.
+An overruled farm that tells of a doubt is [left out of the sum](a-farm-that-counted-twice.md), as for any gap.
+
+## Still open: steady load can count as more than it was
+
+A flat reading is doubted only if it is under half of the highest at its time of day, as in the live sum. Otherwise it still counts as that highest, which can ask for discharge.
+Doubting all of them was built. An independent check showed steady sites counted twice, as read and by their peaks, with rounds refused at a true 750 of 900 kW. Taking them as read would let a stuck meter get a version published. A second row in the sum is left to try.
+`test_steady_sites_that_once_drew_more_ask_for_no_discharge` is expected to fail.
+
 ## Still open: an idle site can have rounds refused
 
 The site above and one whose meter has been dead for six days have the same readings. P3 requires a refusal for the second, so no rule can publish for the first.

@@ -11,6 +11,7 @@ from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.protocol.farm import local
 from tests.limits.coop import FARMS, FEEDER, START, Coop, changed, steady_kw
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 
@@ -60,12 +61,34 @@ def test_an_idle_pump_hides_no_overload_that_was_read():
     assert unpack(coop.run().limit.required_discharge) == pytest.approx(2 * (1 - 4000 / read_kw), rel=1e-4)
 
 
-def test_steady_sites_take_nothing_from_the_reserve_for_a_farm_with_an_empty_disk():
+@pytest.mark.parametrize("steady_at_kw", [25.0, 14.0], ids=["believed", "doubted"])
+def test_steady_sites_take_nothing_from_the_reserve_for_a_farm_with_an_empty_disk(steady_at_kw):
     coop = Coop(changed([0], import_kw=1000))
     coop.demand_kw[0] *= 30
-    coop.demand_kw[1:, DAY:] = 25.0
+    coop.demand_kw[1:, DAY:] = steady_at_kw
     coop.run().demand_kw[0, : coop.column + 4] = np.nan
-    assert coop.run().published and 0.8 * FEEDER.cap_kw < coop.awarded_draw_kw() <= FEEDER.cap_kw
+    assert coop.run().published and coop.awarded_draw_kw() <= FEEDER.cap_kw
+    assert coop.award_terms.absent_load_kw.min() >= 900
+    assert steady_at_kw < 15 or coop.awarded_draw_kw() > 0.8 * FEEDER.cap_kw  # A doubted farm bids nothing.
+
+
+def with_steady_sites(once_kw):
+    """Half of the sites draw exactly 150 kW, but for one day. The others' peaks don't coincide."""
+    coop = Coop()
+    coop.demand_kw[:20, :DAY], coop.demand_kw[:20, DAY:] = once_kw + np.arange(DAY) % 2 / 10, 150.0
+    for row in range(20, FARMS):
+        coop.demand_kw[row, row % 6 :: 6] *= 3
+    return coop.run()
+
+
+def test_steady_sites_count_once_and_tell_nothing_of_it():
+    coop = with_steady_sites(150.2)
+    assert coop.published and not coop.kinds and not local.gaps(coop.farms[0], coop.now).withheld
+
+
+@still_open("a flat reading of over half the highest at its time of day counts as that highest")
+def test_steady_sites_that_once_drew_more_ask_for_no_discharge():
+    assert not unpack(with_steady_sites(180.0).limit.required_discharge).any()
 
 
 def with_new_peaks(rows, feeder=FEEDER):

@@ -4,7 +4,7 @@ No value is one reading. A day's values are each farm's highest demand in 90 min
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
 farm that the live sum lacked. A farm therefore withholds the time that it was away from its mean.
 
-The mean holds only what was read, since it can ask for discharge. The days and the bids allow charging, so in
+The mean has doubted readings as read, since it can ask for discharge. The days and bids allow charging, so in
 those a zero, a stuck reading or a short gap counts as the highest at its time of day.
 """
 
@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
-from lowmere.core.grid.history import EQUAL_KW, WEEK, WEEK_DAYS, Week
+from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.gaps import Gaps
@@ -119,10 +119,13 @@ def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float,
 
 
 def _guessed_kw(site: Site, week: Week) -> Floats:
-    """Day x column: how far a zero, a stuck reading or a short gap was filled in above what was read."""
+    """Day x column: how far a zero, a stuck reading or a short gap was filled in above what was read.
+
+    As in the live sum, only one under half of its fill is doubted, or steady load would count twice.
+    """
     is_filled = week.is_sound.any(0) & ~week.is_sound & ~long_gaps(week)
-    above_kw = possible_demand_kw(site, week) - np.fmax(week.read_kw, 0)
-    return np.where(is_filled & (above_kw > EQUAL_KW), above_kw, 0.0)
+    above_kw = possible_demand_kw(site, week) - (read_kw := np.fmax(week.read_kw, 0))
+    return np.where(is_filled & (above_kw > read_kw), above_kw, 0.0)
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:
