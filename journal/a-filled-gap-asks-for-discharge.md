@@ -4,7 +4,7 @@
 
 **Cause.** A zero, a stuck run or a gap may hide load, so it was filled with the highest reading at that time of day. On the day of a new peak, a farm also added cover for its time away. The sum had only that upper figure.
 
-**Fix.** The summed mean holds only what was read. Where an hour or more has no reading, it is that of the other days. Discharge and the page go by this.
+**Fix.** The summed mean has such readings, and the sun beside them, as they were read. Where an hour or more has no reading, it is that of the other days. Discharge and the page go by this.
 For each time of day, a farm tells on how many days its meter showed a zero, a stuck run or a short gap, and what it has withheld since midnight. The owner reserves for those by declared peaks and connections, but never above the summed days (`core/limits/unsummed.py`). A version goes by that.
 The bids and the days keep the filled readings, so awards and the fallback allowance still allow for them.
 

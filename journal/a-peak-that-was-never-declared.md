@@ -20,3 +20,9 @@ Where a sum has shown an overload, it counts for all that are absent or have los
 A discharge can outlast its overload while absent farms could account for the difference.
 
 Several farms that all have new peaks, and all leave before a sum shows an overload, are outside the fault model.
+
+## Still open: a quiet farm that is off can refuse rounds
+
+An independent check switched off a farm of 30 kW that was listed at 900. Rounds were refused at 994 of 900 kW, where the truth was 790, and nobody was named. This fix caused that.
+Such a farm sends the same as one whose last hour was at its connection, for which P3 requires a refusal. Counting only the times of day that no sum has held would narrow it, and is left to try.
+`test_a_quiet_farm_with_a_large_connection_stops_no_round_by_being_off` is expected to fail.

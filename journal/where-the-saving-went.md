@@ -30,4 +30,5 @@ A farm drops the mark only while the last outcome that it heard counted its upda
 | or no reserve for lost readings | 0.744 |
 
 So those two are all of the loss. The smaller guard is safe, but lifts the sum further, and so asks for more false discharge. Netting off the floor gained nothing, and was taken out again.
+On 269 homes with a jump in load, the saving is 0.720 against 0.744. A fleet of 40 of them shows the same two reserves, but they were not switched off there.
 The unstated firm cap cost nothing here, since neither release allowed any charging from the grid in fallback.

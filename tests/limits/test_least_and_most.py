@@ -72,6 +72,17 @@ def test_steady_sites_take_nothing_from_the_reserve_for_a_farm_with_an_empty_dis
     assert steady_at_kw < 15 or coop.awarded_draw_kw() > 0.8 * FEEDER.cap_kw  # A doubted farm bids nothing.
 
 
+def test_the_sun_of_an_idle_site_counts_as_it_was_read():
+    coop = Coop(changed([0], export_kw=1000), steady_kw(110.0))
+    coop.demand_kw[0, DAY:], coop.solar_kw[0, DAY:] = 0, 800
+    assert coop.run().published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
+
+
+@still_open("an absent farm's last day counts at its connection, which can refuse rounds")
+def test_a_quiet_farm_with_a_large_connection_stops_no_round_by_being_off():
+    assert Coop(changed([0], import_kw=2000), steady_kw(97)).run().run(away=[0]).published
+
+
 def with_steady_sites(once_kw):
     """Half of the sites draw exactly 150 kW, but for one day. The others' peaks don't coincide."""
     coop = Coop()

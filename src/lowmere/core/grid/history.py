@@ -36,6 +36,7 @@ class Week(NamedTuple):
     spikes_kw: Floats  # day x column: how far a spike was above the `demand_kw` that replaced it; else 0
     is_sound: NDArray[np.bool_]  # day x column: which readings were not replaced
     read_kw: Floats  # day x column: the demand as it was read; NaN if it was not
+    read_solar_kw: Floats  # likewise, and NaN at a spike
 
     @property
     def is_missing(self) -> NDArray[np.bool_]:
@@ -215,7 +216,7 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
     peak_kw, as_read, spikes = _ordinary_peak(demand, sound), demand.copy(), np.empty(WEEK)
     _drop_spikes(demand, SPIKE * peak_kw, demand, sound)
     _drop_spikes(solar, SPIKE * peak_kw + 2 * SPIKE * _noon_kw(solar), demand, sound)
-    highest_kw, working = unknown_kw, False
+    highest_kw, working, sun = unknown_kw, False, np.where(np.isnan(demand), np.nan, solar)
     for index in range(WEEK):
         if demand[index] > 0:
             highest_kw, working = max(highest_kw, demand[index]), True
@@ -227,7 +228,8 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
     for index in range(WEEK):
         spikes[index] = as_read[index] - demand[index] if as_read[index] > demand[index] else 0.0
     spikes_kw, is_sound, read_kw = spikes.reshape(shape), sound.reshape(shape), as_read.reshape(shape)
-    return demand.reshape(shape), solar.reshape(shape), baseline, known, spikes_kw, is_sound, read_kw, peak_kw
+    demand_kw, solar_kw = demand.reshape(shape), solar.reshape(shape)
+    return demand_kw, solar_kw, baseline, known, spikes_kw, is_sound, read_kw, sun.reshape(shape), peak_kw
 
 
 @numba.njit(cache=True)

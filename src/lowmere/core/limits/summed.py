@@ -85,9 +85,11 @@ def farms_values(
     """
     by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
     is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
+    guessed_kw = _guessed_kw(site, week)
+    guessed_kw += (guessed_kw > 0) * np.fmax(week.read_solar_kw - week.solar_kw, 0)  # Its sun was filled too.
     load_kw, guessed_kw = (
         np.where(is_read, kw, (is_read * kw).sum(0) / is_read.sum(0).clip(1))
-        for kw in (is_metered * (demand_kw - week.solar_kw), _guessed_kw(site, week))
+        for kw in (is_metered * (demand_kw - week.solar_kw), guessed_kw)
     )
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))

@@ -71,7 +71,8 @@ class SiteTraces:
         """By interval from `now`, how much of what is left of that mean was filled in, and not read."""
         week = self._week_before(now)
         demand_kw, read_kw = self._with_spikes_kw(week), np.nan_to_num(week.read_kw).clip(0)
-        above_kw = (demand_kw > 2 * read_kw) * (demand_kw - read_kw)
+        sun_kw = np.nan_to_num(week.read_solar_kw - week.solar_kw).clip(0)
+        above_kw = (demand_kw > 2 * read_kw) * (demand_kw - read_kw + sun_kw)
         filled_kw: Floats = ((1 - self._away(now)) * _over_read_days(week, above_kw)).mean(0)
         return filled_kw
 

@@ -233,8 +233,8 @@ def _checked_week(farm: LocalFarm, now: int) -> Week:
     if farm.knows_solar:
         return week
     hidden_kw = (farm.site.connection_kw[0] - possible_demand_kw(farm.site, week)).clip(0)
-    demand_kw, solar_kw, read_kw = (kw + hidden_kw for kw in (week.demand_kw, week.solar_kw, week.read_kw))
-    return week._replace(demand_kw=demand_kw, solar_kw=solar_kw, read_kw=read_kw)
+    week = week._replace(read_kw=week.read_kw + hidden_kw, read_solar_kw=week.read_solar_kw + hidden_kw)
+    return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
 
 
 def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
