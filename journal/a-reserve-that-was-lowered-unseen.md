@@ -14,6 +14,8 @@ The old count could stay too low for good, and idle a sound battery. This one me
 | The count runs out under a gauge that shows full | The controller goes by the count, and so charges. What a full battery refuses is counted in |
 | The meter does not notice the end of a discharge that the power figure never showed | The battery had stalled, and that energy is given back |
 
+An independent check found that a gateway's outage left the count behind, since the last charge figure stayed. Time with no power figure now counts as time away.
+
 Steering by the count at all times was tried. It charged a full battery after a long outage, so the count steers only once it has run out.
 
 The alarm for a stuck figure was also false for 7 of 50 sound gauges that were both late and coarse, in two days each. It now waits for twice the margin.

@@ -7,6 +7,8 @@ Found by an independent check of the farm.
 
 **Fix.** A reserve that is set by hand goes no higher than the charge, and the battery must be seen to stop at it. Where the driver sets it, the check backs off from the connection at once, and gives back what was refilled.
 
+An independent check of this fix found that a rounding error failed a sound inverter at 55%, and that a faulty one was run past a backup just below. Both are mended.
+
 **Test.** `tests/farm/test_check_sound.py`.
 
 **Cost.** By hand, the step first discharges up to 1% of the battery, which takes some minutes.

@@ -8,4 +8,5 @@
 
 **Tests.** The seeded quarter-hours in `tests/schedules/whole/test_whole_nodes.py`.
 
-**Cost.** A late battery that one late signal stops comes back only by increments. That was not measured.
+**Cost.** A late battery that is stopped comes back only by increments. Ten that were 17 s late then used 66% of the cap when every signal took a second.
+So until a signal is 4 s overdue, nothing is sent, and the last command just runs out. That gives 83%.

@@ -10,3 +10,6 @@ Failing the check was not built, since a sound inverter is silent all night.
 **Test.** `tests/farm/test_untried.py`.
 
 **Cost.** A farm that is checked while its inverter sleeps charges nothing until dawn.
+
+**Still open.** A wrong figure that answers 0, such as an unused input's, is doubted only after a day of readings. A sound one reads the same at night, and a farm doesn't know its daylight hours.
+Doubting every 0 at once would close that, but would stop each farm that is checked after dark. It was not built.

@@ -174,11 +174,12 @@ async def test_with_no_reserve_an_inverter_whose_figures_both_freeze_keeps_its_b
 
 @pytest.mark.parametrize("stored_kwh", [48.0, 55.0, 200.0])
 @pytest.mark.parametrize("power", [{}, {"battery_kw": 0.0}], ids=["live power", "frozen power"])
-async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power):
+async def test_a_gauge_that_sticks_in_use_leaves_enough_for_a_lost_disk(farm, stored_kwh, power, caplog):
     rig = await farm(stored_kwh, has_reserve=False)
     await rig.run(30)
     show(rig, stored_kwh=rig.stored_kwh, **power)
     await rig.run(3600)
+    assert "its charge is stuck" in caplog.text or (power and "its power is frozen" in caplog.text)
     await restart(rig, "lost disk")
     await rig.run(1800)
     for _ in range(20 * bool(power)):  # A frozen power figure slows the discharge to a trickle.
@@ -398,3 +399,14 @@ async def test_a_higher_reserve_outlasts_an_old_disk_until_an_owner_confirms_the
     rig.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=BACKUP_KWH), 0, 2))
     await rig.run(90)
     assert rig.reserve_kwh == BACKUP_KWH and rig.battery_kw < 0
+
+
+async def test_a_charge_taken_while_the_gateway_was_silent_is_used(farm):
+    rig = await farm(41.0, has_reserve=False)
+    await rig.run(30)
+    show(rig, battery_kw=math.nan, stored_kwh=41.0)
+    await rig.run(1800)
+    rig.stored_kwh = 64.0
+    show(rig)
+    await rig.run(30)
+    assert rig.battery_kw < -40

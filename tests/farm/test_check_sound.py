@@ -153,3 +153,25 @@ async def test_an_inverter_that_refills_its_reserve_adds_nothing_to_the_draw(by_
     installation = Refilling(100.0, **{"set_reserve": None} if by_hand else {})
     assert "reserve    it" in await checked(installation, ask=installer)
     assert installation.true_kwh <= 100
+
+
+def installer_of(installation):
+    def installer(question):
+        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
+        return True
+
+    return installer
+
+
+@pytest.mark.parametrize("percent", [28, 55, 56, 57])
+async def test_a_reserve_by_hand_passes_behind_a_gauge_in_whole_percent(percent):
+    installation = Draining(2 * percent + 1.4, set_reserve=None, rounds=math.floor)
+    assert "reserve    it" in await checked(installation, ask=installer_of(installation))
+
+
+@pytest.mark.parametrize("stored_kwh", [42.2, 42.6, 43.8, 44.5, 47])
+async def test_a_reserve_by_hand_that_is_ignored_costs_none_of_a_backup_just_below(stored_kwh):
+    installation = Draining(stored_kwh, set_reserve=None, holds_reserve=False)
+    with pytest.raises((Failed, Undecided)):
+        await checked(installation, ask=installer_of(installation))
+    assert installation.least_kwh >= SITE.backup_kwh

@@ -191,3 +191,21 @@ def test_a_consumption_that_vanishes_in_the_sun_is_asked_about(tmp_path):
     assert list(read(tmp_path, columns(Consumption=USE, Export=EXPORT, Generation=SUN)).values()) == approx(
         NET, abs=0.01
     )
+
+
+def test_a_consumption_that_only_dwindles_in_the_sun_is_asked_about(tmp_path):
+    sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
+    with pytest.raises(UserError, match="as an import does"):
+        read(tmp_path, columns(Consumption=[kw + 2 for kw in IMPORT], Generation=sun))
+
+
+def test_a_meter_that_begins_days_after_another_was_lost_is_not_its_replacement(tmp_path):
+    lines = home_assistant(grid_consumption=absent(USE, HOURS[50:]), grid_return=[0] * len(HOURS))
+    assert not read(
+        tmp_path, with_sensor(lines, "grid_consumption", absent([kw / 10 for kw in USE], HOURS[:120]))
+    )
+
+
+def test_days_that_are_left_out_at_the_end_are_named(tmp_path):
+    read(tmp_path, columns(Import=IMPORT, Export=EXPORT, Solar=absent(SUN, HOURS[96:])))
+    assert "left out" in read_meter_file(tmp_path / "meter.csv", ImportOptions(), 1000).ignored

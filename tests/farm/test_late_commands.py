@@ -23,3 +23,12 @@ async def test_it_is_on_its_allowance_from_30_s_after_the_last_signal(tmp_path, 
         if after_s >= 30 and farm.time_s <= farm._until_s:
             assert farm._asked_kw <= FIRM_KW + 0.5, after_s
         assert after_s != 33 or farm.battery_kw <= FIRM_KW
+
+
+async def test_it_keeps_its_grant_when_a_signal_comes_three_seconds_late(tmp_path):
+    await with_an_award(farm := PhysicalRig(tmp_path, 17))
+    await steered(farm, 70, lambda _: {})
+    for _ in range(3):
+        await farm.second()
+    await steered(farm, 1, lambda _: {"increment": 0.0})
+    assert min(kw for kw, _ in farm.commands[-3:]) > FIRM_KW + 5

@@ -17,6 +17,7 @@ from lowmere.farm.going_live import DAWN, Pass, is_room_kept, read_pass
 from lowmere.farm.measured import IntervalRecord
 from tests.farm.rig import NOW, SITE, Rig
 from tests.farm.test_check import Installation
+from tests.open_bugs import still_open
 
 
 def row(interval, solar_kw=0.0, shadow=False):
@@ -115,3 +116,11 @@ async def test_a_battery_that_only_the_listing_has_is_not_commanded(tmp_path, ch
     await rig.run(30, load_kw=120)
     is_tried, trouble = checked == SITE.battery, rig.program.loop.troubles.get("battery", "")
     assert bool(rig.commands) == (rig.battery_kw < 0) == ("farm check" not in trouble) == is_tried
+
+
+@pytest.mark.parametrize("hours", [24, pytest.param(12, marks=still_open("a night reads the same"))])
+def test_panels_whose_figure_is_always_0_are_doubted(tmp_path, hours):
+    logbook, passed = Rig(tmp_path).logbook, Pass("", untried_kw={"solar": 0.5})
+    logbook.write([row(each) for each in range(NOW - 4 * hours, NOW)], [])
+    assert not passed.in_doubt(logbook)
+    assert replace(passed, has_panels=True).in_doubt(logbook) == ["solar"]

@@ -173,7 +173,7 @@ def check(
     if settings.driver.get("solar") == "none" or settings.driver.get("kind") == "trace":
         untried.pop("solar", None)
     _say_untried(untried, found.is_solar_silent)
-    passed = replace(passed, is_solar_silent=found.is_solar_silent)
+    passed = replace(passed, is_solar_silent=found.is_solar_silent, has_panels="solar" in settings.driver)
     passed = replace(passed, is_reserve_read=found.is_reserve_read, untried_kw=untried)
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:

@@ -24,7 +24,7 @@ async def try_reserve(bench: Bench, ask: Ask) -> None:
     idle, is_by_hand = await bench.settle_at_zero(), False
     try:
         raised_kwh, is_by_hand = await _raise(bench, idle.stored_kwh, ask)
-        if raised_kwh > idle.stored_kwh or raised_kwh >= site.battery.kwh:
+        if raised_kwh > idle.stored_kwh + GAUGE_STEP * site.battery.kwh or raised_kwh >= site.battery.kwh:
             await _see_no_discharge(bench)
         else:
             await _discharge_to(bench, raised_kwh, idle, ask)
@@ -68,6 +68,8 @@ async def _raise(bench: Bench, stored_kwh: float, ask: Ask) -> tuple[float, bool
             return kwh, False
         # Never above the charge: nothing could stop an inverter that refills it, while we await the answer.
         by_hand_kwh = max(min(wanted_kwh, (stored_kwh + 1e-9) // step_kwh * step_kwh), site.backup_kwh)
+        if ask and wanted_kwh == above_kwh and by_hand_kwh < site.backup_kwh + step_kwh / 2:
+            raise Undecided("the battery has too little above its backup to try its reserve: charge it first")
         if await _set_by_hand(bench, by_hand_kwh, ask):
             return _percent(bench, by_hand_kwh) / 100 * site.battery.kwh, True
         if not (kwh or ask):
@@ -131,8 +133,11 @@ async def _discharge_to(bench: Bench, reserve_kwh: float, idle: DeviceSample, as
         last, was_s, counted_s = sample, counted_s, bench.clock.uptime_s()
         left_kwh -= drained_kwh(site, -sample.battery_kw, counted_s - was_s)
         left_kwh = min(left_kwh, (1 + DRIFT) * (sample.stored_kwh + step_kwh - reserve_kwh))
-        if left_kwh < -drained_kwh(site, bench.power_kw, bench.response_s + METER_LAG_S):
+        late_kwh = drained_kwh(site, bench.power_kw, bench.response_s + METER_LAG_S)
+        if left_kwh < -late_kwh:
             await _fail(bench, sample)
+        if sample.stored_kwh <= site.backup_kwh + late_kwh < reserve_kwh:
+            raise Undecided("it passed its reserve, and neared its backup: charge it, and try again")
     await _rest(bench, bench.response_s)
     if last.stored_kwh > reserve_kwh + step_kwh + drained_kwh(site, bench.power_kw, GAUGE_REPORT_S):
         raise Undecided(

@@ -168,6 +168,8 @@ class ControlLoop:
             left_s = command.ends_s - now_s - min(response_s, MOST_LATENESS_S - SIGNAL_SLACK_S * is_too_late)
             if setpoint_kw > firm_kw and left_s > 0:
                 return setpoint_kw, math.ceil(min(left_s, COMMAND_TIMEOUT_S))
+            if setpoint_kw > firm_kw and command.ends_s - now_s > MOST_LATENESS_S - SIGNAL_SLACK_S:
+                return setpoint_kw, 0  # The signal may only be late, and a lower setpoint ends the grant.
             setpoint_kw = min(setpoint_kw, firm_kw)
         return setpoint_kw, _hold_s(command, now_s)
 
@@ -211,6 +213,8 @@ class ControlLoop:
     def _cautious(self, sample: DeviceSample) -> DeviceSample:
         clock, site, is_stalled = self._clock, self.battery.site, self.battery.response.is_stalled
         believed = sample._replace(battery_kw=math.nan) if self._cross_check.fault else sample
+        if math.isnan(sample.battery_kw):  # Nothing can be counted, and the charge figure may be an old one.
+            believed = believed._replace(stored_kwh=math.nan)
         self.backup.sampled(
             clock.uptime_s(), clock.now_s(), believed, self.command.setpoint_kw, is_stalled, site
         )
@@ -236,6 +240,8 @@ class ControlLoop:
         if self._is_commanding:
             now_s = self._clock.uptime_s()
             setpoint_kw, hold_s = self._timed(command, now_s)
+            if not hold_s:  # The last command runs out by itself.
+                return {}
             if setpoint_kw < command.setpoint_kw:  # The owner will see that, and may grant the room again.
                 self.battery.control_state["setpoint_kw"] = setpoint_kw
             try:

@@ -44,16 +44,18 @@ class Pass(Struct, frozen=True):
     untried_kw: dict[str, float | None] = {}
     interval: int = 0  # in which it ended
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
+    has_panels: bool = False  # by the [driver] table's own word
 
     def in_doubt(self, logbook: FarmDatabase) -> list[str]:
         """The untried figures that have given readings since, and not that mean. Raises OSError.
 
-        Solar that has never answered is in doubt from the start.
+        Solar that has never answered is in doubt from the start, and panels that give nothing after a day.
         """
         names = []
         for name, plain_kw in self.untried_kw.items():
             count, kw = logbook.positive("solar_kw" if name == "solar" else "demand_kw", self.interval + 1)
-            is_unheard = name == "solar" and self.is_solar_silent and not count
+            is_overdue = self.has_panels and logbook.positive("demand_kw", self.interval + 1)[0] >= DAY
+            is_unheard = name == "solar" and not count and (self.is_solar_silent or is_overdue)
             if is_unheard or (count > DAWN and (plain_kw is None or kw < plain_kw)):
                 names.append(name)
         return names

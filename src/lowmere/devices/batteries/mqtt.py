@@ -155,13 +155,13 @@ class MqttDriver:
             raise OSError(f"{self._config.name} did not take the setpoint: {error}") from None
 
     async def set_reserve(self, backup_kwh: float) -> float:
-        """Send the reserve, unless the inverter reports it already. Returns what it reports, or NaN."""
+        """Send the reserve until it is reported, and at least once. Returns what is reported, or NaN."""
         if not (reserve := self._config.reserve):
             return 0.0
         client, battery_kwh = await self._connected(), self._farm.site.battery.kwh
         text = str(reserve.whole_units(backup_kwh, battery_kwh))
         is_reported = self._reserve_kwh() == replace(reserve, path="").kwh(text.encode(), battery_kwh)
-        if reserve.set_topic and not (is_reported and self._reserve_sent in (None, text)):
+        if reserve.set_topic and not (is_reported and self._reserve_sent == text):
             self._reserve_sent = text
             try:
                 await client.publish(reserve.set_topic, text, qos=1)

@@ -19,7 +19,7 @@ from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import TimeReader, steps_s, zone_named
 
 TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
-OVERLAP_S = 86_400  # for which a sensor and its replacement may both have figures
+OVERLAP_S = 86_400  # for which a sensor and its replacement may both have figures, or neither
 LONG_GAP = 2  # empty cells, whose energy a figure beside them may hold
 TIMES_HIGHEST = 2  # Such a figure is doubted if it is this many times the highest of the others.
 
@@ -73,7 +73,7 @@ def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> None:
     for old, new in permutations(np.flatnonzero(is_known.any(1)), 2):
         old_s, new_s = times_s[is_known[old]], times_s[is_known[new]]
         is_later = old_s.min() < new_s.min() and old_s.max() < new_s.max()
-        if kinds[old] == kinds[new] and is_later and old_s.max() - new_s.min() <= OVERLAP_S:
+        if kinds[old] == kinds[new] and is_later and abs(old_s.max() - new_s.min()) <= OVERLAP_S:
             figures[old, (times_s > old_s.max()) & is_known[new]] = 0.0
             figures[new, (times_s < new_s.min()) & is_known[old]] = 0.0
 

@@ -84,6 +84,8 @@ def read_meter_file(
         if rows.is_demand_stated and not options.insist:
             _refuse_net_demand(*kw)
         warnings = [_doubt_short_total(*column) for column in columns]
+        if (lost_h := (series.times_s[-1] - max(readings, default=np.inf) * INTERVAL_S) / HOUR_S) > 24:
+            warnings.append(f"its last {lost_h:.0f} hours were left out, since each lacks a figure.")
     except BadMeterFile as error:
         raise UserError(f"{path}: {error}; nothing was imported") from None
     except BadInput as error:
@@ -177,10 +179,14 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
 def _refuse_net_demand(demand: Floats, solar: Floats) -> None:
     """A supplier calls its import "consumption". Beside the panels' own figure, the sun would count twice."""
     is_known = ~np.isnan(demand)
-    dark, sunny = demand[is_known & (solar <= 0)], demand[is_known & (solar > max(solar.max() / 2, 0.0))]
-    if min(len(dark), len(sunny)) > LEAST_RISES:
-        in_dark, in_sun = ((each < FAINT * np.median(dark)).mean() for each in (dark, sunny))
-        if in_sun > in_dark + OFTEN:
+    dark = demand[is_known & (solar <= 0)]
+    # It is often nothing in good sun; or, with small panels or passing clouds, mostly little in the best.
+    for sun_kw, part, how_often in (solar.max() / 2, FAINT, OFTEN), (np.quantile(solar, 0.95), 0.25, 0.5):
+        sunny = demand[is_known & (solar > max(sun_kw, 0.0))]
+        if min(len(dark), len(sunny)) <= LEAST_RISES:
+            continue
+        in_dark, in_sun = ((each < part * np.median(dark)).mean() for each in (dark, sunny))
+        if in_sun > in_dark + how_often:
             raise BadMeterFile(
                 "demand vanishes in the sun, as an import does; give a column with all that the farm used, "
                 f"or name this one `import`, beside one for export. {_INSIST}"
