@@ -725,7 +725,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Cancelling one of two caps that were alike cancelled both](two-caps-with-one-id.md)
 - [Two survivors whose clocks differ](two-clocks-that-differ.md)
 - [A farm that restarted in a check gave a second, different draw](two-draws-for-one-attempt.md)
-- [Two false alarms of the promise check](two-false-alarms-of-the-promise-check.md)
+- [False alarms of the promise check](false-alarms-of-the-promise-check.md)
 - [Two keepers of one group can move a sum (open)](two-keepers-that-lie-together.md)
 - [Two meters that read low together](two-meters-that-read-low.md)
 - [Two rejoins ended each other for ever](two-rejoins.md)

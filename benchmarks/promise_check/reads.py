@@ -68,7 +68,9 @@ def _feeder(detail: Kept) -> Kept:
 def _rounds(rounds: list[Kept]) -> Kept:
     changing = "alarms", "notices", "measured_kw"
     kept = [{name: value for name, value in each.items() if name not in changing} for each in rounds]
-    return {"rounds": kept, "newest": max((each["round"] for each in rounds), default=0)}
+    ended = [each for each in kept if each["outcome"] != "waiting"]
+    waiting = [each["round"] for each in kept if each["outcome"] == "waiting"]
+    return {"rounds": ended, "newest": max((each["round"] for each in ended), default=0), "waiting": waiting}
 
 
 def _changes(entries: list[Kept]) -> Kept:
@@ -105,9 +107,9 @@ READS: dict[str, tuple[str, Callable[[Any], Kept]]] = {
     "meters": ("GET meters?feeder_id=south", _meters),
     "status": ("GET status", _status),
     "feeder": ("GET feeders/north", _feeder),
-    "rounds": ("GET feeders/north/rounds?limit=3", _rounds),
+    "rounds": ("GET feeders/north/rounds?limit=3&waiting=true", _rounds),
     "changes": ("GET changes?limit=6", _changes),
-    "all rounds": ("GET feeders/north/rounds?limit=720", _rounds),
+    "all rounds": ("GET feeders/north/rounds?limit=720&waiting=true", _rounds),
     "all changes": ("GET changes?limit=100000", _changes),
 }
 SHORT_READS = [name for name in READS if not name.startswith("all")]

@@ -57,7 +57,7 @@ def versions_follow_on(run: Timeline) -> Cases:
 def rounds_are_kept(run: Timeline) -> Cases:
     """A round that was listed is in every later list of the last 720"""
     for call in run.having("rounds"):
-        if call.op == "all rounds" and len(call.rounds) < 720:
+        if call.op == "all rounds" and len(call.rounds + getattr(call, "waiting", [])) < 720:
             due = {number for number, each in run.rounds.items() if each.t < call.start}
             yield not (lost := due - {each["round"] for each in call.rounds}), lost
 
@@ -65,9 +65,10 @@ def rounds_are_kept(run: Timeline) -> Cases:
 @rule("OPS-5 USR-1")
 def rounds_never_go_back(run: Timeline) -> Cases:
     """`status` and `rounds` show no older round or version than either has shown"""
-    for field in "newest", "version":
-        seen = HighWater((call.t, getattr(call, field)) for call in run.having(field))
-        yield from ((getattr(call, field) >= seen.before(call.start), call) for call in run.having(field))
+    rounds = [(call, max([call.newest, *getattr(call, "waiting", [])])) for call in run.having("newest")]
+    for shown in rounds, [(call, call.version) for call in run.having("version")]:
+        seen = HighWater((call.t, number) for call, number in shown)
+        yield from ((number >= seen.before(call.start), call) for call, number in shown)
 
 
 @rule("P2 RND-2")
