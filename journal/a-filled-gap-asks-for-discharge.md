@@ -31,6 +31,11 @@ The reserve is coarser than the fill, so rounds are refused a little sooner. The
 That table is from before flat readings of over half were left filled, as below.
 An overruled farm that tells of a doubt is [left out of the sum](a-farm-that-counted-twice.md), as for any gap.
 
+## Still open: a farm tells when it drew nothing
+
+This fix caused that (P5). An independent check read one farm's idle days from the rounds API, in 77 of 80 quarter-hours. Before, only the owner saw such times, in live reports. One figure for each four hours is left to try, and would refuse more rounds.
+`test_a_farm_does_not_tell_when_its_pump_was_off` is expected to fail.
+
 ## Still open: steady load can count as more than it was
 
 A flat reading is doubted only if it is under half of the highest at its time of day, as in the live sum. Otherwise it still counts as that highest, which can ask for discharge.

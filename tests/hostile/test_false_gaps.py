@@ -40,6 +40,14 @@ def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overr
     assert world.play(3).version
 
 
+@still_open("an overruled farm that has read zero is left out of the sum")
+def test_an_overruled_farm_whose_pump_was_off_stays_in_the_sum():
+    world = World()
+    world.farms[LIAR].battery.history.record(FIRST - DAY, *np.zeros((2, 4)))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, overruled=(LIAR,)))
+    assert LIAR in world.play(1).checked
+
+
 def test_an_overruled_farm_with_a_gap_stays_in_a_sum_that_needs_it():
     world = World(8)
     world.farms[LIAR].battery.history.record(FIRST - WEEK, *np.full((2, DAY), np.nan))

@@ -83,6 +83,13 @@ def test_a_quiet_farm_with_a_large_connection_stops_no_round_by_being_off():
     assert Coop(changed([0], import_kw=2000), steady_kw(97)).run().run(away=[0]).published
 
 
+@still_open("a farm tells on how many days it drew nothing in each quarter-hour")
+def test_a_farm_does_not_tell_when_its_pump_was_off():
+    coop = Coop()
+    coop.demand_kw[0, 40:44] = coop.demand_kw[1, 42:46] = 0
+    assert local.gaps(coop.run().farms[0], coop.now) == local.gaps(coop.farms[1], coop.now)
+
+
 def with_steady_sites(once_kw):
     """Half of the sites draw exactly 150 kW, but for one day. The others' peaks don't coincide."""
     coop = Coop()
