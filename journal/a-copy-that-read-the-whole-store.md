@@ -11,4 +11,12 @@ At first draws came only with the whole read. An independent check lost one that
 
 **Test.** `tests/store/test_copied_versions.py`, and `test_changes_that_wait_together_share_one_write` in `test_catching_up.py`.
 
-**Cost.** Each replica's API keeps the copy in memory.
+**Cost.** Each replica's API keeps the copy in memory, and rewrites the file without a rest while many feeders' rounds end. A crash in mid-write left its draft for good, so the next start now deletes that.
+I timed 16 changes in each run, on three replicas and four busy cores. Random bytes stood in for a month's history, rounds took 30 s, and nine farms were connected.
+
+| co-op | copy | a change | a pause of all feeders | from a cap until farms keep to their shares |
+|---|---|---|---|---|
+| 900 farms, one run | 9 MB | 0.17 to 0.64 s | 0.3 s | 0.9 s |
+| 110 feeders of nine, two runs | 103 MB | 0.9 to 5.0 s | 15.6 s; 1.9 s once it read 16 feeders at a time | 0.3 and 1.0 s |
+
+No request failed, and the connected farms got every version. At the second size, a change that meets the rounds can still outlast its wait for the copies. 100,000 farms were not run.

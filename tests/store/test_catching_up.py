@@ -8,6 +8,7 @@ import itertools
 import os
 import random
 import shutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -337,6 +338,14 @@ async def test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_o
     (tmp_path / "image").rename(data)
     await pass_the_gate(monkeypatch, old, image)
     assert await state_of(image) == await state_of(call.client)
+
+
+async def test_a_draft_that_a_crash_left_is_deleted(tmp_path):
+    ours, anothers = (tempfile.mkdtemp(prefix=f".{name}.", dir=tmp_path) for name in ("a", "a.b"))
+    for folder in ours, anothers:
+        os.close(tempfile.mkstemp(dir=folder)[0])
+    await OutsideCopy(*with_copies(tmp_path), (await founded()).client, CLOCK).catch_up()
+    assert [Path(each).exists() for each in (ours, anothers)] == [False, True]
 
 
 async def test_changes_that_wait_together_share_one_write(tmp_path):

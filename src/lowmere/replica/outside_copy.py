@@ -22,7 +22,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import Backup, read_store, read_store_again, save, unpack
+from lowmere.store.backup import Backup, read_store, read_store_again, remove_drafts, save, unpack
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, under
 from lowmere.store.copy_notes import CopyNote, read_coming_votes, until_copied
 from lowmere.store.divergence import keep_if_it_has_more
@@ -178,6 +178,8 @@ class OutsideCopy:
         is_lost = self._is_spare() and _make_folder_for(self._path) and not self._path.exists()
         if not is_lost and (kept := keep_if_it_has_more(self._path, self._read_file, backup)):
             log.error("%s", kept)
+        if not self._written:
+            remove_drafts(self._path)
         save(self._path, backup)
         self._written = {identity: backup} if (identity := _identity(self._path)) else {}
         marks = [_second_mark(member)] if _make_folder_for(_second_mark(member)) else []

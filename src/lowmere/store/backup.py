@@ -4,6 +4,8 @@ Every key is copied unless it is listed here, so a new kind of key is backed up 
 """
 
 import asyncio
+import contextlib
+import glob
 import hashlib
 import os
 import tempfile
@@ -81,6 +83,15 @@ def save(file: Path, backup: Backup) -> None:
             os.fsync(descriptor)
         Path(draft).replace(file)
     sync_folder(file.parent)
+
+
+def remove_drafts(file: Path) -> None:
+    """Deletes what crashes in `save` have left. Nobody else may be saving that file."""
+    file = file.resolve()
+    for draft in file.parent.glob(f".{glob.escape(file.name)}.????????/tmp????????"):
+        with contextlib.suppress(OSError):
+            draft.unlink()
+            draft.parent.rmdir()
 
 
 def unpack(data: bytes) -> Backup:

@@ -1,6 +1,8 @@
 """Pausing, sending farms to their shares, and going back to an earlier policy."""
 
-import time
+import asyncio
+import contextlib
+import math
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.rounds import ended_round
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
+from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put
@@ -44,15 +47,18 @@ async def pause(call: RequestContext, body: FeederSelection) -> Done:
     what = f"paused publishing on {body}"
     await store_orders(call, body, what, AuditKind.PAUSE, paused=True, holds_go_back=True)
     feeder_ids = await named_feeders(call.client, body.feeder_id)
-    until_s = time.monotonic() + VOTE_S  # A version that is being signed goes out before the confirmation.
-    to_come = [await _versions_to_come(call, each, until_s) for each in feeder_ids]
+    until_s = asyncio.get_running_loop().time() + VOTE_S
+    to_come = (await for_each(feeder_ids, lambda each: _versions_to_come(call, each, until_s))).values()
     return Done(f"Publishing is paused on {body}.{''.join(to_come)} `lowmere resume` undoes the pause.")
 
 
 async def _versions_to_come(call: RequestContext, feeder_id: str, until_s: float) -> str:
     """Sentences about a stored version, which a pause can't stop (P1), and a going back, which it holds."""
-    keys, said = FeederKeys(feeder_id), ""
-    last = await read_head(call.client, keys, bytes.fromhex(call.config.cluster_key), until_s)
+    keys, cluster_key, said = FeederKeys(feeder_id), bytes.fromhex(call.config.cluster_key), ""
+    if (last := await read_head(call.client, keys, cluster_key)) and last.is_waiting:
+        with contextlib.suppress(TimeoutError):  # One that is being signed goes out before the confirmation.
+            async with asyncio.timeout_at(until_s):
+                last = await read_head(call.client, keys, cluster_key, math.inf)
     newest = last.active_version if last else 0
     if last and last.is_waiting:
         said = (
