@@ -159,7 +159,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
 - [All charging stopped when a few farms came back](a-few-farms-come-back.md)
 - [A lone replica's first image took an unmounted share for a new one](a-first-image-and-a-bare-mount-point.md)
-- [A filled gap asked for discharge](a-filled-gap-asks-for-discharge.md)
+- [A filled gap can ask for discharge (open in part)](a-filled-gap-asks-for-discharge.md)
 - [A folder from before `outside_copy` was set answered from its old state](a-folder-from-before-its-copy-moved.md)
 - [A farm that was switched off on the day of a new peak got a version published](a-peak-that-was-never-declared.md)
 - [After a rollback, `status` showed the old disk's round in progress](an-old-disks-round-in-progress.md)

@@ -14,9 +14,9 @@ Where a sum has shown an overload, it counts for all that are absent or have los
 | Any one farm with a new gap too, always | An hour's gap then refused rounds where connections were large beside the cap |
 | Any one absent farm in a round with no sum too | Nothing is published then. A metered feeder of six farms got awards up to 89% of its cap, where it had over 95% |
 
-**Tests.** `tests/limits/test_least_and_most.py`, with a seeded one that the true mean lies between the sum and the sum with its reserve.
+**Tests.** `tests/limits/test_least_and_most.py`, with a seeded one that the true mean is within the sum with its reserve.
 
-**Cost.** While farms are absent, a seventh of the largest one's connection is not awarded, and can refuse a round on a nearly full feeder. Together with [the fix for filled readings](a-filled-gap-asks-for-discharge.md), single studies with no meter went from 0.702 of the optimum to 0.702 on 30 homes, and from 0.744 to 0.742 on 29 businesses.
+**Cost.** While farms are absent, a seventh of the largest one's connection is not awarded, and can refuse a round on a nearly full feeder. Together with [a fix for filled readings](a-filled-gap-asks-for-discharge.md) that was later undone, single studies with no meter went from 0.702 of the optimum to 0.702 on 30 homes, and from 0.744 to 0.742 on 29 businesses.
 A discharge can outlast its overload while absent farms could account for the difference.
 
 Several farms that all have new peaks, and all leave before a sum shows an overload, are outside the fault model.

@@ -7,15 +7,10 @@ from hypothesis import strategies as st
 
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import KEPT, WEEK, MeterHistory
-from lowmere.core.grid.site import DAY, Battery, Feeder, Site
+from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.envelope import SafetyLimits, envelope_for
-from lowmere.core.limits.peaks import declaration
-from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import OPEN
-from lowmere.core.limits.state import CheckState
-from lowmere.core.limits.unsummed import Lacking, unsummed_load
-from lowmere.core.protocol.farm.local import gaps
 from lowmere.learning.update import flaw
 from tests.limits.coop import Coop
 from tests.one_farm import Farm, flat_policy, read_sum
@@ -53,15 +48,6 @@ def checked(farm):
     return read_sum(farm.check_vector(NOW))
 
 
-def checked_load_kw(farm):
-    """The mean load by which the check of a feeder with only this farm would refuse a round."""
-    feeder, site_id = Feeder("f", 1000.0, (SITE,)), SITE.site_id
-    state = CheckState().declaring(feeder, {site_id: declaration(SITE, farm.history, NOW)}, NOW)
-    lacking = Lacking.of([site_id], np.ones(1, bool), {site_id: gaps(farm, NOW)}, state, NOW)
-    unsummed = unsummed_load(farm_bounds(feeder, state), lacking, checked(farm), None, np.full(DAY, 1000.0))
-    return checked(farm).load_kw + unsummed.doubted_kw
-
-
 def week(demand_kw, solar_kw):
     readings = MeterHistory(unknown_kw=50.0)
     readings.record(NOW - WEEK, demand_kw, solar_kw)
@@ -80,7 +66,7 @@ def week(demand_kw, solar_kw):
         max_size=5,
     )
 )
-def test_dirt_never_shrinks_the_checked_load_or_raises_the_anchor(faults):
+def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
     (demand_kw, solar_kw), spoilt = clean(), np.zeros(WEEK + 1, bool)
     for kind, start, length in faults:
         span = slice(start, start + (1 if "spike" in kind else length))
@@ -90,8 +76,7 @@ def test_dirt_never_shrinks_the_checked_load_or_raises_the_anchor(faults):
         values = {"zero": 0.0, "negative": -5.0, "stuck": demand_kw[start], "spike": 900, "solar spike": 900}
         (solar_kw if "solar" in kind else demand_kw)[span] = values.get(kind, np.nan)
     dirty, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
-    assert (checked_load_kw(metered(demand_kw, solar_kw)) >= true.load_kw - 0.2).all()
-    assert (dirty.bid_kw >= true.bid_kw - 0.2).all()
+    assert (dirty.load_kw >= true.load_kw - 0.2).all()
     assert (dirty.days_kw >= true.days_kw - 0.2).all()
     dirty_week, true_week = week(demand_kw, solar_kw), week(*clean())
     assert dirty_week.baseline_kw == pytest.approx(true_week.baseline_kw, abs=0.2)

@@ -40,7 +40,6 @@ def test_a_farm_that_would_count_twice_is_pointed_out_and_counts_once_when_overr
     assert world.play(3).version
 
 
-@still_open("an overruled farm that has read zero is left out of the sum")
 def test_an_overruled_farm_whose_pump_was_off_stays_in_the_sum():
     world = World()
     world.farms[LIAR].battery.history.record(FIRST - DAY, *np.zeros((2, 4)))

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits.peaks import long_gaps
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
 from lowmere.core.protocol.codec import decode, encode
@@ -46,9 +45,7 @@ def attack(absences, away=slice(0, DAY)):
             history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
             week, hidden = history.week_before(now), np.add(absences, now - DAY - FIRST).tolist()
             summed_kw += farms_values(site, week, now, None, 0.0, hidden * (row == target))
-            counted_kw = (
-                np.where(long_gaps(week), week.demand_kw, np.nan_to_num(week.read_kw)) - week.solar_kw
-            )
+            counted_kw = week.demand_kw - week.solar_kw
             counted_kw[-1, away] *= row != target
             live_kw += counted_kw
         summed = LAYOUT.unpack(summed_kw)

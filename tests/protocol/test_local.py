@@ -162,9 +162,7 @@ def test_a_gap_is_never_zero_load():
     demand_kw[2:, 5], demand_kw[:, 6], demand_kw[3, 7] = np.nan, np.nan, np.inf
     for farm in (metered(demand_kw.ravel()), Farm.of(SITE)):
         load_kw, days_kw, bid_kw, *_ = checked(farm, NOW)
-        withheld, doubted = by_slot([gaps(farm, NOW).withheld, gaps(farm, NOW).doubted]) / 255
-        is_told = withheld == 1  # The check counts it as an absent farm there.
-        load_kw = load_kw + 20 * doubted  # And for this part, at its peak.
+        is_told = by_slot([gaps(farm, NOW).withheld])[0] == 255  # The check counts it as absent there.
         assert days_kw.min() >= 20 - 1e-9 and (is_told == (load_kw < 20 - 1e-9)).all() and is_told[6]
         assert (is_told[: bid_kw.shape[1]] | (bid_kw >= 20 - 1e-9)).all()
 

@@ -35,13 +35,7 @@ class Week(NamedTuple):
     known: int  # columns with at least one reading
     spikes_kw: Floats  # day x column: how far a spike was above the `demand_kw` that replaced it; else 0
     is_sound: NDArray[np.bool_]  # day x column: which readings were not replaced
-    read_kw: Floats  # day x column: the demand as it was read; NaN if it was not
-    read_solar_kw: Floats  # likewise, and NaN at a spike
-
-    @property
-    def is_missing(self) -> NDArray[np.bool_]:
-        """Day x column: which had no reading at all."""
-        return np.isnan(self.read_kw)
+    is_missing: NDArray[np.bool_]  # day x column: which had no reading at all
 
 
 def assumed_demand_kw(site: Site) -> float:
@@ -213,10 +207,10 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
     # Runs are found from a little earlier, so that a reading's verdict doesn't change as it ages.
     demand, solar = _span(intervals, kw, now - WEEK - STUCK, WEEK + STUCK)
     sound, demand, solar = _alive(demand)[STUCK:], demand[STUCK:], solar[STUCK:]
-    peak_kw, as_read, spikes = _ordinary_peak(demand, sound), demand.copy(), np.empty(WEEK)
+    peak_kw, as_read, missing = _ordinary_peak(demand, sound), demand.copy(), np.isnan(demand)
     _drop_spikes(demand, SPIKE * peak_kw, demand, sound)
     _drop_spikes(solar, SPIKE * peak_kw + 2 * SPIKE * _noon_kw(solar), demand, sound)
-    highest_kw, working, sun = unknown_kw, False, np.where(np.isnan(demand), np.nan, solar)
+    highest_kw, working = unknown_kw, False
     for index in range(WEEK):
         if demand[index] > 0:
             highest_kw, working = max(highest_kw, demand[index]), True
@@ -226,10 +220,9 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
         known += metered
     shape, peak_kw = (WEEK_DAYS, DAY), peak_kw if peak_kw < np.inf else 0.0
     for index in range(WEEK):
-        spikes[index] = as_read[index] - demand[index] if as_read[index] > demand[index] else 0.0
-    spikes_kw, is_sound, read_kw = spikes.reshape(shape), sound.reshape(shape), as_read.reshape(shape)
-    demand_kw, solar_kw = demand.reshape(shape), solar.reshape(shape)
-    return demand_kw, solar_kw, baseline, known, spikes_kw, is_sound, read_kw, sun.reshape(shape), peak_kw
+        as_read[index] = as_read[index] - demand[index] if as_read[index] > demand[index] else 0.0
+    spikes, is_sound, is_missing = as_read.reshape(shape), sound.reshape(shape), missing.reshape(shape)
+    return demand.reshape(shape), solar.reshape(shape), baseline, known, spikes, is_sound, is_missing, peak_kw
 
 
 @numba.njit(cache=True)

@@ -61,10 +61,10 @@ class ConstraintCheck:
             unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
             uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
         )
-        self._unheard_kw, self._doubted_kw = unsummed.unheard_kw, unsummed.doubted_kw
+        self._unheard_kw = unsummed.unheard_kw
         self.load_alone = Terms(
             summed.load_kw,
-            unsummed.heard_kw + unsummed.doubted_kw,
+            unsummed.heard_kw,
             farms.charging_kw(self._absent, held),
             farms.usual_beyond_kw[limit.members].sum(0).repeat(DAY // DAY_PARTS),
         )
@@ -115,22 +115,16 @@ class ConstraintCheck:
         unsold = self._charging(unsold, losses, np.zeros(DAY), np.maximum(self._held, allowance))
         draws_kw = np.tile(unsold.summed_kw, (NO_SALE + 1, 1))
         draws_kw[:NO_SALE, slots] = bid_kw
-        unsummed_kw = np.tile(unsold.absent_load_kw, (NO_SALE + 1, 1))
-        unsummed_kw[:NO_SALE] -= self._doubted_kw  # Bids hold doubted readings at their most.
-        totals_kw = (
-            unsold._replace(summed_kw=draws_kw, absent_load_kw=unsummed_kw).with_losses(losses).total_kw
-        )
+        totals_kw = unsold._replace(summed_kw=draws_kw).with_losses(losses).total_kw
         if given_step is None:
             step = lowest_step((USED * self._limit.cap_kw - totals_kw)[:, slots])
         else:
             fits = at_step(totals_kw[:, slots], given_step) <= (1 + USED) / 2 * self._limit.cap_kw[slots]
             step = np.where(fits, given_step, NO_SALE)
         step = unpack(pack(step))
-        for kw in draws_kw, unsummed_kw:
-            kw[NO_SALE, slots] = at_step(kw[:, slots], step)
-        sold = unsold._replace(summed_kw=draws_kw[NO_SALE], absent_load_kw=unsummed_kw[NO_SALE])
-        is_sold = np.isin(np.arange(DAY), slots[step < NO_SALE])
-        return step, sold.with_losses(losses).where(is_sold, self._closed)
+        draws_kw[NO_SALE, slots] = at_step(draws_kw[:, slots], step)
+        sold = unsold._replace(summed_kw=draws_kw[NO_SALE]).with_losses(losses)
+        return step, sold.where(np.isin(np.arange(DAY), slots[step < NO_SALE]), self._closed)
 
     def idle_terms(self) -> Terms:
         """What must fit under the cap before any fallback allowance does. It explains a closed slot."""

@@ -41,6 +41,5 @@ def standing_sum(
     # Load that needed discharge is not gone just because some of its farms are absent.
     was_kw, checked_kw = unpack(last.load_kw), unpack(last.checked_cap_kw)
     load_kw = np.where(was_kw > checked_kw, was_kw.clip(load_kw, load_kw + unsummed.most_kw), load_kw)
-    reserve_kw = unsummed.declared_kw + unsummed.doubted_kw
-    left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + reserve_kw
+    left_kw = (1 - required_discharge(load_kw, cap_kw)) * load_kw + unsummed.declared_kw
     return LastSum(pack(load_kw), pack(np.where(left_kw <= cap_kw, cap_kw, np.maximum(checked_kw, cap_kw))))

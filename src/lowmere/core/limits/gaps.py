@@ -1,6 +1,6 @@
 """What a farm says in the clear of the gaps in its mean load, and what follows for the sum.
 
-It tells only which times it lacks or doubts, and the size of no reading (P5). `unsummed.py` has the reserve.
+It tells only which times it lacks, and nothing of any reading (P5). `unsummed.py` has the reserve.
 """
 
 from collections.abc import Iterable, Mapping
@@ -21,8 +21,6 @@ class Gaps(Struct, frozen=True, array_like=True):
     withheld: Annotated[bytes, Meta(max_length=DAY)] = b""  # in 255ths, the part of its week that it lacks
     unread: Annotated[bytes, Meta(max_length=DAY)] = b""  # days in `long_gaps`, which the others stand for
     gap_end: int = 0  # as in its `Declaration`, which may have come too late
-    # How much of `withheld` is zeros, stuck readings or short gaps. To ignore this only reserves more.
-    doubted: Annotated[bytes, Meta(max_length=DAY)] = b""
     today: Annotated[bytes, Meta(max_length=DAY)] = b""  # in 255ths, the part withheld since midnight UTC
 
 

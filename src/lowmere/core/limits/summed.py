@@ -3,9 +3,6 @@
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
 farm that the live sum lacked. A farm therefore withholds the time that it was away from its mean.
-
-The mean has doubted readings as read, since it can ask for discharge. The days and bids allow charging, so in
-those a zero, a stuck reading or a short gap counts as the highest at its time of day.
 """
 
 from collections.abc import Iterable
@@ -85,18 +82,13 @@ def farms_values(
     """
     by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
     is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
-    guessed_kw = _guessed_kw(site, week)
-    guessed_kw += (guessed_kw > 0) * np.fmax(week.read_solar_kw - week.solar_kw, 0)  # Its sun was filled too.
-    load_kw, guessed_kw = (
-        np.where(is_read, kw, (is_read * kw).sum(0) / is_read.sum(0).clip(1))
-        for kw in (is_metered * (demand_kw - week.solar_kw), guessed_kw)
-    )
+    load_kw = is_metered * (demand_kw - week.solar_kw)
+    load_kw = np.where(is_read, load_kw, (is_read * load_kw).sum(0) / is_read.sum(0).clip(1))
     days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
-    told = 1 - _withheld(week, now, absences)
-    mean_kw = (told * load_kw).mean(0)
+    mean_kw = ((1 - _withheld(week, now, absences)) * load_kw).mean(0)
     return LAYOUT.pack(
-        load_kw=(mean_kw - (told * guessed_kw).mean(0))[by_slot],
+        load_kw=mean_kw[by_slot],
         days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
         planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
@@ -104,30 +96,17 @@ def farms_values(
     )
 
 
-def farms_gaps(site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
+def farms_gaps(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
     """What a farm says beside its values.
 
     It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
     """
     withheld, is_today = _withheld(week, now, absences), slots_from(now) < now % DAY
-    away, days = np.ceil(255 * withheld.mean(0)), long_gaps(week).sum(0)
-    doubts = np.ceil(255 * (_guessed_kw(site, week) > 0).sum(0) / (WEEK_DAYS - days).clip(1))
-    doubts = np.minimum(doubts, (254 - away).clip(0))  # 255 means that the slot holds no reading.
-    figures = away + doubts, days, doubts, np.ceil(255 * withheld[-1] * is_today)
-    left_out, unread, doubted, today = (
+    figures = np.ceil(255 * withheld.mean(0)), long_gaps(week).sum(0), np.ceil(255 * withheld[-1] * is_today)
+    left_out, unread, today = (
         bytes(each[slots_from(-now)].astype(np.uint8)).rstrip(b"\0") for each in figures
     )
-    return Gaps(left_out, unread, last_gap_end(week, now), doubted, today)
-
-
-def _guessed_kw(site: Site, week: Week) -> Floats:
-    """Day x column: how far a zero, a stuck reading or a short gap was filled in above what was read.
-
-    As in the live sum, only one under half of its fill is doubted, or steady load would count twice.
-    """
-    is_filled = week.is_sound.any(0) & ~week.is_sound & ~long_gaps(week)
-    above_kw = possible_demand_kw(site, week) - (read_kw := np.fmax(week.read_kw, 0))
-    return np.where(is_filled & (above_kw > read_kw), above_kw, 0.0)
+    return Gaps(left_out, unread, last_gap_end(week, now), today)
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:

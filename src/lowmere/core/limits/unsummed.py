@@ -1,6 +1,6 @@
-"""The mean load that the hourly sum may lack. The sum is the least, and with this it is the most.
+"""The mean load that the hourly sum may lack.
 
-    an absent farm, time withheld, readings lost or doubted   its declared peak, up to its usual peak
+    an absent farm, time withheld, or readings lost           its declared peak, up to its usual peak
     time withheld since midnight                              its connection: no declared peak covers today
     the last day of any one absent farm                       likewise
     an overload that a sum has shown                          stands while absent or lost days can explain it
@@ -22,13 +22,12 @@ from lowmere.core.limits.summed import Summed
 
 
 class Lacking(NamedTuple):
-    """The parts of each farm's week for which the sum's mean has no sound reading."""
+    """The parts of each farm's week for which the sum's mean has no reading."""
 
     is_absent: Bools  # by farm. The other parts are then 0.
     withheld: Floats
     today: Floats  # the part of the week that was withheld since midnight
     lost: Floats  # beyond what is withheld
-    doubted: Floats
 
     @classmethod
     def of(
@@ -39,15 +38,13 @@ class Lacking(NamedTuple):
             gaps.get(each, Gaps()) if is_in else Gaps() for each, is_in in zip(site_ids, inside, strict=True)
         ]
         until = [state.lost_until(each, own.gap_end, now) for each, own in zip(site_ids, told, strict=True)]
-        lacked = by_slot(each.withheld for each in told) / 255
-        withheld = (lacked - by_slot(each.doubted for each in told) / 255).clip(0)
+        withheld = by_slot(each.withheld for each in told) / 255
         unread = by_slot(each.unread for each in told).clip(max=WEEK_DAYS)
         return cls(
             ~inside,
             withheld,
             np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
             np.greater(until, now)[:, None] * (unread / WEEK_DAYS - withheld).clip(0),
-            lacked - withheld,
         )
 
     def among(self, farms: Bools) -> "Lacking":
@@ -60,7 +57,6 @@ class Unsummed(NamedTuple):
 
     has_readings: bool  # whether the sum holds any
     each_kw: Floats  # by farm
-    doubted_kw: Floats  # that doubted readings may hide. It is in none of the next four.
     unheard_kw: Floats  # for farms that have declared no peaks
     declared_kw: Floats  # for the others, as far as they have told
     heard_kw: Floats  # the same with a last day that was not declared, which is what must fit
@@ -76,14 +72,11 @@ def unsummed_load(
     def at_peaks_kw(part: Floats) -> Floats:
         return np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
 
-    # The summed days hold all that was withheld or doubted, unless it was beyond a connection.
+    # The summed days hold all that was withheld, unless it was beyond a connection.
     spare_kw = (summed.most_load_kw() + farms.beyond_kw.sum() - summed.load_kw).clip(0)
-    doubts_kw = at_peaks_kw(lacking.doubted)
     withheld_kw = at_peaks_kw(lacking.withheld - lacking.today) + lacking.today * import_kw
     withheld_kw = np.minimum(withheld_kw, import_kw)
     possible = (spare_kw / withheld_kw.sum(0).clip(1e-9)).clip(max=1)
-    # Doubts get only what is left, since a sale goes by the bids' own figure for them.
-    doubted_kw = np.minimum(doubts_kw.sum(0), (spare_kw - withheld_kw.sum(0)).clip(0))
     gone_kw = at_peaks_kw(is_absent + lacking.withheld + lacking.lost) - at_peaks_kw(lacking.withheld)
     reserved_kw = possible * withheld_kw + gone_kw
     declared_kw = reserved_kw[is_heard].sum(0)
@@ -99,8 +92,7 @@ def unsummed_load(
         heard_kw = np.where(was_kw > cap_kw, (was_kw - summed.load_kw).clip(heard_kw, most_kw), heard_kw)
     return Unsummed(
         bool((lacking.withheld[~lacking.is_absent] < 1).any()),
-        doubts_kw + withheld_kw + gone_kw,
-        doubted_kw,
+        withheld_kw + gone_kw,
         reserved_kw[~is_heard].sum(0),
         declared_kw,
         heard_kw,

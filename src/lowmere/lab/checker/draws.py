@@ -81,9 +81,7 @@ class Draws:
         true_kw = values_kw.copy()  # It stands where the traces are no guide.
         now, step_kw = self._archive.start_of(check.round), steps.astype(np.float64) * UNIT_KW
         if is_honest:
-            true_kw[LOAD] = meter.mean_load_kw(now) + np.roll(
-                meter.hiding_kw(now) - meter.filled_kw(now), now
-            )
+            true_kw[LOAD] = meter.mean_load_kw(now) + np.roll(meter.hiding_kw(now), now)
             true_kw[DAYS] = meter.demands_kw(now).reshape(-1, BLOCK).max(1)
             self._fill_from_bids(true_kw, layout, bids, step_kw, draw.connection.import_kw)
             true_kw[PLANNED] = true_kw[PLANNED].clip(0, self._archive.fleet.site(self._site_id).battery.kw)

@@ -67,15 +67,6 @@ class SiteTraces:
         added_kw: Floats = -(self._away(now) * self.loads_kw(now)).mean(0)
         return added_kw
 
-    def filled_kw(self, now: int) -> Floats:
-        """By interval from `now`, how much of what is left of that mean was filled in, and not read."""
-        week = self._week_before(now)
-        demand_kw, read_kw = self._with_spikes_kw(week), np.nan_to_num(week.read_kw).clip(0)
-        sun_kw = np.nan_to_num(week.read_solar_kw - week.solar_kw).clip(0)
-        above_kw = (demand_kw > 2 * read_kw) * (demand_kw - read_kw + sun_kw)
-        filled_kw: Floats = ((1 - self._away(now)) * _over_read_days(week, above_kw)).mean(0)
-        return filled_kw
-
     def _away(self, now: int) -> Floats:
         intervals, away = np.arange(now - 7 * DAY, now).reshape(7, DAY), np.zeros((7, DAY))
         for first, end in self.absences:

@@ -233,13 +233,12 @@ def _checked_week(farm: LocalFarm, now: int) -> Week:
     if farm.knows_solar:
         return week
     hidden_kw = (farm.site.connection_kw[0] - possible_demand_kw(farm.site, week)).clip(0)
-    week = week._replace(read_kw=week.read_kw + hidden_kw, read_solar_kw=week.read_solar_kw + hidden_kw)
     return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
 
 
 def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
     """Those of the mean in its `check_vector`."""
-    return farms_gaps(farm.site, farm.history.week_before(now), now, absences)
+    return farms_gaps(farm.history.week_before(now), now, absences)
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
