@@ -8,4 +8,4 @@
 
 **Test.** `test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_one` in `tests/store/test_catching_up.py`.
 
-**Cost.** At first a lone replica also waited for a copy that the operator had given up by deleting the disk's mark. A folder with no mark now passes over a later copy that can't be read. A whole machine's rollback takes the state folder too, so take a new image after moving the copy.
+**Cost.** At first a lone replica also waited for a copy that the operator had given up by deleting the disk's mark. A folder with no mark now passes over a later copy that can't be read, but only if it names an empty file: a first image has no mark either. A whole machine's rollback takes the state folder too, so take a new image after moving the copy.

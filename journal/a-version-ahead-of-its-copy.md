@@ -16,7 +16,7 @@ A lone replica waits for as long as its copy fails. Several go on without the co
 | Copy the outcome alone | A restored signer can't tell that it may sign that |
 | Keep the old disk's digest | The signer put a refusal in place of its restored vote |
 | Wait for eight feeders at a time | 110 feeders with rounds of 10 s never caught up. Now all share a write |
-| Count every replica whose copy was not failing | With one dead and another's copy failing, each outcome waited the full time. Only its signers count now |
+| Count every replica whose copy was not failing | With one dead and another's copy failing, each outcome waited the full time. Only its signers count now, or one other if theirs all fail |
 | Store the waiting vote again after each wait | A lone copy that was slower than a round never caught up |
 | Only a lone replica waits, only for versions, and not if its copy fails | Each exception lost an outcome |
 

@@ -32,7 +32,7 @@ from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
-from lowmere.store.backup import read_store
+from lowmere.store.backup import Backup, read_store, save
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.etcd.status import Status, SupervisorClient
@@ -41,7 +41,7 @@ from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_hal
 from lowmere.store.restore import restore
 from tests.coordinator.pipes import settle
 from tests.coordinator.test_proof import draw
-from tests.deployment.coop import FEEDER
+from tests.deployment.coop import FEEDER, in_background, until
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, founded
 from tests.enrolment.test_earlier_claims import Folder, Scene
 from tests.hostile import api
@@ -300,13 +300,13 @@ async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tm
     assert await state_of(empty) == await state_of(store)
 
 
-async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd) -> None:
+async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd, report=print) -> None:
     async def survey(*_):
         return {"a": Status("a", "", "voting")}
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr(start_gate, "Client", lambda *_: store)
-    await asyncio.wait_for(start_gate.pass_gate(config, CLOCK, print), 20)
+    await asyncio.wait_for(start_gate.pass_gate(config, CLOCK, report), 20)
 
 
 async def test_a_copy_that_was_given_up_as_lost_is_not_waited_for(tmp_path, monkeypatch):
@@ -314,8 +314,13 @@ async def test_a_copy_that_was_given_up_as_lost_is_not_waited_for(tmp_path, monk
     await OutsideCopy(config, store, CLOCK).catch_up()
     (tmp_path / "a").unlink()
     Path(config.member.data_dir, "outside-copy").unlink()
-    (new := tmp_path / "new").touch()
-    await pass_the_gate(monkeypatch, moved := replace(config, outside_copy=str(new)), store)
+    save(new := tmp_path / "new", Backup(config.member.cluster_id, NOW_S, await read_store(store)))
+    moved, said = replace(config, outside_copy=str(new)), []
+    async with in_background(pass_the_gate(monkeypatch, moved, store, said.append)):
+        await until(lambda: len(said) > 1)
+    assert "can't vouch" in said[1]  # A first image has no mark either, and names an abandoned copy.
+    new.write_bytes(b"")
+    await pass_the_gate(monkeypatch, moved, store)
     await OutsideCopy(moved, store, CLOCK).catch_up()
     assert new.stat().st_size
 

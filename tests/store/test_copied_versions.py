@@ -166,6 +166,13 @@ async def test_a_replica_whose_vote_waits_for_the_copies_counts_as_signing(store
         assert not await VoteWatch().missing(store, A.replicas, ())
 
 
+async def test_signers_whose_copies_both_fail_wait_for_the_third(store):
+    for name in "abc":
+        store.put(layout.COPIES + name, encode(CopyNote(time.time(), failure="no room" * (name != "c"))))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(copy_notes.until_held(store, 1, "ab", "a"), 0.2)
+
+
 async def test_nobody_waits_for_a_dead_replicas_copy(monkeypatch, store):
     monkeypatch.setattr(signing, "COPY_S", 3600)
     notes = CopyNote(time.time(), 2**40), CopyNote(time.time(), failure="no room"), CopyNote(time.time())

@@ -59,8 +59,8 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
             doubt = ""
             if later := with_later_copy(config):
                 doubt = await _try_once(later, clock, voter)
-                if doubt != COMPARING and not MemberDisk(member).outside_copy_mark.exists():
-                    doubt = ""  # The operator deletes that mark to say that a copy is lost for good.
+                if doubt not in ("", COMPARING) and await asyncio.to_thread(_starts_afresh, config):
+                    doubt = ""
             if not (doubt := doubt or await _try_once(config, clock, voter)):
                 break
             if doubt not in (told, COMPARING):
@@ -167,6 +167,14 @@ async def _read_unless_it_hangs(config: ReplicaConfig) -> Backup | None:
         return await asyncio.wait_for(asyncio.wrap_future(result), limit_s)
     except TimeoutError:
         raise TimeoutError("its storage did not answer in time") from None
+
+
+def _starts_afresh(config: ReplicaConfig) -> bool:
+    """Whether the operator has given the last copy up: deleted the disk's mark, and left an empty file."""
+    with contextlib.suppress(OSError):
+        is_empty = not Path(str(config.outside_copy)).stat().st_size
+        return is_empty and not MemberDisk(config.member).outside_copy_mark.exists()
+    return False
 
 
 def _voter(found: dict[str, Status], own_name: str) -> Status | None:

@@ -56,7 +56,7 @@ async def until_held(client: Client, revision: int, signers: Collection[str], ow
     while True:
         notes = {own_name: CopyNote(0.0)} | fresh_notes(*await client.read(under(layout.COPIES)))
         working = {name: note for name, note in notes.items() if not note.failure}
-        enough = len(working.keys() & signers) if len(signers) > 1 else 1
+        enough = max(len(working.keys() & signers), bool(working)) if len(signers) > 1 else 1
         if sum(each.revision >= revision for each in working.values()) >= enough:
             return
         await asyncio.sleep(LOOK_S)
