@@ -77,7 +77,7 @@ class TermWords(NamedTuple):
 # The API, `lowmere why` and the page know the terms only from here.
 TERM_WORDS = {
     "summed_kw": TermWords("summed", "Checked farms' draw", "on their last week, charging all that they may"),
-    "absent_load_kw": TermWords("reserve", "Absent farms' load", "and gaps in readings, by declared peaks"),
+    "absent_load_kw": TermWords("reserve", "Absent farms' load", "from the peaks that they last declared"),
     "absent_charging_kw": TermWords("reserve", "Absent farms' charging", "by any allowance that they hold"),
     "over_listing_kw": TermWords("reserve", "Load beyond listings", "declared above a listed connection"),
     "unheard_kw": TermWords("reserve", "Farms never heard", "at their connections"),
