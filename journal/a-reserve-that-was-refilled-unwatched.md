@@ -12,3 +12,5 @@ An independent check of this fix found that a rounding error failed a sound inve
 **Test.** `tests/farm/test_check_sound.py`.
 
 **Cost.** By hand, the step first discharges up to 1% of the battery, which takes some minutes.
+
+**Still open.** Where the driver sets the reserve, the check backs off only once the meter shows the refill: a test marked `still_open` briefly draws 80 kW on a connection of 69.

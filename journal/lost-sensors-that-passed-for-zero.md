@@ -12,4 +12,5 @@
 **Test.** `tests/farm/test_import_gaps.py`.
 
 **Cost.** A very dull day, on which an inverter never wakes, is a gap. So is all the time after a sensor ends with no replacement within a day, which a warning says.
-An import that is called consumption still passes if the panels never cover most of the load.
+
+**Still open.** An import that is called consumption still passes if the panels never cover most of the load, so their output counts twice. A test marked `still_open` shows it.

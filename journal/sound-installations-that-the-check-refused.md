@@ -17,3 +17,5 @@ Passing a reserve on its register alone was not built, since some inverters igno
 
 **Cost.** The discharge to a low reserve can take hours, so over an hour the check asks first. If the highest reserve is the backup itself, an inverter that ignores it
 spends up to 2% of the battery before it fails. A backup that leaves no room for one step is told to take the whole battery.
+
+**Still open.** What such an inverter spends comes out of the backup: in a test marked `still_open`, a battery of 200 kWh falls to 78 with a backup of 80.

@@ -173,6 +173,20 @@ async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
         assert await driver.set_reserve(41) == 0
 
 
+async def test_the_reserve_is_sent_once_though_the_broker_kept_a_report_of_it(farm):
+    reserve = {"topic": "reserve", "unit": "%", "set_topic": "reserve/set"}
+    farm.publish("reserve", "21", retain=True)
+    await drained(farm)
+    async with opened(farm.driver_table | {"reserve": reserve}) as driver:
+        await read_until(driver, all_heard)
+        await caught_up(driver, farm)
+        assert await driver.read_reserve() == 42
+        for _ in range(2):
+            assert await driver.set_reserve(41) == 42
+        await drained(farm)
+        assert [message.payload for message in heard_on(farm, "reserve/set")] == [b"21"]
+
+
 async def test_garbage_is_silence_at_once_and_does_no_harm(farm):
     powers = ["null", "true", '"unavailable"', '"nan"', '"inf"', "1e999", "9" * 400, "[1]", "{}"]
     garbage = [f'{{"meters": [{{"power": {power}}}]}}' for power in powers]

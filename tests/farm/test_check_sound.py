@@ -2,12 +2,14 @@
 
 import math
 import re
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
 from lowmere.farm.commissioning_readings import Failed, Undecided
 from tests.farm.test_check import SITE, Installation, checked
+from tests.open_bugs import still_open
 
 
 class ZeroExport(Installation):
@@ -153,6 +155,30 @@ async def test_an_inverter_that_refills_its_reserve_adds_nothing_to_the_draw(by_
     installation = Refilling(100.0, **{"set_reserve": None} if by_hand else {})
     assert "reserve    it" in await checked(installation, ask=installer)
     assert installation.true_kwh <= 100
+
+
+@still_open("the check backs off only once the meter has shown the refill")
+async def test_an_inverter_that_refills_a_reserve_from_the_driver_stays_within_the_connection():
+    class Refilling(Draining):
+        def true_kw(self, ago_s=0.0):
+            return 50.0 if self.reserve_kwh > self.true_kwh + 0.1 else super().true_kw(ago_s)
+
+        async def sleep_until(self, unix_s):
+            draws_kw.append(self.load_kw(self.time_s) + self.true_kw())
+            await super().sleep_until(unix_s)
+
+    draws_kw = []
+    with suppress(Undecided):
+        await checked(Refilling(100.0, load_kw=lambda _: 30.0))
+    assert max(draws_kw) <= SITE.import_kw
+
+
+@still_open("a reserve that goes no higher than the backup is seen to be ignored only below it")
+async def test_an_ignored_reserve_that_ends_at_the_backup_costs_none_of_it():
+    site, installation = replace(SITE, backup_kwh=80.0), Draining(92.0, top_kwh=80, holds_reserve=False)
+    with suppress(Failed):
+        await checked(installation, site)
+    assert installation.least_kwh >= site.backup_kwh
 
 
 def installer_of(installation):

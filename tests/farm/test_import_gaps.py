@@ -1,5 +1,6 @@
 """In every layout, days for which one part of a farm's flow has no figures are gaps, and not zeros."""
 
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -10,6 +11,7 @@ from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.farm.meter_files.suppliers import NEM_TIME
+from tests.open_bugs import still_open
 
 HOURS = range(7 * 24)
 TIMES = [datetime(2024, 1, 8, tzinfo=NEM_TIME) + timedelta(hours=n) for n in HOURS]
@@ -197,6 +199,15 @@ def test_a_consumption_that_only_dwindles_in_the_sun_is_asked_about(tmp_path):
     sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
     with pytest.raises(UserError, match="as an import does"):
         read(tmp_path, columns(Consumption=[kw + 2 for kw in IMPORT], Generation=sun))
+
+
+@still_open("an import that is called consumption is read as demand beside very small panels")
+def test_a_consumption_that_is_import_does_not_count_very_small_panels_twice(tmp_path):
+    sun = [kw / 6 * (1 + n / 1000) for n, kw in enumerate(SUN)]
+    drawn = [use - kw for use, kw in zip(USE, sun, strict=True)]
+    with suppress(UserError):  # Asking about it would do too.
+        found = read(tmp_path, columns(Consumption=drawn, Export=[0] * len(HOURS), Generation=sun))
+        assert list(found.values()) == approx(drawn, abs=0.01)
 
 
 def test_a_meter_that_begins_days_after_another_was_lost_is_not_its_replacement(tmp_path):
