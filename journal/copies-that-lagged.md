@@ -13,6 +13,7 @@ A failure raises `outside_copy_failing`. Making a cold start wait for every repl
 **Cost.** Every replica writes its copy for each change, though changes that come together share a write.
 
 **Left.** The wait ends after about 5 s, or if the store stops answering, so that a slow share does not stop rotations. A change is then only as safe as it was before.
+`tests/store/test_slow_copies.py` shows a change confirmed with no copy holding it, and an outcome sent likewise once its 20 s are over.
 
 ## A replica with no copy
 

@@ -1,0 +1,70 @@
+"""What is confirmed, sent and shown while the outside copies lag. Only the store is a model."""
+
+import asyncio
+import contextlib
+import time
+from functools import partial
+
+from msgspec.structs import replace
+
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.errors import Unavailable
+from lowmere.replica.coordinator import signing
+from lowmere.replica.monitoring.last_decisions import LastDecisions
+from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
+from lowmere.store import copy_notes, layout
+from lowmere.store.audit import AuditEvent, change
+from lowmere.store.client import Put, under
+from lowmere.store.copy_notes import CopyNote
+from tests.coordinator import test_monitor
+from tests.open_bugs import still_open
+from tests.protocol.test_signer import A
+from tests.store import test_copied_versions
+from tests.store.test_catching_up import configs_from_init
+
+first, store = test_copied_versions.first, test_copied_versions.store
+
+
+def note_lagging_copies(store, names: str) -> None:
+    for name in names:
+        store.put(layout.COPIES + name, encode(CopyNote(time.time())))
+
+
+async def is_any_copy_written(store) -> bool:
+    notes = copy_notes.fresh_notes(*await store.read(under(layout.COPIES)))
+    return any(note.revision for note in notes.values())
+
+
+@still_open("the wait for the copies ends after 5 s")
+async def test_several_replicas_confirm_no_change_that_no_copy_holds(tmp_path, monkeypatch, store):
+    monkeypatch.setattr(copy_notes, "CHANGE_S", 0.01)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    config = with_a_witness(configs_from_init(tmp_path, 3, "127.0.0.1")[0])
+    note_lagging_copies(store, "abc")
+    await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
+    is_confirmed = False
+    with contextlib.suppress(Unavailable, TimeoutError):
+        await asyncio.wait_for(OutsideCopy(config, store, store.clock).before_confirming(), 10)
+        is_confirmed = True
+    assert not is_confirmed or await is_any_copy_written(store)
+
+
+@still_open("the wait for the copies ends after 20 s")
+async def test_several_replicas_publish_no_version_that_no_copy_holds(monkeypatch, store):
+    monkeypatch.setattr(signing, "COPY_S", 0.01)
+    note_lagging_copies(store, "abc")
+    store.decide(1)
+    for signer in store.new_signers("abc"):
+        await signer._look()
+    assert await store.version() == 0
+
+
+@still_open("`status` does not ask whether a vote waits for the copies")
+async def test_status_shows_no_refusal_that_no_copy_holds(monkeypatch, store):
+    monkeypatch.setattr(signing, "COPY_S", 0.01)
+    monkeypatch.setattr(store, "count", partial(test_monitor.Store.count, store), raising=False)
+    store.write(replace(store.outcome(1, version=0), policy=STARTING_POLICY))
+    await store.new_signers("a")[0]._look()
+    shown = await LastDecisions(A.cluster_key).read(store, "feeder", 1, 0)
+    assert not shown or shown.refusals == 0
