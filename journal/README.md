@@ -164,6 +164,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm that was switched off on the day of a new peak got a version published](a-peak-that-was-never-declared.md)
 - [After a rollback, `status` showed the old disk's round in progress](an-old-disks-round-in-progress.md)
 - [Sound copies were set aside as if the store had lost something](evidence-that-expired-in-mid-read.md)
+- [Two sound meter files look like wrong ones](sound-meter-files-that-look-wrong.md)
 - [Two commands in the co-op's folder undid each other](two-commands-in-the-coops-folder.md)
 - [Where the fixes since 0.5.0 lost saving](where-the-saving-went.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)

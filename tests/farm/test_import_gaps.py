@@ -220,3 +220,18 @@ def test_a_meter_that_begins_days_after_another_was_lost_is_not_its_replacement(
 def test_days_that_are_left_out_at_the_end_are_named(tmp_path):
     read(tmp_path, columns(Import=IMPORT, Export=EXPORT, Solar=absent(SUN, HOURS[96:])))
     assert "left out" in read_meter_file(tmp_path / "meter.csv", ImportOptions(), 1000).ignored
+
+
+@still_open("demand that is low by day is taken for an import")
+def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path):
+    use = [(6 if kw else 35) + n * 3 % 7 / 10 for n, kw in enumerate(SUN)]
+    assert len(read(tmp_path, columns(Demand=use, Solar=SUN))) == len(HOURS)
+
+
+@still_open("a sensor that begins over a day after another ended is not taken for its replacement")
+def test_the_days_after_an_inverter_was_replaced_are_read(tmp_path):
+    lines = home_assistant(
+        grid_consumption=IMPORT, grid_return=EXPORT, solar_production=absent(SUN, HOURS[48:])
+    )
+    found = read(tmp_path, with_sensor(lines, "solar_production", absent(SUN, HOURS[:120])))
+    assert len(found) > 72

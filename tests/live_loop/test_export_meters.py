@@ -15,6 +15,7 @@ from lowmere.lab.plant.feeder_meter import SimulatedMeters
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.live_feeder import LiveFeeder
+from tests.open_bugs import still_open
 from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
 from tests.sim.test_small_export_caps import sunny_under
 
@@ -124,6 +125,11 @@ def test_a_burst_of_sun_in_every_other_trial_sets_no_meter_aside():
 @pytest.mark.parametrize("exports_kw", [[300] * 99, [300, 400, 400, 500] + [560] * 99])
 def test_a_meter_is_believed_if_there_is_nothing_to_shed_or_a_release_undoes_no_growth(exports_kw):
     assert all(believed_through(exports_kw))
+
+
+@still_open("sun that rises through two trials, and then falls, counts against the sound meter")
+def test_a_neighbours_sun_that_rises_steeply_and_falls_back_sets_no_meter_aside():
+    assert all(believed_through([300, 500, 500, 700] + [400] * 9))
 
 
 def test_a_meter_that_was_set_aside_is_tried_again_after_five_minutes_or_once_it_shows_more():
