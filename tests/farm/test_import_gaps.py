@@ -225,7 +225,11 @@ def test_days_that_are_left_out_at_the_end_are_named(tmp_path):
 @still_open("demand that is low by day is taken for an import")
 def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path):
     use = [(6 if kw else 35) + n * 3 % 7 / 10 for n, kw in enumerate(SUN)]
-    assert len(read(tmp_path, columns(Demand=use, Solar=SUN))) == len(HOURS)
+    sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
+    found = {}
+    with suppress(UserError):
+        found = read(tmp_path, columns(Demand=use, Solar=sun))
+    assert len(found) == len(HOURS)
 
 
 @still_open("a sensor that begins over a day after another ended is not taken for its replacement")
