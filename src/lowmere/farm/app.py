@@ -71,6 +71,7 @@ class FarmApp:
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
+        self._reading_switch = asyncio.Lock()  # Or an earlier read could end last.
         self._viewing = asyncio.Lock()  # Visitors get one thread between them.
 
     async def run(self) -> None:
@@ -134,7 +135,8 @@ class FarmApp:
     async def follow_switch(self) -> None:
         """Take up the farmer's switch, which the page or a command may have turned."""
         folder, now_s = Path(self._config.data_dir), self._clock.now_s()
-        self._keep_full_until_s = await asyncio.to_thread(keep_full_until_s, folder, now_s)
+        async with self._reading_switch:
+            self._keep_full_until_s = await asyncio.to_thread(keep_full_until_s, folder, now_s)
         self.loop.battery.keeps_full = self._keep_full_until_s is not None
 
     async def _keep_following_switch(self) -> None:

@@ -81,7 +81,8 @@ export function standing(feeder) {
   if (last?.alarms.length) return is("bad", `${count(last.named_farms, "farm")} named`);
   if (!owner || overdue) return is("bad", "Not being checked");
   if (feeder.awaits_farms && !orders.paused && !orders.to_share) return is("unknown", "Waiting for farms");
-  if (refusals >= MANY_REFUSALS && !orders.paused) return is("warn", `${count(refusals, "round")} refused`);
+  const held = orders.to_share ? "Held to shares, and " : "";
+  if (refusals >= MANY_REFUSALS && !orders.paused) return is("warn", `${held}${count(refusals, "round")} refused`);
   if (orders.to_share) return is("warn", "Held to shares");
   if (orders.shares_until_round || feeder.is_cap_unchecked) return is("warn", "New cap not checked yet");
   if (orders.paused) return is("warn", "Paused");
