@@ -166,7 +166,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Sound copies were set aside as if the store had lost something](evidence-that-expired-in-mid-read.md)
 - [Two sound meter files look like wrong ones](sound-meter-files-that-look-wrong.md)
 - [Two commands in the co-op's folder undid each other](two-commands-in-the-coops-folder.md)
-- [Two races on the pages](two-races-on-the-pages.md)
+- [The farmer's page was cut off after a tenth of a second](a-page-that-was-cut-off.md)
+- [A click on "Set the cap" was lost](a-button-that-moved-under-a-click.md)
+- [Refused rounds hid an order to hold to shares](an-order-that-refusals-hid.md)
 - [Where the fixes since 0.5.0 lost saving](where-the-saving-went.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)
 - [A flood took more memory when the API was busy](a-flood-while-the-api-is-busy.md)

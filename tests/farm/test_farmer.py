@@ -1,5 +1,6 @@
 """The farmer's switch, the page's login and limits, and its statements."""
 
+import asyncio
 import csv
 import http.client
 import json
@@ -7,6 +8,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -149,6 +151,36 @@ def test_silent_visitors_are_served_a_few_at_a_time_and_then_dropped(farm, monke
     for visitor in silent:
         with visitor:
             assert visitor.recv(1) == b""
+
+
+def test_a_page_that_takes_a_second_to_make_is_sent_whole(farm):
+    async def slow_view():
+        await asyncio.sleep(1)
+        return await farm.program.view()
+
+    farm.program.page._view = slow_view
+    assert ask(farm, "/", Cookie=log_in(farm)).text.endswith("</html>")
+
+
+async def test_a_slow_read_of_the_switch_does_not_undo_a_later_one(tmp_path, monkeypatch):
+    has_read, may_end = threading.Event(), threading.Event()
+
+    def slow_at_first(*arguments):
+        until_s = keep_full_until_s(*arguments)
+        if not has_read.is_set():
+            has_read.set()
+            may_end.wait()
+        return until_s
+
+    await (rig := Rig(tmp_path)).boot()
+    monkeypatch.setattr("lowmere.farm.app.keep_full_until_s", slow_at_first)
+    earlier = asyncio.create_task(rig.program.follow_switch())
+    await asyncio.to_thread(has_read.wait)
+    set_keep_full(Path(rig.config.data_dir), rig.time_s, rig.time_s + 3600)
+    await asyncio.wait([later := asyncio.create_task(rig.program.follow_switch())], timeout=0.5)
+    may_end.set()
+    await asyncio.gather(earlier, later)
+    assert rig.program.loop.battery.keeps_full
 
 
 def test_a_statement_goes_by_local_days_across_a_change_of_clocks(tmp_path):

@@ -1,6 +1,7 @@
 """The dialog for emergency caps, on real replicas."""
 
 import re
+import time
 
 import pytest
 from playwright.sync_api import expect
@@ -41,6 +42,37 @@ def test_the_second_click_of_a_double_click_cancels_no_other_cap(page, tmp_path)
         assert caps_kw(coop) == [400]
 
 
+def test_the_dialogs_button_stays_in_place_when_the_list_grows(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        log_in(page, coop, coop.token)
+        open_dialog(page)
+        button = page.get_by_role("button", name="Set the cap")
+        before = button.bounding_box()
+        coop.ask("caps", "add", "feeder", 500)
+        expect(page.locator("#cap-list li")).to_have_count(1)
+        assert button.bounding_box() == before
+
+
+def test_the_page_keeps_still_under_a_click_but_not_under_a_press_that_lasts(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        page.clock.install(time=0)
+        page.clock.pause_at(now_s := time.time())
+        log_in(page, coop, coop.token)
+        expect(page.locator("#masthead")).to_contain_text("Live")
+        page.get_by_role("button", name="Emergency cap").hover()
+        page.mouse.down()
+        page.clock.set_system_time(now_s + 60)  # The banner for stale figures would push the button down.
+        page.evaluate("dispatchEvent(new Event('resize'))")
+        page.mouse.up()
+        assert page.locator("#caps").is_visible()
+
+        page.keyboard.press("Escape")
+        page.route("**/api/v1/status", lambda route: route.abort())
+        page.mouse.down()
+        page.clock.run_for(3000)
+        expect(page.locator("#banner")).to_contain_text("does not answer")
+
+
 def test_a_token_that_is_typed_into_the_dialog_makes_one_change_only(page, tmp_path):
     with running_coop(tmp_path) as coop:
         log_in(page, coop, coop.ask("operators", "add", "wall", "--viewer")["token"])
@@ -67,6 +99,7 @@ def test_the_answer_is_in_the_coops_zone_and_names_a_lower_cap_that_still_holds(
         open_dialog(page)
         page.get_by_label("From now").select_option("for 1 hour")
         set_cap(page, 500)
+        expect(page.locator("#cap-answer")).to_contain_text("is capped at 500 kW")
         (end,) = re.findall(
             "until .* Pacific/Auckland", page.locator("#cap-list li", has_text="500 kW").inner_text()
         )

@@ -5,7 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from tests.deployment.coop import running_coop
+from tests.deployment.coop import eventually, running_coop
 from tests.page.test_page import log_in, posting_readings, running_farms
 
 pytestmark = pytest.mark.cluster
@@ -62,3 +62,13 @@ def test_the_verdict_follows_the_servers_on_every_cap(page, tmp_path):
         words += ".standing({last: {alarms: [{kind}]}})"
         for kind, expected in ("meter_fault", "Meter fault"), ("export_cap_unheld", "Export cap at risk"):
             assert page.evaluate(words, [script, kind]) == {"level": "bad", "words": expected}
+
+
+def test_an_order_to_hold_to_shares_still_shows_after_three_refused_rounds(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        coop.ask("to-share", "feeder")
+        eventually(lambda: coop.status()[1]["feeders"][0]["refusals"] >= 3)
+        log_in(page, coop, coop.token)
+        expect(page.locator("#feeders a")).to_contain_text(
+            re.compile(r"Held to shares, and \d+ rounds refused")
+        )

@@ -176,13 +176,12 @@ class FarmPage:
 async def _serve(runner: web.AppRunner, visitor: socket.socket, tls: ssl.SSLContext) -> None:
     """Answer one connection's one request, or hang up after CONNECTION_S."""
     assert runner.server
+    handler, loop = runner.server(), asyncio.get_running_loop()
     with contextlib.suppress(OSError):
         async with asyncio.timeout(CONNECTION_S):
-            transport, handler = await asyncio.get_running_loop().connect_accepted_socket(
-                runner.server, visitor, ssl=tls
-            )
+            # With TLS, the protocol that uvloop returns is its own, and not the handler.
+            transport, _ = await loop.connect_accepted_socket(lambda: handler, visitor, ssl=tls)
             try:
-                await asyncio.sleep(0.1)  # uvloop tells the handler of its transport only after this.
                 while handler.transport:
                     await asyncio.sleep(0.1)
             finally:

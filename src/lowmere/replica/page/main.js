@@ -17,6 +17,7 @@ import { offerSlots, showTerms } from "./terms.js";
 const POLL_MS = 2000;
 const STALE_MS = 10_000; // A paused replica neither answers nor hangs up.
 const MOVE_MS = 15_000; // without a whole answer: longer than an election takes
+const CLICK_MS = 2000; // the longest that a press holds the page still
 
 let who = null; // while logged in
 let health = null; // the latest, with or without a quorum
@@ -25,6 +26,7 @@ let failure = null; // of the latest try
 let answered_ms = 0;
 const opened_ms = Date.now();
 let turn = 0; // Only the newest refresh may show what it finds.
+let pressed_ms = -Infinity; // while a pointer is down
 
 const wanted = () => new URLSearchParams(location.hash.slice(1));
 
@@ -64,6 +66,7 @@ async function look() {
 }
 
 function render() {
+  if (performance.now() - pressed_ms < CLICK_MS) return; // A click is lost if its button moves before the release.
   byId("login").hidden = true;
   byId("room").hidden = false;
   byId("room").classList.toggle("blank", !picture);
@@ -182,6 +185,8 @@ byId("filter").addEventListener("keydown", async ({ key, target }) => {
   const [farm] = await ask(`farms?${new URLSearchParams({ site_id: target.value.trim() })}`).catch(() => []);
   if (farm) [target.value, location.hash] = [farm.feeder_id, new URLSearchParams({ feeder: farm.feeder_id })];
 });
+addEventListener("pointerdown", () => (pressed_ms = performance.now()));
+for (const end of ["pointerup", "pointercancel", "change"]) addEventListener(end, () => (pressed_ms = -Infinity), true);
 addEventListener("resize", () => health && render());
 addEventListener("hashchange", followAddress);
 setInterval(() => health && render(), 1000); // so that a figure that has grown old is withdrawn
