@@ -4,7 +4,7 @@
 
 **Cause.** The server took the protocol that `connect_accepted_socket` returns for its HTTP handler. With TLS, uvloop returns its own. So after a first
 wait of 0.1 s, an AttributeError aborted the connection. Any answer that took longer was lost, as most would on a small computer. Chromium tries a
-failed address again by itself, which is why the statement still arrived. Aborting the first request in the browser gave the same picture.
+failed address again by itself, which is why the statement still arrived. On four overloaded cores, 20 of 91 downloads ended so.
 
 **A wrong guess.** The first fix blamed two reads of the keep-full switch that overlapped. That test makes no such reads. They can overlap on a real farm, though,
 where the earlier could end last and hide the switch for a sample, so they still take turns.

@@ -64,6 +64,17 @@ def test_the_verdict_follows_the_servers_on_every_cap(page, tmp_path):
             assert page.evaluate(words, [script, kind]) == {"level": "bad", "words": expected}
 
 
+def test_a_refusal_under_a_new_cap_keeps_its_reason_and_is_not_put_down_to_an_earlier_cap(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        coop.ask("caps", "add", "feeder", 300)
+        eventually(lambda: (coop.status()[1]["feeders"][0]["last"] or {}).get("cap_kw") == 300)
+        assert "refused, leaving the cap in force UNCHECKED" in coop.run("status").stdout
+        log_in(page, coop, coop.token)
+        expect(page.locator("#safety")).to_contain_text(
+            re.compile("was refused. No secure sum.* until a round can check the cap in force")
+        )
+
+
 def test_an_order_to_hold_to_shares_still_shows_after_three_refused_rounds(page, tmp_path):
     with running_coop(tmp_path) as coop:
         coop.ask("to-share", "feeder")

@@ -140,7 +140,8 @@ def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[st
         age = duration_in_words(last.age_s) + (" ago" if last.age_s > -MAX_SKEW_S else " in the FUTURE")
         ending = "published" if last.published else "refused" if last.is_signed else "left UNSIGNED"
         ending = "decided, with its fate UNKNOWN since the restore," if last.is_unknown else ending
-        ending += " under the EARLIER cap" * feeder.is_cap_unchecked
+        if feeder.is_cap_unchecked:  # A refusal may be of that very cap.
+            ending += " under the EARLIER cap" if last.published else ", leaving the cap in force UNCHECKED,"
         yield f"  round {last.round} was {ending} {age}, with {last.checked} farms checked: {last.reason}"
         yield from (f"  named {site_id}: {reason}" for site_id, reason in last.named.items())
         if more := last.named_farms - len(last.named):

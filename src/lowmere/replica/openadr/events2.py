@@ -92,7 +92,7 @@ def _name(signal: Element) -> tuple[str, str]:
 def _span(timed: Element, usual_start_s: float, usual_duration: str) -> tuple[float, float]:
     """The start and end of an active period or an interval. No length is no end."""
     start = text_at(timed, "dtstart/date-time")
-    start_s = parse_time(start) if start else usual_start_s
+    start_s = parse_time(start).timestamp() if start else usual_start_s
     duration = text_at(timed, "duration/duration") or usual_duration
     end_s = start_s if duration in ("P", "PT") else end_after(start_s, duration)
     return start_s, end_s if end_s > start_s else math.inf

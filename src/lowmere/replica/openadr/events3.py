@@ -3,7 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from datetime import datetime, tzinfo
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -49,6 +50,13 @@ class _Body(Struct, rename="camel"):
     intervals: list[_Interval] | None = None
 
 
+class _Span(NamedTuple):
+    start_s: float
+    end_s: float
+    zone: tzinfo | None  # in which its start was written
+    payloads: list[_Values]
+
+
 def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     """What an event asks of the client with this name. Raises Unusable or a ValidationError."""
     body = msgspec.convert(parsed, _Body)
@@ -73,11 +81,12 @@ def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[L
     """An event's limits if "now" is `at_once`, and a sentence on any payloads that state none."""
     if not (spans := list(_spans(body, at_once))):
         return [], ""
-    first_s, last_s = min(each[0] for each in spans), max(each[1] for each in spans)
-    if has_ended(end_s := end_after(first_s, body.duration) if body.duration else last_s, now_s):
+    first_s, _, zone, _ = min(spans, key=lambda span: span.start_s)
+    last_s = max(span.end_s for span in spans)
+    if has_ended(end_s := end_after(first_s, body.duration, zone) if body.duration else last_s, now_s):
         return [], ""
-    limits = [limit for span in spans for limit in _limits(body, *span)]
-    payloads = (each for _, _, payloads in spans for each in payloads)
+    limits = [limit for span in spans for limit in _limits(body, span)]
+    payloads = (each for span in spans for each in span.payloads)
     found = ", ".join(sorted({each.type for each in payloads if each.type not in KINDS or not each.values}))
     unread = found and f"`payloads`: found {found}; expected values of {' or '.join(KINDS)}"
     if limits and body.duration:
@@ -85,21 +94,25 @@ def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[L
     return limits, unread
 
 
-def _spans(body: _Body, at_once: str | None) -> Iterator[tuple[float, float, list[_Values]]]:
-    """The start, end and payloads of each interval that lasts at all. One with no start follows the last."""
+def _spans(body: _Body, at_once: str | None) -> Iterator[_Span]:
+    """Each interval that lasts at all. One with no start follows the last."""
     usual = body.interval_period or _Period()
-    end_s = _time_s(usual.start) or _time_s(at_once)
+    written = _time(usual.start) or _time(at_once)
+    end_s = written.timestamp() if written else None
     for interval in body.intervals or ():
         own = interval.interval_period or _Period()
-        start_s, duration = _time_s(own.start) or end_s, own.duration or usual.duration
-        if not (start_s and duration):
+        start_s, duration = end_s, own.duration or usual.duration
+        if start := _time(own.start):
+            written, start_s = start, start.timestamp()
+        if not (written and start_s and duration):
             raise Unusable("`intervalPeriod`: an interval has no start, or no duration")
-        if (end_s := end_after(start_s, duration)) > start_s:
-            yield start_s, end_s, interval.payloads
+        if (end_s := end_after(start_s, duration, written.tzinfo)) > start_s:
+            yield _Span(start_s, end_s, written.tzinfo, interval.payloads)
 
 
-def _limits(body: _Body, start_s: float, end_s: float, payloads: list[_Values]) -> Iterator[Limit]:
+def _limits(body: _Body, span: _Span) -> Iterator[Limit]:
     """An interval's limits. Several values divide it evenly."""
+    start_s, end_s, _, payloads = span
     units = {each.payload_type: each.units for each in body.payload_descriptors or ()}
     for payload in (each for each in payloads if each.type in KINDS):
         kind, unit = KINDS[payload.type], units.get(payload.type)
@@ -128,5 +141,5 @@ def _repeated(limits: list[Limit], first_s: float, cycle_s: float, end_s: float,
     ]
 
 
-def _time_s(text: str | None) -> float | None:
+def _time(text: str | None) -> datetime | None:
     return None if not text or text.startswith(AT_ONCE) else parse_time(text)

@@ -1,7 +1,7 @@
 """Times and lengths of time, as every version of OpenADR writes them."""
 
 import math
-from datetime import UTC, datetime
+from datetime import UTC, datetime, tzinfo
 
 import msgspec
 from isodate import parse_duration
@@ -10,19 +10,19 @@ from lowmere.replica.openadr.events import Unusable
 from lowmere.runtime.clock import INTERVAL_S
 
 
-def parse_time(text: str) -> float:
-    """An RFC 3339 time, in seconds. Raises Unusable or a ValidationError."""
+def parse_time(text: str) -> datetime:
+    """An RFC 3339 time, with its offset. Raises Unusable or a ValidationError."""
     if not (time := msgspec.convert(text, datetime)).tzinfo:
         raise Unusable(f"`start`: found {text}; expected a time with its offset")
-    return time.timestamp()
+    return time
 
 
-def end_after(start_s: float, duration: str) -> float:
-    """The end of an ISO 8601 duration that starts at `start_s`. Raises Unusable."""
+def end_after(start_s: float, duration: str, zone: tzinfo | None = UTC) -> float:
+    """The end of an ISO 8601 duration from `start_s`, with months by the date in `zone`. Raises Unusable."""
     try:
         if start_s == math.inf or getattr(length := parse_duration(duration), "years", 0) >= 1000:
             return math.inf  # The standard writes it as P9999Y.
-        end_s: float = (datetime.fromtimestamp(start_s, UTC) + length).timestamp()
+        end_s: float = (datetime.fromtimestamp(start_s, zone) + length).timestamp()
     except (ValueError, OverflowError):
         end_s = -math.inf
     if end_s < start_s:

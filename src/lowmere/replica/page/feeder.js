@@ -62,8 +62,10 @@ function alarmsAndNotices({ alarms, notices }) {
 /** What the last round found. Its figures are left to the Rounds table: awards always fill the cap. */
 function checkInWords({ last, is_cap_unchecked }) {
   const ending = `Round ${last.round} was ${endingOf(last)}`;
+  // A refusal may be of the very cap that is in force, and leave it unchecked.
+  const shares = is_cap_unchecked ? " Farms keep to their shares until a round can check the cap in force." : "";
+  if (!last.published) return `${ending}. ${sentence(last.reason)}${shares}`;
   if (is_cap_unchecked) return `${ending}, but under a higher cap than the one in force.`;
-  if (!last.published) return `${ending}. ${sentence(last.reason)}`;
   return `${ending}: on last week's load, all that it allows fits under the cap.`;
 }
 
