@@ -161,6 +161,20 @@ def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_expo
     assert -grid_kw[falls_s + 1 :] == pytest.approx(49, abs=0.5)
 
 
+@pytest.mark.parametrize("falls_s", [60, 120, 240])
+def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s):
+    bounds = Bounds(50.0, 70.0, export_share_kw=49.0, export_kw=160.0)
+    inputs = StepInputs(Targets(), bounds, BatteryParams(200.0, 25.0, 1.0, 0.0))
+    state, solar_kw, battery_kw = new_states(1)[0], 160.0, 0.0
+    for now_s in np.arange(900.0, 1190.0, 3.0):
+        demand_kw = 55.0 if now_s < 900 + falls_s else 25.0
+        figures = demand_kw - solar_kw + battery_kw + 1e-6 * now_s, solar_kw, battery_kw, 60.0
+        turn(state, (now_s, now_s), figures, SiteRatings(25.0, 110.0, 160.0), inputs, NO_SIGNAL)
+        solar_kw, battery_kw = float(state["solar_limit_kw"]), float(state["setpoint_kw"])
+        assert solar_kw - demand_kw - battery_kw < 49.01
+    assert 20 < battery_kw < 25 and solar_kw - demand_kw - battery_kw > 48.5
+
+
 def test_a_fall_in_load_in_the_very_sample_of_a_lower_limit_is_not_taken_for_a_late_meter():
     grid_kw, _, _ = quarter_hour(np.repeat([100.0, 85.0, 55.0, 25.0], [60, 60, 3, 777]), 180.0, 49.0)
     assert -grid_kw[124:] == pytest.approx(49, abs=0.5)

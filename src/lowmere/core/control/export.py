@@ -151,8 +151,8 @@ def _demand_range_kw(state, uptime_s, sample):  # type: ignore[no-untyped-def]
     """The least and the most demand that explain the meter, if the three figures are not of one moment.
 
     Each change of the limit would otherwise come back as a change of demand, and the limit would swing. So
-    the demand is taken to have stayed, as far as recent figures and commands allow. But where the solar's
-    figure has been seen to keep up with the meter, it excuses no fall in demand, which would be exported.
+    the demand is taken to have stayed, as far as recent figures and commands allow. But a figure that has
+    been seen to keep up with the meter excuses no fall in demand, which would be exported.
     """
     least_solar_kw, most_solar_kw = _recent(state, _SOLAR, uptime_s - METER_LATE_S)
     least_limit_kw, most_limit_kw = _recent(state, _LIMIT, uptime_s - SOLAR_LATE_S)
@@ -161,7 +161,10 @@ def _demand_range_kw(state, uptime_s, sample):  # type: ignore[no-untyped-def]
     most_solar_kw = sample.solar_kw if state.prompt_steps > 0 else most_solar_kw
     least_kw, most_kw = _recent(state, _BATTERY, uptime_s - METER_LATE_S)
     least_set_kw, most_set_kw = _recent(state, _SETPOINT, uptime_s - METER_LATE_S)
+    if state.prompt_steps > 0:  # The meter is not late. The battery's figure still may be.
+        least_kw = sample.battery_kw
     least_kw = min(least_kw, sample.battery_kw + sample.setpoint_kw - most_set_kw)
+    least_kw = sample.battery_kw if state.meter_sync_score > 0 else least_kw
     most_kw = max(most_kw, sample.battery_kw + sample.setpoint_kw - least_set_kw)
     grid_kw = sample.demand_kw - sample.solar_kw + sample.battery_kw
     return grid_kw + least_solar_kw - most_kw, grid_kw + most_solar_kw - least_kw
