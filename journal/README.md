@@ -147,6 +147,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A full disk forgot a failed check](a-failed-check-on-a-full-disk.md)
 - [A failover forgot that the meters read low](a-failover-forgot-low-meters.md)
 - [A fall in load just after a lower limit was exported](a-fall-in-load-behind-a-moving-limit.md)
+- [A climbing battery hid part of a fall in load, which was exported](a-climbing-battery-hid-a-fall-in-load.md)
 - [A farm that was listed between two owners did not hide its past](a-farm-listed-between-owners.md)
 - [A farm that boots with the time of a power cut](a-farm-that-boots-with-an-old-time.md)
 - [A liar counted at twice its connection](a-farm-that-counted-twice.md)
@@ -780,6 +781,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
 - [With no sum, four sound meters raised no alarm](meters-with-no-sum-to-check.md)
 - [One meter's word on export was believed too much, and too little](one-meters-word-on-export.md)
+- [A neighbour's rising sun had the sound export meter set aside](a-rising-sun-failed-a-sound-meter.md)
 - [A new replica list on a stalled disk stopped the battery](other-writes-on-a-stalled-disk.md)
 - [Both pages left the export cap out of their reasons](reasons-that-left-out-the-export-cap.md)
 - [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)

@@ -11,5 +11,3 @@
 **Cost.** Beside such solar, quarter-hours are at 60 to 95% of the export cap.
 
 **Test.** The last in `tests/live_loop/test_export_meters.py`.
-
-**Caused by the trials, and still open.** Found by an independent check, on the real programs. Beside a meter with no sign, a neighbour's export rose by 9 kW a second and fell back. The sound meter was set aside, and export held at 239 kW of 200, with an alarm. Before the trials it was 141 kW. They are kept because the two faults that they end last for as long as the meter is wrong.

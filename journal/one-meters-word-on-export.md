@@ -4,7 +4,7 @@
 
 **Cause.** There were two rules. One steering meter could shed all solar, for good. One of two checking meters could shed none.
 
-**Fix.** One rule serves both. As for import, the loop goes by the witness that shows the most. Shedding raises the draw, so a true export falls, and a reversed meter's grows. An export over the cap that only one meter shows is therefore on trial while solar is shed. It fails if it grows. If it stays for 40 s, it fails only where the farms' sum shows such an import, or the import cap is nearly full. The solar is then released and shed again. A second failure in a row sets that meter aside for export for five minutes, and a third for an hour, and only up to about what it then showed. A new owner repeats the trial.
+**Fix.** One rule serves both. As for import, the loop goes by the witness that shows the most. Shedding raises the draw, so a true export falls, and a reversed meter's grows. An export over the cap that only one meter shows is therefore on trial while solar is shed. It fails if it grows. If it stays for 40 s, it fails only where the farms' sum shows such an import, or the import cap is nearly full. The solar is then released, which [must undo the growth](a-rising-sun-failed-a-sound-meter.md), and shed again. A second failure in a row sets that meter aside for export for five minutes, and a third for an hour, and only up to about what it then showed. A new owner repeats the trial.
 
 **What failed.**
 

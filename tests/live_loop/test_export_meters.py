@@ -1,6 +1,7 @@
 """The export cap, where meters contradict each other or the live sum."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
@@ -127,9 +128,36 @@ def test_a_meter_is_believed_if_there_is_nothing_to_shed_or_a_release_undoes_no_
     assert all(believed_through(exports_kw))
 
 
-@still_open("sun that rises through two trials, and then falls, counts against the sound meter")
 def test_a_neighbours_sun_that_rises_steeply_and_falls_back_sets_no_meter_aside():
     assert all(believed_through([300, 500, 500, 700] + [400] * 9))
+
+
+@pytest.mark.parametrize("is_opposed", [False, True])
+@pytest.mark.parametrize("lag_s", [10, 20, 40])
+@pytest.mark.parametrize("rise_kw", [20, 60, 100, 140, 300])  # in each signal, where shedding takes 100
+def test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside(is_opposed, lag_s, rise_kw):
+    for top, falling in itertools.product(range(1, 30), [1, 2, 5, 20]):
+        trials, sheds = SheddingTrials(), [False] * (lag_s // 10)
+        for signal, sun_kw in enumerate(np.interp(range(90), [0, top, top + falling], [0, top * rise_kw, 0])):
+            now_s, kw = 10.0 * signal, 250 + sun_kw - 100 * sheds.pop(0)
+            trials.note_reading(now_s, LoneExport("m", kw, is_opposed), (1000, 100), lag_s)
+            assert not trials.is_set_aside(now_s, "m", 250)
+            sheds.append(now_s >= trials.released_until_s)
+            if sheds[-1]:
+                trials.note_shedding(now_s)
+
+
+@still_open("a reversed meter gives the very same readings")
+def test_sun_that_rises_and_falls_twice_in_step_with_the_trials_sets_no_meter_aside():
+    assert all(believed_through([300, 500] * 2 + [300] * 9))
+
+
+def test_a_meter_that_shedding_hardly_moved_is_believed_once_that_little_could_hold_the_cap():
+    trials = SheddingTrials()
+    for now_s in range(0, 130, 10):
+        trials.note_reading(now_s, LoneExport("m", 300, is_opposed=True), (1000, 100), 10)
+        trials.note_shedding(now_s)
+    assert trials.is_set_aside(130, "m", 300) and not trials.is_set_aside(130, "m", 125)
 
 
 def test_a_meter_that_was_set_aside_is_tried_again_after_five_minutes_or_once_it_shows_more():

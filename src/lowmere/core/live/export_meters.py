@@ -69,19 +69,27 @@ class LoneExport(NamedTuple):
 
 class _Failures(NamedTuple):
     in_a_row: int = 0
-    until_s: float = -math.inf  # up to which time and export its meter is set aside
+    until_s: float = -math.inf  # up to which time, and between which exports, its meter is set aside
+    least_kw: float = 0.0
     most_kw: float = 0.0
+
+
+class _Trial(NamedTuple):
+    since_s: float  # when solar was first shed for it, or then released
+    before: LoneExport
+    rise_kw: float | None = None  # under the shedding, once that has shown
 
 
 class SheddingTrials:
     """Sets a meter aside if an export over the cap, which it alone shows, grows when solar is shed.
 
-    One that stays is no evidence unless the farms oppose it, since they may have had nothing to shed. And a
-    change in load can spoil a trial. So solar is released and shed again, and it takes two failures in a row.
+    A trial sheds solar and then releases it, and fails only if both steps go the wrong way. It takes two
+    failures in a row, so a true export must rise and fall twice, in step with them, to fail a sound meter.
+    A reading that stays is no evidence unless the farms oppose it, since they may have had nothing to shed.
     """
 
     def __init__(self) -> None:
-        self._trial: tuple[LoneExport, float] | None = None  # and when shedding for it began
+        self._trial: _Trial | None = None
         self._untried: LoneExport | None = None
         self._failed: dict[str, _Failures] = {}  # by meter, if its last trial ended with a release
         self._believed_until_s: dict[str, float] = {}
@@ -89,43 +97,58 @@ class SheddingTrials:
 
     def is_set_aside(self, now_s: float, meter_id: str, export_kw: float) -> bool:
         """Whether a meter is not believed when it shows this export."""
-        _, until_s, most_kw = self._failed.get(meter_id, _Failures())
-        return now_s < until_s and export_kw < most_kw
+        _, until_s, least_kw, most_kw = self._failed.get(meter_id, _Failures())
+        return now_s < until_s and least_kw <= export_kw < most_kw
 
     def note_reading(
         self, now_s: float, shown: LoneExport | None, caps_kw: tuple[float, float], lag_s: float
     ) -> None:
         """Call it before each signal. The caps are the larger and the export's. A signal shows in `lag_s`."""
         rating_kw, cap_kw = caps_kw
-        shown = shown if shown and shown.kw > cap_kw and not self.is_set_aside(now_s, *shown[:2]) else None
-        if self._trial and (shown_for_s := now_s - self._trial[1] - lag_s) >= 0:
-            tried = self._trial[0]
-            clear_kw = max(METER_MISMATCH * tried.kw, LEAST_CLEAR * rating_kw)
-            if not shown or shown.meter_id != tried.meter_id:
-                self._believe(tried.meter_id, now_s)
-            elif abs(shown.kw - tried.kw) > clear_kw or shown_for_s >= TRIAL_S:
-                shown = shown._replace(is_opposed=shown.is_opposed or tried.is_opposed)
-                self._judge(now_s, shown, shown.kw - tried.kw, clear_kw, lag_s)
+        shown = shown if shown and shown.kw > cap_kw else None
+        if self._trial and now_s >= max(self._trial.since_s + lag_s, self.released_until_s):
+            since_s, before, rise_kw = self._trial
+            clear_kw = max(METER_MISMATCH * before.kw, LEAST_CLEAR * rating_kw)
+            if not shown or shown.meter_id != before.meter_id:
+                self._believe(before.meter_id, now_s)
+            elif rise_kw is not None:
+                self._judge(self._trial, shown.kw, clear_kw, cap_kw)
+            elif abs(rise_kw := shown.kw - before.kw) > clear_kw or now_s >= since_s + lag_s + TRIAL_S:
+                before = before._replace(is_opposed=before.is_opposed or shown.is_opposed)
+                is_suspect = rise_kw > clear_kw or before.is_opposed or before.meter_id not in self._failed
+                if is_suspect and rise_kw >= -clear_kw:
+                    self._trial, self.released_until_s = _Trial(now_s, before, rise_kw), now_s + lag_s
+                else:
+                    self._believe(before.meter_id, now_s + BELIEVED_S)
         is_believed = shown and now_s < self._believed_until_s.get(shown.meter_id, -math.inf)
-        self._untried = None if self._trial or is_believed else shown
+        is_settled = is_believed or (shown and self.is_set_aside(now_s, *shown[:2]))
+        self._untried = None if self._trial or is_settled else shown
 
     def note_shedding(self, now_s: float, of_import_cap: float = 0.0) -> None:
         """Note that the signal sheds solar. A nearly full import cap opposes that, and wins."""
         if self._untried:
-            self._trial = self._untried._replace(is_opposed=of_import_cap > NEARLY_FULL), now_s
+            self._trial = _Trial(now_s, self._untried._replace(is_opposed=of_import_cap > NEARLY_FULL))
 
-    def _judge(self, now_s: float, shown: LoneExport, rise_kw: float, clear_kw: float, lag_s: float) -> None:
-        last, has_grown = self._failed.get(shown.meter_id), rise_kw > clear_kw
-        has_failed = has_grown or shown.is_opposed
-        if rise_kw < -clear_kw or (last and not has_failed):
-            self._believe(shown.meter_id, now_s + BELIEVED_S)
-            return
-        in_a_row = has_failed * min((last or _Failures()).in_a_row + 1, len(SET_ASIDE_S) - 1)
-        # A cloud's edge can span two trials, so at first the release must undo the growth.
-        is_sure = shown.is_opposed or SET_ASIDE_S[in_a_row] == REFUTED_S
-        most_kw = shown.kw + (2 * clear_kw if is_sure else -clear_kw / 2)
-        self._failed[shown.meter_id] = _Failures(in_a_row, now_s + SET_ASIDE_S[in_a_row], most_kw)
-        self._trial, self.released_until_s = None, now_s + lag_s
+    def _judge(self, trial: _Trial, after_kw: float, clear_kw: float, cap_kw: float) -> None:
+        """End a trial whose release has shown."""
+        released_s, before, rise_kw = trial
+        assert rise_kw is not None
+        last, left_kw, self._trial = self._failed.get(before.meter_id), after_kw - before.kw, None
+        in_a_row = last.in_a_row if last and released_s < last.until_s + BELIEVED_S else 0
+        if before.is_opposed:
+            has_failed = left_kw < rise_kw + clear_kw / 2
+        else:
+            has_failed = rise_kw > clear_kw and left_kw < rise_kw - clear_kw / 2
+        # The second trial begins at a release too, so it must end where it began.
+        if has_failed and (in_a_row != 1 or abs(left_kw) < max(rise_kw / 2, clear_kw)):
+            # If the reading stayed, shedding may have lowered it unseen. So near the cap it is believed.
+            exports_kw = 0.0 if rise_kw > clear_kw else cap_kw + clear_kw, after_kw + 2 * clear_kw
+            until_s = released_s + SET_ASIDE_S[in_a_row := min(in_a_row + 1, len(SET_ASIDE_S) - 1)]
+            self._failed[before.meter_id] = _Failures(in_a_row, until_s, *exports_kw)
+        elif last and not last.in_a_row:
+            self._believe(before.meter_id, released_s + BELIEVED_S)
+        else:
+            self._failed[before.meter_id] = _Failures()
 
     def _believe(self, meter_id: str, until_s: float) -> None:
         self._failed.pop(meter_id, None)

@@ -1,0 +1,23 @@
+# A neighbour's rising sun had the sound export meter set aside
+
+**How it showed.** An independent check of [the trials of a meter](one-meters-word-on-export.md) found it, on the real programs. Beside a meter with no sign, a neighbour's export rose by 9 kW a second and fell back. The sound meter was set aside, and export held at 239 kW of 200. Before the trials it was 141 kW.
+
+**Cause.** A trial looked only at the shedding, and one steady rise failed two of them. Any later fall then passed for the release's doing. Where batteries charged from the grid, not even that was asked for.
+
+**Fix.** A trial now has two steps, and is judged as soon as the release has shown. Both must go the wrong way, and the second trial must end where it began. So a true export must rise and fall twice, in step with the loop. No ramp or single peak can, whatever its size and timing. A failure is forgotten if no other follows within five minutes. A meter whose reading only stayed is still believed near the cap, where shedding that was too small to show could hold it.
+
+The part of the time for which a sound meter was set aside, in ten drawn days of each kind, with 100 kW to shed and a flow that is always in dispute:
+
+| a neighbour's sun | before | after | before, with batteries charging | after |
+|---|---|---|---|---|
+| steps of 300 kW, about every 30 s | 0.01% | 0.01% | 5.7% | 0.2% |
+| smooth swings of about a minute | 1.7% | 0.00% | 9.5% | 0.00% |
+| rough swings of about half a minute | 1.1% | 0.01% | 3.8% | 0.1% |
+
+**What failed.** Asking every trial to end where it began. The first begins while the cut of leases is still taking hold, so a reversed meter was not found, and half the solar was lost.
+
+**What is left.** Load that follows two whole trials looks exactly like a reversed meter, so no rule can tell the two apart. Only never setting a meter aside is safe then, and that sheds all solar for as long as one is reversed. The error lasts five minutes, under `meters_differ` and `over_cap`, and ends sooner if export grows.
+
+**Cost.** A reversed meter is set aside one signal later.
+
+**Test.** `test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside`, and those around it, in `tests/live_loop/test_export_meters.py`.
