@@ -8,4 +8,6 @@
 
 **Test.** `test_an_order_to_hold_to_shares_still_shows_after_three_refused_rounds` in `tests/page/test_standing.py`.
 
+The test of 110 feeders now has hourly rounds. With rounds of 10 s on overloaded cores, other feeders were overdue for two minutes, and rightly came first.
+
 **Cost.** None.

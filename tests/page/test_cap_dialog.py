@@ -55,6 +55,7 @@ def test_the_dialogs_button_stays_in_place_when_the_list_grows(page, tmp_path):
 
 def test_the_page_keeps_still_under_a_click_but_not_under_a_press_that_lasts(page, tmp_path):
     with running_coop(tmp_path) as coop:
+        coop.owner_of("feeder")  # With its clock stopped, the page asks only once.
         page.clock.install(time=0)
         page.clock.pause_at(now_s := time.time())
         log_in(page, coop, coop.token)

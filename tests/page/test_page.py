@@ -73,7 +73,8 @@ def test_the_worst_of_110_feeders_comes_first_and_any_can_be_found_on_a_phone(pa
         return Feeder(feeder_id, 100_000, sites)
 
     ids = [MARKUP, *(f"feeder-{number}" for number in range(1, 110))]
-    with running_coop(tmp_path, feeders=[feeder(*each) for each in enumerate(ids)], round_s=10) as coop:
+    # With short rounds, a busy machine leaves some feeders overdue, and those rightly come first.
+    with running_coop(tmp_path, feeders=[feeder(*each) for each in enumerate(ids)], round_s=3600) as coop:
         # The others are only waiting for their farms, which is less grave.
         coop.ask("to-share", "feeder-77")
         page.set_viewport_size({"width": 360, "height": 740})
@@ -258,6 +259,7 @@ def test_a_feeder_with_no_meter_shows_the_farms_sum_its_reserves_and_its_export(
         expect(live.locator(".tally")).to_contain_text("kW out")
 
         page.get_by_role("button", name="Log out").click()
+        expect(page.locator("#login")).to_be_visible()
         log_in(page, coop, coop.ask("operators", "add", "onlooker", "--viewer")["token"])
         expect(signal).to_contain_text("viewers are not shown them")
         expect(live).not_to_contain_text("exported now")

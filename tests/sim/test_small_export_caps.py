@@ -16,7 +16,7 @@ from tests.sim.test_constraints import from_round_2, like_farms, study
 pytestmark = pytest.mark.slow
 
 
-def drawn_study(seed):
+def drawn_study(seed, most_cap_kw=np.inf):
     """Five hours of a day, with up to four times the usual sun, and an export cap from 0 upwards."""
     rng = random.Random(seed)
     farms, sun, meter = rng.choice((10, 14, 20, 30)), rng.choice((1, 2, 4)), rng.random() < 0.5
@@ -25,7 +25,7 @@ def drawn_study(seed):
     peak_kw = np.nansum(solar_kw - fleet.demand_kw, 0).max(initial=0)
     cap_kw, panels_kw = rng.choice((0, 0, 10, 100, 100, round(0.3 * peak_kw))), np.nanmax(solar_kw, 1)
     sites = (replace(site, export_kw=float(np.ceil(panels_kw[n]))) for n, site in enumerate(feeder.sites))
-    feeder = replace(feeder, sites=tuple(sites), export_cap_kw=float(cap_kw))
+    feeder = replace(feeder, sites=tuple(sites), export_cap_kw=float(min(cap_kw, most_cap_kw)))
     fleet = dataclasses.replace(fleet, solar_kw=solar_kw, feeders=(feeder,))
     fleet = starting_at(fleet, rng.choice((6, 8, 10, 13)))
     cut = {"events": [{"round": 3, "do": "cut_off", "sites": 0.15, "rounds": 2}]}
@@ -41,6 +41,11 @@ def test_a_small_export_cap_is_held_through_the_swings_of_a_day(seed):
 def test_with_no_meter_farms_make_room_for_the_solar_that_absent_ones_may_export():
     """In the first quarter-hour of an absence, the import cap may need that solar."""
     assert (-drawn_study(29).feeders.draw_kw[9:] <= 10).all()
+
+
+@still_open("the import cap's reserve for absent farms leaves too little room to shed solar")
+def test_the_export_cap_is_held_while_absent_farms_nearly_fill_the_import_cap():
+    assert drawn_study(29, most_cap_kw=0).score.breaches == 0
 
 
 def sunny_under(export_cap_kw, metered):
