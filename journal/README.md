@@ -788,3 +788,4 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)
 - [A farm that lost its disk stopped hiding its absences](a-lost-disk-forgot-its-absences.md)
 - [A late battery that was stopped resumed with no increment](a-stopped-battery-resumed-ungranted.md)
+- [The deployment guide's test failed by the minute at which it began](a-guide-test-that-depended-on-the-minute.md)

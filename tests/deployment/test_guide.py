@@ -1,7 +1,8 @@
 """The deployment guide from end to end: the installed wheel, the wall clock, and no simulator.
 
 It starts at the height of milking, when the feeder has least room. Later every machine's clock is put forward
-together, to a quiet hour, which also ends a quarter-hour for the month's proof.
+together, to a quiet hour, which also ends a quarter-hour for the month's proof. They land at the start of
+another, since charging waits for the end of a quarter-hour that has had minutes with no live sum.
 """
 
 import contextlib
@@ -242,7 +243,7 @@ def the_caps_are_proved_hours_later(coop: Deployment, first_month: str) -> None:
     load_alone_kw = 6 * trial.demand_kw(0) + 3 * DEVICES_LOAD_KW
     eventually(lambda: coop.measured("mean_kw") > 1.25 * load_alone_kw, within_s=600)
     months = {first_month, this_month()}
-    coop.put_clocks_forward(4 * 3600)
+    coop.put_clocks_forward(4 * 3600 - int(time.time()) % INTERVAL_S)
     eventually(lambda: coop.engineer.run("lowmere confirm-clock").returncode == 0)
 
     def is_proved() -> bool:
