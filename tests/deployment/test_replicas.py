@@ -209,6 +209,14 @@ def test_an_add_or_a_removal_that_was_cut_short_is_finished_by_running_it_again(
         folder.mkdir(exist_ok=True)
         shutil.copy(*tmp_path.glob("retired/new-*/replica.toml"), folder)
         settled(coop)
-        assert "no replica called" in refused(coop, "remove", "new", "--stolen")  # It would hold nothing.
         coop.ask("replicas", "remove", "new")
         assert coop.operator.read_text() == three and not (folder / "replica.toml").exists()
+
+        assert "no replica called" in refused(coop, "remove", "knew", "--stolen")
+        for _ in "by its retired folder", "by the list of changes":
+            assert "nothing to confirm" in refused(coop, "confirm")
+            assert "no farm charges" in coop.ask("replicas", "remove", "new", "--stolen")["message"]
+            assert coop.status()[1]["is_charging_held"]
+            coop.ask("replicas", "confirm", "--digest", coop.ask("replicas", "confirm")["digest"])
+            shutil.rmtree(tmp_path / "retired", ignore_errors=True)
+        assert len(settled(coop)) == 3

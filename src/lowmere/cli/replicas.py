@@ -192,14 +192,22 @@ def remove(
 ) -> None:
     """Take a replica out of the cluster, running or not, and revoke its keys."""
     from lowmere.provision.replicas import CoopFolder, server_of
+    from lowmere.runtime.pki.replica_list_cache import list_as_text
 
     coop = CoopFolder(api.config)
     peers = _peers(listed := _catch_up(coop, api, shun=name))
-    is_done = name not in peers and (not stolen or coop.lists.list_cache.replicas.holds_charging)
-    if is_done and (removed := coop.admitted_peer(name)):  # An earlier try was cut short.
-        coop.point_at(None, instead_of=server_of(removed, 1))
-        coop.retire(name)
-        return _say(api, f"{name} was removed already, and is no longer in {api.config}.")
+    removed = None if name in peers else coop.admitted_peer(name)  # if an earlier try was cut short
+    if removed or (stolen and name not in peers and _was_a_replica(coop, api, name)):
+        note = f"{name} was removed already, and is no longer in {api.config}."
+        if stolen:  # Its keys are revoked, but not what a thief stored before that.
+            signed = _dated(coop, coop.lists.draft(name, None, is_stolen=True), listed)
+            body = {"replica_list": list_as_text(signed)}
+            note = api.ask("POST", f"{PATH}/{segment(name)}/thefts", body, shun=name)["message"]
+            coop.adopt(signed)
+        if removed:
+            coop.point_at(None, instead_of=server_of(removed, 1))
+            coop.retire(name)
+        return _say(api, note)
     peer = _named(name, peers)
     signed = _dated(coop, coop.lists.draft(name, None, is_stolen=stolen), listed)
     note, exit_code = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
@@ -302,6 +310,14 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
         raise UserError(f"the folder `keys` beside {api.config} is not this cluster's: {error}") from None
     _keep_member_list(coop, listed)
     return listed
+
+
+def _was_a_replica(coop: "CoopFolder", api: ApiClient, name: str) -> bool:
+    """A slip in the name must not pass for a revocation. A thief can delete changes, but not our folders."""
+    return coop.has_retired(name) or any(
+        (each["kind"], each["target"]) == ("replica", name)
+        for each in api.ask("GET", "changes?limit=100000", shun=name)
+    )
 
 
 def _dated(coop: "CoopFolder", draft: "SignedReplicaList", listed: dict[str, Any]) -> "SignedReplicaList":

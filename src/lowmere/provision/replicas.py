@@ -157,6 +157,10 @@ class CoopFolder:
                 (retired := self._root / "retired").mkdir(mode=0o700, exist_ok=True)
                 folder.rename(retired / f"{name}-{time.time_ns()}")
 
+    def has_retired(self, name: str) -> bool:
+        """Whether `retire` has kept a folder of this replica."""
+        return any(each.name.rpartition("-")[0] == name for each in self._root.glob("retired/*"))
+
     def adopt(self, signed: SignedReplicaList) -> None:
         """Keep a list that is in force. It goes in each replica's folder too, which may be copied again."""
         self.lists.list_cache.offer(signed)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.replica_list import LoneHistory, ReplicaList, verify_list
 from lowmere.errors import UserError
@@ -208,6 +208,34 @@ async def remove_replica(call: RequestContext, body: ReplicaChange, stolen: bool
     member_list = await _change(call, body, against_removing, what, is_removal=True, is_stolen=stolen)
     done = f"{name} is removed, and its keys are revoked.{_if_even(member_list)}"
     return ReplicasChanged(done + f" {CHARGING_HELD}" * stolen, member_list)
+
+
+class Theft(Struct, frozen=True, forbid_unknown_fields=True):
+    """The replica list that follows from a theft that was found after the replica's removal."""
+
+    replica_list: str  # the next, in base64, with the same replicas
+
+
+@routes.post("/api/v1/replicas/{name}/thefts", role="operator")
+async def record_theft(call: RequestContext, name: str, body: Theft) -> Done:
+    """Hold all charging, since a replica that has been removed may have been stolen before that."""
+    (signed, listed), kept = offered_list(call, body.replica_list), call.config.replica_list_cache()
+    (stored,) = await call.read(layout.REPLICA_LIST)
+    for item in stored:  # Our own file may not have it yet.
+        with contextlib.suppress(Malformed):
+            kept.offer(decode(item.value, SignedReplicaList))
+    if any(each.name == name for each in kept.refresh().replicas):
+        raise Conflict(f"{name} is still a replica; remove or replace it as stolen")
+    last = kept.replicas
+    if listed.number <= last.number or listed.replicas != last.replicas or not listed.holds_charging:
+        raise Conflict(
+            f"replica list {listed.number} must follow the cluster's, {last.number}, "
+            "and only hold all charging; try again"
+        )
+    event = AuditEvent(f"reported the removed replica {name}{_AS_STOLEN}", AuditKind.REPLICA, name)
+    await call.commit(event, Put(layout.REPLICA_LIST, encode(signed)))
+    kept.offer(signed)
+    return Done(f"{name} was removed already. {CHARGING_HELD}")
 
 
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
