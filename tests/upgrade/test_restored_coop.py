@@ -39,6 +39,7 @@ def coop(tmp_path, monkeypatch, folder):
     """The old co-op's replica with an empty disk, and its backup with a login whose token is known."""
     backup = unpack(kept(folder, "backup"))
     monkeypatch.setattr(CoopKeys, "create", fixed_keys)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))  # Every old co-op has the same name for its copy.
     with contextlib.ExitStack() as stack:
         coop = Coop(tmp_path, stack)
         coop.settings = backup.settings
