@@ -419,6 +419,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
 - [Replicas that were rolled back forgot the outcome that they had just sent](a-version-ahead-of-its-copy.md)
+- [With many feeders, `status` said that rounds had stopped](owners-that-crowded-out-the-signer.md)
+- [A theft that was found after the replica's removal started no review](a-theft-found-after-the-removal.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)
 - [A weekly peak passed the check](a-weekly-peak.md)
 - [A witness was asked only once while another hung](a-witness-that-was-asked-only-once.md)

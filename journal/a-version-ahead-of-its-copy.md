@@ -26,4 +26,3 @@ The test that was expected to fail held back the first of three votes, which pub
 **Cost.** Every outcome waits for [a write of the copies](a-copy-that-read-the-whole-store.md). A lone replica's rounds stop while its copy fails.
 
 **Left.** Where no copy could be written, a rollback of every replica still loses what came since.
-`status` counts a refusal that no copy holds yet, as `tests/store/test_slow_copies.py` shows.

@@ -163,7 +163,8 @@ async def test_a_replica_whose_vote_waits_for_the_copies_counts_as_signing(store
     store.decide(1)
     async with in_background(*(each.run() for each in store.new_signers("abc"))):
         await until(lambda: sum(key.startswith(layout.COMING_VOTES) for key in store.items) == 2)
-        assert not await VoteWatch().missing(store, A.replicas, ())
+        votes = await VoteWatch().read(store, A.replicas, (), ["feeder"])
+        assert not votes.missing and not votes.on_their_way
 
 
 async def test_signers_whose_copies_both_fail_wait_for_the_third(store):

@@ -60,7 +60,6 @@ async def test_several_replicas_publish_no_version_that_no_copy_holds(monkeypatc
     assert await store.version() == 0
 
 
-@still_open("`status` does not ask whether a vote waits for the copies")
 async def test_status_shows_no_refusal_that_no_copy_holds(monkeypatch, store):
     monkeypatch.setattr(signing, "COPY_S", 0.01)
     monkeypatch.setattr(store, "count", partial(test_monitor.Store.count, store), raising=False)

@@ -199,10 +199,11 @@ def awaiting_votes(values: Mapping[str, bytes]) -> Iterator[layout.FeederKeys]:
 
 def awaits_votes(keys: layout.FeederKeys, values: Mapping[str, bytes]) -> bool:
     """Whether this is one of those feeders."""
-    head = decode(values[keys.head], Head)
+    if not last_outcome(values[keys.head]).published:
+        return False
     votes = votes_in([Item(key, values[key], 0) for key in values if key.startswith(keys.votes)])
-    is_signed = has_a_majority(votes, head, lambda listed: decode(listed.body, ReplicaList))
-    return last_outcome(values[keys.head]).published and not is_signed
+    head = decode(values[keys.head], Head)
+    return not has_a_majority(votes, head, lambda listed: decode(listed.body, ReplicaList))
 
 
 def heads_and_votes(values: Mapping[str, bytes]) -> dict[str, bytes]:

@@ -15,6 +15,7 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
 
 CHANGE_S, LOOK_S = 5.0, 0.05  # The change is in force meanwhile.
+COPY_S = 20.0  # that an outcome waits for the outside copies, after which a slow one is failing
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
 

@@ -73,6 +73,11 @@ class FeederLog:
         self._same_list: list[RevisionIs] = []
 
     @property
+    def client(self) -> Client:
+        """Its client of the store, which all the owners of a worker share."""
+        return self._client
+
+    @property
     def decided_round(self) -> int:
         """The last round whose outcome is stored."""
         return self._tip.decided_round

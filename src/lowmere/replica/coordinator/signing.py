@@ -47,7 +47,7 @@ from lowmere.store.client import (
     under,
     value_of,
 )
-from lowmere.store.copy_notes import until_held
+from lowmere.store.copy_notes import COPY_S, until_held
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.votes import has_a_majority, votes_in
@@ -59,7 +59,6 @@ QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at
 SELDOM = 20
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
-COPY_S = 20.0  # for the outside copies, after which a slow one is failing
 AT_ONCE = 8  # the most feeders that are voted on at one time
 
 

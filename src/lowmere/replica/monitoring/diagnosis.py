@@ -188,6 +188,9 @@ def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
         )
     elif feeder.lacks_signers:
         yield Alarm(AlarmKind.ROUND_UNSIGNED, "rounds have stopped, since too few replicas are signing")
+    elif feeder.is_held_by_copy:
+        text = "its last outcome is waiting for the outside copy, so no farm has it. Check that storage"
+        yield Alarm(AlarmKind.ROUND_UNSIGNED, text)
     elif feeder.overdue and not feeder.clock_problem:
         yield Alarm(AlarmKind.ROUNDS_OVERDUE, f"rounds are not being decided. See the log of {feeder.owner}")
 

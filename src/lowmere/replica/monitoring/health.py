@@ -59,6 +59,7 @@ class LastRound(Struct, frozen=True):
     turnaround_s: float  # from when uploads were due until the decision
     is_signed: bool = True  # by a majority of the replicas. If not, no farm has its outcome,
     is_unknown: bool = False  # unless what became of it was lost with the store.
+    awaits_copies: bool = False  # The signature that completes its majority waits for the outside copies.
 
 
 class FeederHealth(Struct, frozen=True):
@@ -90,6 +91,7 @@ class FeederHealth(Struct, frozen=True):
     metered: bool = False  # It is meant to have a meter at its head.
     is_cap_unchecked: bool = False  # The cap in force is lower than its last round was checked against.
     unseen: UnseenRoom | None = None  # what its roster alone reserves; None if it has two meters
+    is_held_by_copy: bool = False  # Its last outcome has waited too long for the outside copies.
 
     @property
     def is_over_cap(self) -> bool:
@@ -101,7 +103,8 @@ class FeederHealth(Struct, frozen=True):
     def is_running(self) -> bool:
         """Whether it has an owner, and nothing keeps its rounds from being decided."""
         is_served = bool(self.owner) and self.owner not in self.given_up_by
-        return is_served and not (self.overdue or self.clock_problem or self.lacks_signers)
+        is_held = self.lacks_signers or self.is_held_by_copy
+        return is_served and not (self.overdue or self.clock_problem or is_held)
 
 
 class FeederDetail(Struct, frozen=True):

@@ -74,9 +74,11 @@ class LastDecisions:
             turnaround_s=evidence.decided_s - evidence.uploads_due_s,
             is_signed=is_signed,
             is_unknown=any(each.value == layout.SIGNATURES_LOST for each in marks),
+            awaits_copies=stored.awaits_copies and not stored.is_given_up,
         )
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
-        refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
+        ended = last.round - (not is_signed)  # Until a refusal is signed and copied, a rollback can undo it.
+        refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, ended)
         caps_kw = np.where(unpack_slots(evidence.limit.unchecked), np.inf, checked_caps_kw(evidence))
         self._decisions[feeder_id] = LastDecision(last, evidence.decided_s, version, refusals, caps_kw)
         return self._decisions[feeder_id]

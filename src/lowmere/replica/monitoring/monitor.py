@@ -5,7 +5,6 @@ import contextlib
 import math
 import re
 import time
-from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -29,7 +28,6 @@ from lowmere.replica.monitoring.health import (
     FeederDetail,
     FeederHealth,
     Health,
-    LastRound,
     ReplicaHealth,
 )
 from lowmere.replica.monitoring.listings import Listings
@@ -145,21 +143,18 @@ class Monitor:
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
-        missing = [each for each in await self._votes.missing(client, listed, up) if each.feeder_id in sizes]
+        votes = await self._votes.read(client, listed, up, sizes)
         replicas = tuple(
             replace(
                 each,
                 workers=sum(worker.replica == each.name for worker in live),
                 clock_error_s=self._detector.leads.errors_s.get(each.name, 0.0),
-                is_signing=each.name in up
-                and each.is_signing is not False
-                and all(vote.replica != each.name for vote in missing),
+                is_signing=each.name in up and each.is_signing is not False and votes.is_signing(each.name),
             )
             for each in replicas
         )
-        unvoted, spare = Counter(each.feeder_id for each in missing), len(listed.replicas) - listed.majority
         feeders = tuple(
-            replace(each, lacks_signers=_lacks_signers(each.last, unvoted[each.feeder_id] > spare))
+            votes.judged(each, listed)
             for each in await self._feeders.read(
                 client, settings, sizes, live, replicas, gap, patient_until_s
             )
@@ -216,12 +211,6 @@ async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Reco
         marker_in(gap),
         revision,
     )
-
-
-def _lacks_signers(last: LastRound | None, too_few_have_voted: bool) -> bool:
-    if not last:
-        return too_few_have_voted
-    return not last.is_signed and (too_few_have_voted or last.age_s > VOTE_S)
 
 
 def _replica(name: str, status: Status | None) -> ReplicaHealth:

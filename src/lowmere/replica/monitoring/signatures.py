@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import ReplicaList
-from lowmere.core.protocol.signer import Vote
+from lowmere.core.protocol.signer import Digest, Vote
+from lowmere.replica.monitoring.health import FeederHealth
 from lowmere.store import layout
 from lowmere.store.client import Client, Item, under
+from lowmere.store.copy_notes import COPY_S
 from lowmere.store.votes import LOOK_S, VOTE_S
 
 
@@ -21,26 +26,70 @@ class MissingVote(NamedTuple):
     replica: str
 
 
+class Votes(NamedTuple):
+    """The votes that were not yet stored at one look."""
+
+    missing: set[MissingVote]
+    on_their_way: set[MissingVote]  # Their replica is working through other feeders, or waits for the copies.
+    starts_s: dict[str, float]  # by feeder, of the round that was looked at
+
+    def is_signing(self, replica: str) -> bool | None:
+        """Whether it has voted on each feeder's last outcome; None while it is still at that."""
+        if any(each.replica == replica for each in self.missing):
+            return False
+        return None if any(each.replica == replica for each in self.on_their_way) else True
+
+    def judged(self, feeder: FeederHealth, listed: ReplicaList) -> FeederHealth:
+        """The feeder, as read after this look, with what keeps its last outcome from the farms."""
+        last, votes = feeder.last, {MissingVote(feeder.feeder_id, each.name) for each in listed.replicas}
+        too_few = len(votes - self.missing) < listed.majority
+        if not last or last.is_signed:
+            return replace(feeder, lacks_signers=too_few and not last)
+        if last.awaits_copies:
+            return replace(feeder, is_held_by_copy=feeder.overdue or last.age_s > COPY_S)
+        is_newer = last.start_s > self.starts_s.get(feeder.feeder_id, math.inf)
+        return replace(feeder, lacks_signers=too_few or not (is_newer or votes & self.on_their_way))
+
+
 class VoteWatch:
     """Finds the replicas that have neither signed nor refused a feeder's last outcome."""
 
     def __init__(self) -> None:
         self._missing: set[MissingVote] = set()
 
-    async def missing(self, client: Client, listed: ReplicaList, up: Collection[str]) -> set[MissingVote]:
-        """The votes that are missing. It waits up to VOTE_S for any that a replica in `up` newly lacks."""
+    async def read(
+        self, client: Client, listed: ReplicaList, up: Collection[str], feeder_ids: Collection[str]
+    ) -> Votes:
+        """The votes that are not in. It waits up to VOTE_S for any that a replica in `up` newly lacks.
+
+        Every feeder's round ends at once, so a replica that votes on any meanwhile is taken to be at work.
+        """
         gets = under(layout.VOTES), under(layout.COMING_VOTES)
         digests, votes, coming = await client.read(under(layout.DIGESTS), *gets)
-        until_s = time.monotonic() + VOTE_S
+        digests = [each for each in digests if layout.feeder_of(each.key) in feeder_ids]
+        until_s, at_first = time.monotonic() + VOTE_S, _missing(digests, votes + coming, listed)
         while True:
+            uncast, unstored = _missing(digests, votes + coming, listed), _missing(digests, votes, listed)
             # Only a lone replica's vote can wait for the outside copies for long.
-            missing = _missing(digests, votes + coming if listed.majority > 1 else votes, listed)
-            of_those_up = {each for each in missing if each.replica in up}
-            if of_those_up <= self._missing or time.monotonic() >= until_s:
-                self._missing = of_those_up
-                return missing
+            awaited = uncast if listed.majority > 1 else unstored
+            if {each for each in awaited if each.replica in up} <= self._missing:
+                break
+            if time.monotonic() >= until_s:
+                break
             await asyncio.sleep(LOOK_S)
             votes, coming = await client.read(*gets)
+        at_work = {each.replica for each in (at_first | unstored) - uncast if each.replica in up}
+        missing = {each for each in uncast if each in self._missing or each.replica not in at_work}
+        self._missing = {each for each in missing if each.replica in up}
+        return Votes(missing, awaited - missing, _starts_s(digests))
+
+
+def _starts_s(digests: list[Item]) -> dict[str, float]:
+    starts_s = {}
+    for each in digests:
+        with contextlib.suppress(Malformed):
+            starts_s[layout.feeder_of(each.key)] = decode(each.value, Digest).start_s
+    return starts_s
 
 
 def _missing(digests: list[Item], votes: list[Item], listed: ReplicaList) -> set[MissingVote]:

@@ -75,6 +75,7 @@ export function standing(feeder) {
   if (live?.export_breaches.length) return is("bad", "Exported more than the cap");
   if (clock_problem) return is("bad", "Stopped: check the clocks");
   if (feeder.lacks_signers) return is("bad", "Stopped: too few replicas sign");
+  if (feeder.is_held_by_copy) return is("bad", "Waiting for the outside copy");
   if (live?.alarms.length) return is("bad", ALARMS[live.alarms[0].kind] ?? "Alarm");
   const alarm = last?.alarms.find(({ kind }) => kind !== "farm_named");
   if (alarm) return is("bad", ALARMS[alarm.kind] ?? "Alarm");
