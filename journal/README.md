@@ -165,7 +165,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm that was switched off on the day of a new peak got a version published](a-peak-that-was-never-declared.md)
 - [After a rollback, `status` showed the old disk's round in progress](an-old-disks-round-in-progress.md)
 - [Sound copies were set aside as if the store had lost something](evidence-that-expired-in-mid-read.md)
-- [Two sound meter files look like wrong ones](sound-meter-files-that-look-wrong.md)
+- [Two sound meter files looked like wrong ones](sound-meter-files-that-look-wrong.md)
 - [Two commands in the co-op's folder undid each other](two-commands-in-the-coops-folder.md)
 - [The farmer's page was cut off after a tenth of a second](a-page-that-was-cut-off.md)
 - [A click on "Set the cap" was lost](a-button-that-moved-under-a-click.md)
@@ -429,6 +429,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A restore left a wrong price in place](a-wrong-price-after-a-restore.md)
 - [A device that never shows a zero was locked out](a-zero-that-was-never-shown.md)
 - [`--timezone`, given for one file, moved every ESB Networks file](a-zone-that-moved-irish-files.md)
+- [A time column's name was not heeded](a-time-column-in-gmt.md)
 - [Absent farms have their own routine](absent-farms-have-their-own-routine.md)
 - [Export passed its cap while farms with a signal could have held it](absent-farms-held-an-older-need.md)
 - [Absent farms lifted export over its cap for no need](absent-farms-that-lifted-export.md)

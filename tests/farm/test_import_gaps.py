@@ -201,7 +201,7 @@ def test_a_consumption_that_only_dwindles_in_the_sun_is_asked_about(tmp_path):
         read(tmp_path, columns(Consumption=[kw + 2 for kw in IMPORT], Generation=sun))
 
 
-@still_open("an import that is called consumption is read as demand beside very small panels")
+@still_open("an import that is called consumption is read as demand, if the sun changes less than the load")
 def test_a_consumption_that_is_import_does_not_count_very_small_panels_twice(tmp_path):
     sun = [kw / 6 * (1 + n / 1000) for n, kw in enumerate(SUN)]
     drawn = [use - kw for use, kw in zip(USE, sun, strict=True)]
@@ -222,20 +222,64 @@ def test_days_that_are_left_out_at_the_end_are_named(tmp_path):
     assert "left out" in read_meter_file(tmp_path / "meter.csv", ImportOptions(), 1000).ignored
 
 
-@still_open("demand that is low by day is taken for an import")
-def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path):
+def warnings(folder):
+    return read_meter_file(folder / "meter.csv", ImportOptions(), 1000).ignored
+
+
+@pytest.mark.parametrize("name", ["Demand", "Consumption"])
+def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path, name):
     use = [(6 if kw else 35) + n * 3 % 7 / 10 for n, kw in enumerate(SUN)]
     sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
-    found = {}
-    with suppress(UserError):
-        found = read(tmp_path, columns(Demand=use, Solar=sun))
-    assert len(found) == len(HOURS)
+    found = read(tmp_path, columns(**{name: use}, Solar=sun))
+    assert list(found.values()) == approx([kw - sun[n] for n, kw in enumerate(use)], abs=0.01)
+    assert "low by day" in warnings(tmp_path)
 
 
-@still_open("a sensor that begins over a day after another ended is not taken for its replacement")
-def test_the_days_after_an_inverter_was_replaced_are_read(tmp_path):
-    lines = home_assistant(
-        grid_consumption=IMPORT, grid_return=EXPORT, solar_production=absent(SUN, HOURS[48:])
-    )
-    found = read(tmp_path, with_sensor(lines, "solar_production", absent(SUN, HOURS[:120])))
-    assert len(found) > 72
+@pytest.mark.parametrize(("by_day_kw", "panels"), [(6, 1), (35, 0.3)])
+def test_under_changing_weather_an_import_is_told_from_the_same_farms_demand(tmp_path, by_day_kw, panels):
+    use = [(by_day_kw if kw else 35) + n * 3 % 11 / 10 for n, kw in enumerate(SUN)]
+    sun = [panels * kw * (1, 0.3, 0.9, 0.4, 1, 0.2, 0.8)[n // 24] for n, kw in enumerate(SUN)]
+    assert len(read(tmp_path, columns(Consumption=use, Solar=sun))) == len(HOURS)
+    with pytest.raises(UserError, match="as an import does"):
+        read(tmp_path, columns(Consumption=[max(kw - sun[n], 0) for n, kw in enumerate(use)], Solar=sun))
+
+
+def in_turn(kind, values, *spans):
+    """A file in which one sensor of this type after another has the values, each for a span of hours."""
+    is_solar = kind == "solar_production"
+    lines = home_assistant(grid_consumption=IMPORT, grid_return=EXPORT) if is_solar else home_assistant()
+    for span in spans:
+        lines = with_sensor(lines, kind, absent(values, set(HOURS) - set(span), "unavailable"))
+    return lines
+
+
+@pytest.mark.parametrize(("kind", "values"), [("solar_production", SUN), ("grid_consumption", USE)])
+@pytest.mark.parametrize(
+    "spans",
+    [
+        (HOURS[:48], HOURS[120:]),
+        (HOURS[:24], HOURS[72:96], HOURS[144:]),
+        (HOURS[:48], HOURS[48:120], HOURS[120:]),
+    ],
+)
+def test_the_days_after_an_inverter_or_a_meter_was_replaced_are_read(tmp_path, kind, values, spans):
+    found = read(tmp_path, in_turn(kind, values, *spans))
+    net = NET if kind == "solar_production" else USE
+    assert found == approx({n: net[n] for span in spans for n in span}, abs=0.01)
+    assert warnings(tmp_path).count("replacement") == len(spans) - 1
+
+
+def test_a_replacement_that_was_set_up_days_before_it_counted_is_read(tmp_path):
+    lines = in_turn("solar_production", SUN, HOURS[:96])
+    lines = with_sensor(lines, "solar_production", [""] * 24 + [0] * 72 + SUN[96:])
+    assert list(read(tmp_path, lines).values()) == approx(NET, abs=0.01)
+
+
+def test_the_replacement_of_one_array_does_not_stand_in_for_another_that_was_lost(tmp_path):
+    lines = in_turn("solar_production", [kw / 2 for kw in SUN], HOURS[:48], HOURS[:120], HOURS[120:])
+    assert list(read(tmp_path, lines)) == list(HOURS[:48]) and "last 119 hours" in warnings(tmp_path)
+
+
+def test_days_that_are_left_out_at_the_start_are_named(tmp_path):
+    read(tmp_path, in_turn("grid_consumption", USE, HOURS, HOURS[96:]))
+    assert "first 96 hours" in warnings(tmp_path)

@@ -201,3 +201,47 @@ def test_a_figure_that_is_unavailable_is_never_taken_for_an_idle_column(read):
 def test_one_zero_among_empty_exports_makes_no_gaps_of_them(read):
     exports = ["0.00", *(3 if kw > 4 else "" for kw in SUN[1:])]
     assert hourly(read(table(["import_kw", "export_kw"], USE, exports)))[0] == approx(USE)
+
+
+def starts_at(found):
+    return datetime.fromtimestamp(900 * min(found.readings), UTC)
+
+
+@pytest.mark.parametrize(
+    ("names", "zone", "ahead_h"),
+    [
+        (["Time (GMT)"], [], 0),
+        (["Time (UTC+02:00)"], [], 2),
+        (["Time GMT-0330"], [], -3.5),
+        (["Time", "Time zone"], ["UTC"], 0),
+    ],
+)
+def test_a_zone_that_the_file_states_is_used_and_not_overruled(read, names, zone, ahead_h):
+    rows = [[f"{time + ahead_h * HOUR:%F %R}", *zone, kw] for time, kw in zip(TIMES, USE, strict=True)]
+    lines = [[*names, "Load kW"], *rows]
+    assert starts_at(read(lines)) == TIMES[0]
+    with pytest.raises(UserError, match="--timezone is Europe/Dublin"):
+        read(lines, timezone="Europe/Dublin")
+
+
+@pytest.mark.parametrize(
+    ("name", "first"), [("Time (GMT/BST)", 0), ("Time (UTC+00:00) London", 0), ("Time (GMT)", 60)]
+)
+def test_a_zone_that_the_file_does_not_contradict_is_taken(read, name, first):
+    local = (time.astimezone(ZoneInfo("Europe/London")) for time in TIMES)
+    rows = [[f"{time:%F %R}", kw] for time, kw in zip(local, USE, strict=True)][first:]
+    assert starts_at(read([[name, "Load kW"], *rows], timezone="Europe/London")) == TIMES[first]
+
+
+@pytest.mark.parametrize(
+    ("names", "form"),
+    [
+        ("Date,Time to", "{0:%F},{1:%R}"),
+        ("Period ended (time)", "{1:%F %R}"),
+        ("Date,Time from,Time to", "{0:%F},{0:%R},{1:%R}"),
+    ],
+)
+def test_a_column_that_names_the_end_of_its_rows_dates_them_by_their_end(read, names, form):
+    rows = [[form.format(time, time + HOUR), kw] for time, kw in zip(TIMES, USE, strict=True)]
+    found = read([[names, "Load kW"], *rows], timezone="UTC")
+    assert starts_at(found) == TIMES[0] and hourly(found)[0] == approx(USE, abs=0.01)

@@ -9,7 +9,7 @@ import math
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import UTC, timedelta, tzinfo
+from datetime import datetime, timedelta, tzinfo
 from itertools import islice, pairwise
 
 from lowmere.farm.meter_files.names import (
@@ -18,6 +18,7 @@ from lowmere.farm.meter_files.names import (
     TIME_WORDS,
     is_plain,
     named_unit,
+    named_zone,
     names_demand,
     words_of,
 )
@@ -66,11 +67,12 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
     solar = found.get("solar", []) + found.get("export", [])
     if len({units[column] for column in main + solar * ("import" in found)}) > 1:
         raise BadMeterFile(f"the columns {listed([names[each] for each in units])} must have one unit")
+    stated_zone, given_zone = _stated_zone(table, names, times, has_units_row), zone_named(options.timezone)
     rows = MeterRows(
         (units[main[0]], units[(solar or main)[0]]),
         bool(solar),
         _is_stamped_at_end(table.header[times[-1]], options.stamped_at_end),
-        _zone(table.header[times[-1]], options.timezone),
+        stated_zone or given_zone,
     )
     rows.is_demand_stated = "demand" in found
     ends = [] if rows.stamped_at_end else _end_columns(table.header, sample[0] if sample else [], times)
@@ -126,6 +128,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
                 re.search("is not a time|month first", str(error))
             )
             raise unreadable(f"row {number}", error, hint) from None
+    _refuse_other_zone(rows, stated_zone, given_zone)
     return rows
 
 
@@ -153,12 +156,25 @@ def _refuse_wild_guess(header: list[str], found: dict[str, list[int]], options: 
             )
 
 
-def _zone(column: str, given: str | None) -> tzinfo | None:
-    if "utc" not in words_of(column) or re.search("[-+] ?[0-9]", column):
-        return zone_named(given)
-    if given and not given.upper().endswith(("UTC", "GMT")):
-        raise UnfitOption(f"--timezone is {given}, but the name `{column}` gives UTC; drop it", "--timezone")
-    return UTC
+def _stated_zone(table: Table, names: list[str], times: list[int], has_units_row: bool) -> tzinfo | None:
+    """The offset in the name of a column of times, or in every cell of a column of zones."""
+    texts = [names[column] for column in reversed(times)]
+    for column, name in enumerate(table.header):
+        if column_key(name) in ("time_zone", "timezone", "tz"):
+            found = {cells[column] for _, cells in islice(table.rows(), has_units_row, None)} - {""}
+            texts += found if len(found) == 1 else []
+    return next(filter(None, map(named_zone, texts)), None)
+
+
+def _refuse_other_zone(rows: MeterRows, stated: tzinfo | None, given: tzinfo | None) -> None:
+    if not (stated and given):
+        return
+    if any(datetime.fromtimestamp(s, given).utcoffset() != stated.utcoffset(None) for s in rows.values[1::5]):
+        raise UnfitOption(
+            f"--timezone is {given}, but the name of a column, or its cells, give {stated}; drop it, or "
+            "rename that column if the times are local",
+            "--timezone",
+        )
 
 
 def _has_midnight_under_the_day_before(sample: list[list[str]], times: list[int]) -> bool:

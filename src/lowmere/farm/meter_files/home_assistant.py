@@ -19,7 +19,8 @@ from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import TimeReader, steps_s, zone_named
 
 TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
-OVERLAP_S = 86_400  # for which a sensor and its replacement may both have figures, or neither
+OVERLAP_S = 86_400  # for which a sensor and its replacement may both count energy, or neither
+ALIKE = 2 / 3  # of a sensor's highest figures. After a longer gap, a smaller one is no replacement.
 LONG_GAP = 2  # empty cells, whose energy a figure beside them may hold
 TIMES_HIGHEST = 2  # Such a figure is doubted if it is this many times the highest of the others.
 
@@ -44,7 +45,9 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
         kwh = {kind: np.zeros(len(columns)) for kind in TYPES}
         for values in figures:
             _spread(values, times_s)
-        _hand_over(figures, [cells[1] for cells in sensors], times_s)
+        for pair in _hand_over(figures, [cells[1] for cells in sensors], times_s):
+            old, new = (shortened(sensors[each][0]) for each in pair)
+            rows.assumptions.append(f"{new} begins after {old} ends, and was read as its replacement.")
         for sensor, (cells, values) in enumerate(zip(sensors, figures, strict=True)):
             is_lost = [cells[1] != "solar_production" and cells[n].lower() in LOST for n in columns]
             kwh[cells[1]] += np.where(
@@ -67,15 +70,33 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
     return rows
 
 
-def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> None:
-    """Where one sensor ends as another of its type begins, each is 0 while the other stands in for it."""
-    is_known = ~np.isnan(figures)
-    for old, new in permutations(np.flatnonzero(is_known.any(1)), 2):
-        old_s, new_s = times_s[is_known[old]], times_s[is_known[new]]
-        is_later = old_s.min() < new_s.min() and old_s.max() < new_s.max()
-        if kinds[old] == kinds[new] and is_later and abs(old_s.max() - new_s.min()) <= OVERLAP_S:
-            figures[old, (times_s > old_s.max()) & is_known[new]] = 0.0
-            figures[new, (times_s < new_s.min()) & is_known[old]] = 0.0
+def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> list[tuple[int, int]]:
+    """Makes a sensor and its replacement 0 while the other stands in for it, and returns those pairs.
+
+    The time between the two stays a gap.
+    """
+    known_s = {n: times_s[~np.isnan(each)] for n, each in enumerate(figures) if not np.isnan(each).all()}
+    first_s, last_s = ({n: end(each) for n, each in known_s.items()} for end in (np.min, np.max))
+
+    def highest(sensor: int, near_s: float) -> float:
+        return float(np.nanquantile(figures[sensor, np.abs(times_s - near_s) <= 14 * OVERLAP_S], 0.98))
+
+    def is_replaced(old: int, new: int) -> bool:
+        if kinds[old] != kinds[new] or first_s[old] >= first_s[new] or last_s[old] >= last_s[new]:
+            return False
+        began_s = times_s[figures[new] > 0].min(initial=last_s[new])  # It may have been set up earlier.
+        if min(abs(each - last_s[old]) for each in (first_s[new], began_s)) <= OVERLAP_S:
+            return True
+        ends_s = [last_s[each] for each in known_s.keys() - {new} if kinds[each] == kinds[old]]
+        is_next = not any(last_s[old] + OVERLAP_S < end_s <= began_s + OVERLAP_S for end_s in ends_s)
+        is_alike = highest(new, began_s) >= ALIKE * highest(old, last_s[old])
+        return last_s[old] < began_s and is_next and is_alike
+
+    pairs = [pair for pair in permutations(known_s, 2) if is_replaced(*pair)]
+    for old, new in pairs * len(pairs):  # A replacement may have been replaced in turn.
+        figures[old, (times_s > last_s[old]) & (times_s >= first_s[new]) & ~np.isnan(figures[new])] = 0.0
+        figures[new, (times_s < first_s[new]) & (times_s <= last_s[old]) & ~np.isnan(figures[old])] = 0.0
+    return pairs
 
 
 def _spread(values: Floats, times_s: Floats) -> None:

@@ -12,6 +12,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.measured import ENOUGH_S, Readings
 from lowmere.farm.meter_files.columns import likeness, listed, read_columns
+from lowmere.farm.meter_files.net_demand import is_low_in_sun, is_net_of_solar
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
     LONGEST_STEP_S,
@@ -81,9 +82,10 @@ def read_meter_file(
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
             raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
-        if rows.is_demand_stated and not options.insist:
-            _refuse_net_demand(*kw)
-        warnings = [_doubt_short_total(*column) for column in columns]
+        warnings = [_doubt_net_demand(kw, readings)] if rows.is_demand_stated and not options.insist else []
+        warnings += [*rows.assumptions, *(_doubt_short_total(*column) for column in columns)]
+        if (lost_h := (min(readings, default=0) * INTERVAL_S - series.times_s[0]) / HOUR_S) > 24:
+            warnings.append(f"its first {lost_h:.0f} hours were left out, since each lacks a figure.")
         if (lost_h := (series.times_s[-1] - max(readings, default=np.inf) * INTERVAL_S) / HOUR_S) > 24:
             warnings.append(f"its last {lost_h:.0f} hours were left out, since each lacks a figure.")
     except BadMeterFile as error:
@@ -176,21 +178,17 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
     series.values[0, np.flatnonzero(is_missing)[is_usual]] = np.nan
 
 
-def _refuse_net_demand(demand: Floats, solar: Floats) -> None:
-    """A supplier calls its import "consumption". Beside the panels' own figure, the sun would count twice."""
-    is_known = ~np.isnan(demand)
-    dark = demand[is_known & (solar <= 0)]
-    # It is often nothing in good sun; or, with small panels or passing clouds, mostly little in the best.
-    for sun_kw, part, how_often in (solar.max() / 2, FAINT, OFTEN), (np.quantile(solar, 0.95), 0.25, 0.5):
-        sunny = demand[is_known & (solar > max(sun_kw, 0.0))]
-        if min(len(dark), len(sunny)) <= LEAST_RISES:
-            continue
-        in_dark, in_sun = ((each < part * np.median(dark)).mean() for each in (dark, sunny))
-        if in_sun > in_dark + how_often:
-            raise BadMeterFile(
-                "demand vanishes in the sun, as an import does; give a column with all that the farm used, "
-                f"or name this one `import`, beside one for export. {_INSIST}"
-            )
+def _doubt_net_demand(kw: Floats, readings: Readings) -> str:
+    """A warning for a demand that may be the import. One that can hardly be anything else is refused."""
+    if not readings:
+        return ""
+    if is_net_of_solar(kw, readings):
+        raise BadMeterFile(
+            "demand falls as the sun rises, as an import does; give a column with all that the farm used, "
+            f"or name this one `import`, beside one for export. {_INSIST}"
+        )
+    doubt = "demand is low by day, and was read as all that the farm used; name it `import` if it is that."
+    return doubt if is_low_in_sun(kw) else ""
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:

@@ -1,6 +1,7 @@
 """What the name of a meter file's column says that it holds."""
 
 import re
+from datetime import timedelta, timezone
 
 from lowmere.farm.meter_files.rows import UNITS
 from lowmere.runtime.tables.table import column_key
@@ -27,13 +28,16 @@ _MORE_PLAIN_WORDS = {
 _SYNONYMS = {
     "import": "(grid|import|imported)_(consumption|usage|use)|(consumption|usage|use)_from_(the_)?grid",
     "export": "feed_?in",
-    "end": "ending|end(time|date)",
-    "start": "starting|beginning|start(time|date)",
+    "end": "ending|ended|end(time|date)|(date|time)_(to|until)|to_(date|time)",
+    "start": "starting|started|beginning|start(time|date)|(date|time)_from|from_(date|time)",
 }
 OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "self"}
 TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
+_NAMED_ZONE = re.compile(
+    r"(?<![a-z])(?:utc|gmt)(?![a-z])(?: ?([-+\u2212]) ?([01]?[0-9])(?::?([0-5][05]))?\b)?"
+)
 
 
 def words_of(name: str) -> set[str]:
@@ -53,6 +57,17 @@ def is_plain(name: str, quantity: str) -> bool:
 def names_demand(name: str) -> bool:
     """Whether a name says that the column holds all that the farm used, and nothing else."""
     return bool(words_of(name) & QUANTITY_WORDS["demand"]) and is_plain(name, "demand")
+
+
+def named_zone(name: str) -> timezone | None:
+    """The offset that a name such as `Time (GMT)` states. `GMT/BST` or `(UTC+01:00) Bern` is a local time."""
+    if not (found := _NAMED_ZONE.search(name.lower())):
+        return None
+    others = words_of(name.lower().replace(found[0], " ")) - TIME_WORDS - {"", "interval", "period", "in"}
+    if others and found[0] != "utc":
+        return None
+    offset = timedelta(hours=int(found[2] or 0), minutes=int(found[3] or 0))
+    return timezone(offset if found[1] == "+" else -offset)
 
 
 def named_unit(name: str) -> str | None:

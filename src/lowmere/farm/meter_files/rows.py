@@ -71,6 +71,7 @@ class MeterRows:
         self.is_demand_stated = False  # by a column, and not worked out from the grid's flows
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
+        self.assumptions: list[str] = []  # sentences on what the file itself does not say
         self.flows: dict[tuple[str, int], array[float]] = {}  # by kind and column: rows' numbers and figures
         self.stated_s = array("d")  # for each row that has a start and an end: its number and its length
 

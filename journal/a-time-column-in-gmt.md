@@ -1,0 +1,11 @@
+# A time column's name was not heeded
+
+**How it showed.** Found by an independent check of the import. With `--timezone Europe/Dublin`, a file headed `Time (GMT)` was read an hour early all summer, so a trial gave a peak of 368 kW for a true 408. So were `Time (UTC+01:00)` and a column of zones that held `UTC`. Rows under `Time to` or `Period ended` were dated by their start.
+
+**Cause.** Only the bare word `utc` stated a zone, and only `end` or `ending` an end.
+
+**Fix.** GMT, UTC and an offset are read from the time columns' names, or from a column of zones with one value. `--timezone` does not fit a file if its offset differs at any row. A name with other words, such as `GMT/BST` or `(UTC+01:00) Bern`, means a local time, and still needs the option.
+
+**Tests.** The last three in `tests/farm/test_import_unread.py`.
+
+**Cost.** A file that says GMT and holds summer time must have its column renamed.
