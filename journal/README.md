@@ -712,6 +712,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The design event on a weekly peak at farms with batteries](the-design-event-on-the-worst-day.md)
 - [The fleet's money, and why an hour is closed](the-fleets-money.md)
 - [The gain check passed its tests by their seed](the-gain-check-passed-by-its-seed.md)
+- [A battery that became slow still counted as prompt](a-battery-that-became-slow.md)
 - [A hang in the test that wipes a replica: not reproduced](the-hang-in-the-wipe-test.md)
 - [The store waited for a person if the longest log could not lead](the-longest-log-on-a-failing-etcd.md)
 - [The meter less the sum reads a farm that is missing alone (open)](the-meter-less-the-sum.md)

@@ -9,3 +9,5 @@
 **Test.** `test_a_farm_that_tells_once_of_load_past_any_fuse_is_named_while_that_takes_room` in `tests/live_loop/test_farms_sum.py`.
 
 **Cost.** One such reading from a faulty meter raises the alarm for 15 minutes.
+
+**The named farm still takes room, and that is open.** In the model, five such reports cost the others 100 kW for the rest of the quarter-hour, where the farm's connection is 15 kW. A farm that really drew that much sends the same reports, and no other witness exists on a feeder with no meter. Making up for less would then breach the cap, which comes before P7. `lowmere farms overrule` ends it for later quarter-hours. `test_five_false_reports_of_load_past_any_fuse_take_no_more_room_than_that_farms_connection` is expected to fail.

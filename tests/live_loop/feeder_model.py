@@ -72,7 +72,7 @@ class FeederModel:
         self.added_kw = np.zeros(farms)  # to what it reports
         self.meters, self.enrolled = dict.fromkeys(meters, sound), meters if enrolled is None else enrolled
         self.noise, self.meter_late_s, self.late_reports = noise, 0, 0.0
-        self.sum_noise = 0.005  # of the cap
+        self.sum_noise, self.sum_noises_kw = 0.005, []  # of the cap; and in each sum, unless it lacked a farm
         self.meter_period_s, self.meter_gain = 5, 1.0
         self.usual_rise = 1.0  # a farm's declared peak, over the load that it had at first
         self.has_owner, self.response_s, self.losses = True, response_s, 0.0
@@ -184,6 +184,7 @@ class FeederModel:
         )
         if not (reading := self._sum.tick(tick, self.now_s, kw, battery_kw=self._sampled[:, 1])):
             return
+        self.sum_noises_kw.append(reading.total_kw - kw.clip(ranges.low_kw, ranges.high_kw).sum())
         self.live.read_sum(self.now_s, reading)
         if ranges.quantity == Quantity.DRAW:
             self._signal()

@@ -13,7 +13,7 @@ from lowmere.core.live.response_time import ResponseTimes
 from lowmere.core.protocol.messages import SiteConfig
 from tests.farm.rig import SITE
 from tests.farm.test_signal import FULL, hear, signed, with_an_award
-from tests.live_loop.battery_plant import CAP_KW, FARMS, PhysicalRig, Plant
+from tests.live_loop.battery_plant import CAP_KW, FARMS, MACHINES, PhysicalRig, Plant
 from tests.live_loop.feeder_model import BOTH, FeederModel
 from tests.open_bugs import still_open
 
@@ -167,7 +167,6 @@ async def test_a_battery_that_becomes_slow_is_measured_again(tmp_path):
 
 
 @pytest.mark.slow
-@still_open("under some loads, a battery that has become slow is still reported as prompt")
 async def test_a_battery_that_becomes_slow_is_measured_again_whatever_the_loads(tmp_path, monkeypatch):
     rig = PhysicalRig
     for seed in range(42_000, 42_200):
@@ -192,18 +191,26 @@ async def test_a_battery_in_shadow_mode_is_neither_accused_nor_counted(tmp_path)
     farm.forced_kw = -15.0  # by its own controller
     assert not await steered(farm, 200, up_and_down)
     assert farm.program.loop.battery.response.reported_s == 0
+    farm.spoil = lambda sample: sample  # Noise would show in the figure's last digit.
+    await steered(farm, 4, up_and_down)
     assert "measured: discharge at 15.0 kW; would be told: charge" in "".join(
         _now(await farm.program.describe())
     )
 
 
+@pytest.mark.parametrize("machines", [(), MACHINES], ids=["steady", "switching"])
 @pytest.mark.parametrize("delay_s", [1, 30, 55])
-async def test_a_slow_battery_keeps_its_backup_when_asked_to_discharge_as_an_interval_ends(tmp_path, delay_s):
+async def test_a_slow_battery_keeps_its_backup_when_asked_to_discharge_as_an_interval_ends(
+    tmp_path, monkeypatch, delay_s, machines
+):
+    monkeypatch.setattr("tests.live_loop.battery_plant.MACHINES", machines)
     await with_an_award(farm := PhysicalRig(tmp_path, delay_s))
     farm.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=40.0), 0, 1))
     farm.stored_kwh, farm.time_s = 40.5, farm.time_s + 780
     await steered(farm, 240, lambda _: DISCHARGE)
-    assert 40 <= farm.stored_kwh < 40.3
+    assert 40 <= farm.stored_kwh < (40.5 if machines else 40.3)  # A load that switches can pause it.
+    await steered(farm, 1800, lambda _: DISCHARGE)
+    assert 40 <= farm.stored_kwh < 40.01
 
 
 async def after_a_sudden_load(tmp_path, delay_s):

@@ -350,7 +350,12 @@ def test_a_full_feeder_of_ten_farms_with_no_meter_is_truly_said_to_be_under_its_
         (status,) = feeder.status.constraints
         verdicts.append(status.verdict)
         if status.mean_s:
-            assert np.mean(feeder.draws_kw[-int(status.mean_s) :: 10]) <= status.mean_most_kw <= CAP_KW
+            # The bound is at four standard deviations, which the noise passes in one mean of 30,000.
+            noises_kw = feeder.sum_noises_kw[-int(status.mean_s) // 10 :]
+            freak_kw = max(-np.mean(noises_kw) - 4 * 15.0 / np.sqrt(len(noises_kw)), 0.0)
+            true_kw = np.mean(feeder.draws_kw[-int(status.mean_s) :: 10])
+            assert true_kw - freak_kw <= status.mean_most_kw <= CAP_KW
+    assert np.std(feeder.sum_noises_kw) == pytest.approx(15, rel=0.3)
     assert verdicts.count("under") >= 0.95 * len(verdicts) and np.mean(feeder.charged_kw) > 400
 
 

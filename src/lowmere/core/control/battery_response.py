@@ -13,7 +13,7 @@ DELAYS_S = range(RESPONSE_STEP_S, int(MAX_RESPONSE_S) + 1, RESPONSE_STEP_S)
 # Parts of the battery's kW: a move that is more than noise, and a difference from the setpoint that matters.
 LEAST_MOVE, TOLERANCE = 0.02, 0.05
 LEAST_KW = 0.5  # for either
-FADE = 0.9  # of earlier evidence, at each move
+FADE, SURPRISED_FADE = 0.9, 0.5  # of earlier evidence: at each move, and at one that it does not explain
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
@@ -174,9 +174,11 @@ class BatteryResponse:
         errors_kw = np.array(
             [self._error_kw(each, *before) + self._error_kw(each, *after) for each in DELAYS_S]
         )
-        if errors_kw.min() > abs(after[1] - before[1]) / 2:
+        explains = errors_kw <= abs(after[1] - before[1]) / 2
+        if not explains.any():
             return  # It moved of its own accord, as when it is full.
-        self._errors_kw = FADE * self._errors_kw + errors_kw
+        fade = FADE if explains[self._errors_kw.argmin()] else SURPRISED_FADE
+        self._errors_kw = fade * self._errors_kw + errors_kw
         is_likely = self._errors_kw <= 1.25 * self._errors_kw.min() + noise_kw
         likely_s = [each for each, is_so in zip(DELAYS_S, is_likely, strict=True) if is_so]
         if self._measured_s not in likely_s and len(likely_s) < len(DELAYS_S):
