@@ -116,6 +116,28 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
         assert {run["tariff_id"] for run in review["tariff"]} == {"main", "market:entsoe/BE"}
 
 
+def test_new_terms_with_a_market_leave_the_past_prices_by_which_farms_book_their_saving(
+    tmp_path, monkeypatch
+):
+    def shown():
+        return np.array([each["import_price"] for each in coop.ask("tariff", "show", "main")])
+
+    with replaying(cheapest_now()) as entsoe:
+        for name, value in entsoe.env.items():
+            monkeypatch.setenv(name, value)
+        with running_coop(tmp_path) as coop:
+            set_terms(coop, "main", NIGHT)
+            for terms in MARKET, MARKET.replace("0.1", "0.6"), NIGHT, MARKET:
+                first, before = int(time.time() // INTERVAL_S), shown()
+                done = set_terms(coop, "main", terms)
+                assert "next quarter-hour" in done.stderr + done.stdout
+                assert "unload" not in done.stderr + done.stdout
+                after, last = shown(), int(time.time() // INTERVAL_S)
+                if first // DAY == last // DAY:  # The list starts at midnight.
+                    assert after[: first % DAY + 1] == pytest.approx(before[: first % DAY + 1])
+                    assert after[last % DAY + 1] != pytest.approx(before[last % DAY + 1])
+
+
 def test_an_alarm_says_why_prices_are_missing_before_they_are_needed(tmp_path, monkeypatch):
     now = int(time.time() // INTERVAL_S)
     with replaying(cheapest_now()) as entsoe:

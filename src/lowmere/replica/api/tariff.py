@@ -50,7 +50,7 @@ from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import read_price_book
-from lowmere.store.client import Delete, Get, Item, NoneNewer, Put
+from lowmere.store.client import Delete, Get, Item, NoneNewer, Put, value_of
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -125,12 +125,14 @@ async def set_terms(
     refuse_doubts(terms_doubts(body, usual_price), insist)
     kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
-    if overriding := await _coming_keys(call, tariff_id):
+    if kept := await _keeping_past_prices(call, tariff_id, body):
+        done += " The new prices start with the next quarter-hour."
+    if overriding := await _coming_keys(call, tariff_id, _now(call) + 1):
         done += f" The {len(overriding)} day(s) that were loaded still hold, until `lowmere tariff unload`."
     what = AuditEvent(
         f"set the terms of tariff {tariff_id}, whose prices {kind}", AuditKind.TARIFF, tariff_id
     )
-    await call.commit(what, Put(layout.tariff_terms(tariff_id), encode(body)))
+    await call.commit(what, Put(layout.tariff_terms(tariff_id), encode(body)), *kept)
     return Done(done)
 
 
@@ -216,7 +218,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
         raise Conflict(
             f"tariff {tariff_id} has no rates, so it would have no prices; see `lowmere tariff set`"
         )
-    keys = await _coming_keys(call, tariff_id)
+    keys = await _coming_keys(call, tariff_id, _now(call) // DAY * DAY)
     what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"
     await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *map(Delete, keys))
     return Done(f"{what[0].upper()}{what[1:]}.")
@@ -246,13 +248,36 @@ async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
     return any(await call.read(layout.tariff_terms(tariff_id)))
 
 
-async def _coming_keys(call: RequestContext, tariff_id: str) -> list[str]:
-    """The keys of a tariff's stored prices, from today on. A later load voids the change."""
-    today = _now(call) // DAY
-    span = layout.tariff(today), layout.tariff(today + MAX_DAYS)
+async def _keeping_past_prices(call: RequestContext, tariff_id: str, new: TariffTerms) -> list[Put]:
+    """The writes that store the prices so far as loaded ones, if the old or the new terms follow a market.
+
+    Farms are sent such a tariff's past prices, and would take a change in those for a correction.
+    """
+    (stored,) = await call.read(layout.tariff_terms(tariff_id))
+    if (old := value_of(stored, TariffTerms, new)) == new or not (old.day_ahead or new.day_ahead):
+        return []
+    days = range(max((now := _now(call)) // DAY - 2, 0), now // DAY + 1)  # all that an open round is sent
+    loaded = await call.read(*(layout.tariff(day, tariff_id) for day in days))
+    book, writes = await read_price_book(call.client, days), []
+    for day, items in zip(days, loaded, strict=True):
+        rows = book.prices(tariff_id, day * DAY, DAY, known_at=now)
+        rows[:, now + 1 - day * DAY :] = np.nan
+        if np.isfinite(rows).any():
+            writes.append(Put(layout.tariff(day, tariff_id), encode(_over(day, tariff_id, rows, items))))
+    return writes
+
+
+async def _coming_keys(call: RequestContext, tariff_id: str, first: int) -> list[str]:
+    """The keys of a tariff's stored prices, from interval `first` on. A later load voids the change."""
+    span = layout.tariff(first // DAY), layout.tariff(first // DAY + MAX_DAYS)
     (items,) = await call.client.read(Get(*span))
     call.conditions.append(NoneNewer(*span, max((item.revision for item in items), default=0)))
-    return [item.key for item in items if decode(item.value, Prices).tariff_id == tariff_id]
+    days = {item.key: decode(item.value, Prices) for item in items}
+    return [
+        key
+        for key, day in days.items()
+        if day.tariff_id == tariff_id and np.isfinite(day.rows[:, max(first - day.first, 0) :]).any()
+    ]
 
 
 async def _must_follow_on(call: RequestContext, tariff_id: str, first: int) -> None:
