@@ -420,6 +420,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A trickle goes on behind a stuck meter](a-trickle-behind-a-stuck-meter.md)
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
 - [Replicas that were rolled back forgot the outcome that they had just sent](a-version-ahead-of-its-copy.md)
+- [A temporary cap was lifted between the replicas' upgrade and the farms'](a-cap-that-an-upgrade-lifted.md)
 - [With many feeders, `status` said that rounds had stopped](owners-that-crowded-out-the-signer.md)
 - [A theft that was found after the replica's removal started no review](a-theft-found-after-the-removal.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)

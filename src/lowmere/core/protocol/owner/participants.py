@@ -15,6 +15,7 @@ class Participants:
     def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
         self.present: dict[str, SignedMaskKey] = {}
         self.keeper_nonces: dict[str, bytes] = {}  # from each farm's last greeting
+        self.not_upgraded: set[str] = set()  # by their last greetings
         # Connected farms that the round's roster lacks, each with its card, relay and keeper's nonce.
         self.newcomers: dict[str, tuple[SignedMaskKey, str, bytes]] = {}
         self._grace_s = grace_s
@@ -23,6 +24,10 @@ class Participants:
         self._quiet_since_s = now  # when the last farm but one was heard
         self._last_heard = now, ""  # and the last, with its name
         self._extensions: Counter[str] = Counter()
+
+    def note_release(self, site_id: str, is_upgraded: bool) -> None:
+        """Note whether a farm that is about to join runs this release."""
+        (self.not_upgraded.discard if is_upgraded else self.not_upgraded.add)(site_id)
 
     def joined(self, now: float, card: SignedMaskKey, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected."""
