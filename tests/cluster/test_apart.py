@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from lowmere.core.grid.site import stored_after
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import LOWMERE
@@ -27,8 +28,8 @@ ROUNDS = 10
 
 
 class Machines:
-    def __init__(self, folder: Path, stack: contextlib.ExitStack, rounds: int = ROUNDS) -> None:
-        self._folder, self._stack, self._parts = folder, stack, {}
+    def __init__(self, folder: Path, stack: contextlib.ExitStack, rounds: int = ROUNDS, records=None) -> None:
+        self._folder, self._stack, self._parts, self._records = folder, stack, {}, records
         self._address, *replicas = (f"{LOOPBACK}:{stack.enter_context(claim_ports())}" for _ in range(4))
         self.director = self._spawn(
             *("direct", folder / "fleet", "--out", folder / "run", "--listen", self._address),
@@ -42,7 +43,7 @@ class Machines:
         folder = self._folder / f"{role}-{number}"
         self._parts[role, number] = self._spawn(
             *("part", role, number, "--director", self._address),
-            *("--data", folder / "data", "--records", folder / "records"),
+            *("--data", folder / "data", "--records", self._records or folder / "records"),
         )
 
     def kill(self, role: str, number: int) -> None:
@@ -105,6 +106,15 @@ def test_parts_carry_on_after_a_kill_and_their_outputs_are_joined(tmp_path):
     resumed = next(each for each in dispatched if each.wall_s > second_boot.wall_s)
     assert resumed.reading.stored_kwh != site.battery.kwh / 2
     assert dispatched[-1].reading.stored_kwh == pytest.approx(true_kwh)
+
+
+def test_parts_that_share_their_records_leave_a_whole_history_in_which_only_owners_go_unjudged(tmp_path):
+    write_fleet(fleet := generate(10, days=10), tmp_path / "fleet")
+    with contextlib.ExitStack() as stack:
+        assert Machines(tmp_path, stack, 2, tmp_path / "records").exit_codes() == [0] * 6
+    report = verify_run(tmp_path / "run", fleet, 1)
+    assert not report.broken and not +report.gaps
+    assert Invariant.LEASE in report.unjudged and {each.promise for each in report.unjudged} == {"P8"}
 
 
 def test_a_metered_feeder_is_stepped_on_while_parts_are_killed(tmp_path):

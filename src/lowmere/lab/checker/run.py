@@ -134,7 +134,7 @@ def _farms_events(
     data: RunData, host: Path, report: CheckReport
 ) -> Iterator[tuple[str, AnyEvent | SteppedRun | None]]:
     """A host's events by farm, with steps unpacked, and None for a hole. Signals are judged on the way."""
-    broadcasts, replica_list = Broadcasts(data.owners, report), ""
+    broadcasts, replica_list = Broadcasts(data.owners, report, data.is_remote), ""
     valid: dict[int, Signal | None] = {}  # by number
     booted: set[str] = set()
     for event in read_with_holes(host):

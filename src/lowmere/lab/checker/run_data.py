@@ -55,6 +55,7 @@ class RunData:
         self.results = read_run(run, self.fleet) if manifest["finished"] else None  # what `report` scores
         self.seed: int = manifest["seed"]
         self.rule: str = manifest["rule"]
+        self.is_remote = bool(manifest.get("remote"))  # on separate machines
         self.rounds: int = manifest["rounds"]
         if self.results and self.results.battery_kw.shape[1] != self.rounds * INTERVALS_PER_HOUR:
             raise UserError(f"{run} is damaged: dispatch.parquet does not cover its {self.rounds} rounds")

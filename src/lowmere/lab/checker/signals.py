@@ -39,8 +39,8 @@ def issued_s(signal: Signal) -> float:
 class Broadcasts:
     """Judges the distinct signals that reached one host's farms. Give it them in order."""
 
-    def __init__(self, owners: Sequence[OwnerSeen], report: CheckReport) -> None:
-        self._report = report
+    def __init__(self, owners: Sequence[OwnerSeen], report: CheckReport, is_remote: bool = False) -> None:
+        self._report, self._is_remote = report, is_remote
         self._deposed_wall_s = {(owner.feeder_id, owner.fence): math.inf for owner in owners}
         for index, owner in enumerate(owners):
             for earlier in owners[:index]:
@@ -62,6 +62,11 @@ class Broadcasts:
         is_valid = is_signed(feeder_id, replica_list, signal)
         self._report.expect(Invariant.SIGNAL, is_valid, "{}: its signature is bad", where)
         self.note_time(event.now_s, event.wall_s)
+        if self._is_remote:
+            why = "separate machines have no common clock, so owners and their meters are not recorded"
+            for claim in (Invariant.LEASE, Invariant.TWO_METERS)[: 1 + signal.releases_awards]:
+                self._report.set_aside(claim, 1, why)
+            return is_valid
         if (deposed_wall_s := self._deposed_wall_s.get((feeder_id, signal.fence))) is None:
             # One ownership may be too short to be seen. But with none at all, the record of them is lost.
             counts = self._report.notes if self._deposed_wall_s else self._report.gaps

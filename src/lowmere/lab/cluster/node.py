@@ -57,7 +57,10 @@ class Node:
 
     async def _supervise(self, channel: Channel, start: control.StartNode) -> bool:
         """Run the job until the run ends, the runner hangs up or it fails. Says whether the run ended."""
-        history = self._records / f"{HISTORY_FOLDER}-{start.run_id:x}"
+        part = (
+            f"{self._hello.role}-{self._number}"  # Several may share `records`, and each ships all of this.
+        )
+        history = self._records / f"{HISTORY_FOLDER}-{start.run_id:x}-{part}"
         history.mkdir(exist_ok=True)
         group = self._start(start.job, self._folder(start, history))
         told = asyncio.ensure_future(channel.receive())
