@@ -173,6 +173,9 @@ older ones describe designs and files that have since been replaced. [The manual
 - [An OpenADR 3 cap for a month ended up to three days early](an-openadr-month-that-ended-early.md)
 - [Absent farms left no room to shed solar](absent-farms-that-left-no-room-to-shed.md)
 - [New rates on a day-ahead tariff rewrote the last day's saving](new-rates-that-rewrote-a-saving.md)
+- [A saving stayed booked at prices that were unloaded](a-saving-at-prices-that-were-unloaded.md)
+- [Prices for two dates a month apart were loaded on two other days](holidays-that-were-read-as-consecutive-days.md)
+- [`verify` misjudged runs on separate machines](verify-on-separate-machines.md)
 - [Refused rounds hid an order to hold to shares](an-order-that-refusals-hid.md)
 - [Where the fixes since 0.5.0 lost saving](where-the-saving-went.md)
 - [One flipped bit in the logbook crashed the controller at every start](a-flipped-bit-in-the-logbook.md)

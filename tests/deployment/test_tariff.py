@@ -144,6 +144,13 @@ def test_a_date_that_can_be_read_two_ways_is_named(tmp_path):
         load(ApiClient(), tmp_path / "t.csv")
 
 
+def test_dates_that_may_have_gaps_are_not_taken_for_consecutive_days(tmp_path, sent):
+    rows = (f"{day}/2040 {hour:02}:00Z,0.3,0.05" for day in ("02/05", "02/06") for hour in range(24))
+    (tmp_path / "t.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+    with pytest.raises(UserError, match="may have the day or the month first"):
+        load(ApiClient(), tmp_path / "t.csv", allow_gaps=True)
+
+
 def test_a_larger_usual_price_moves_the_limits_and_keeps_them(tmp_path, sent):
     load(ApiClient(), write(tmp_path, [31] * 24), usual_price=30)
     with pytest.raises(UserError, match="per MWh"):

@@ -14,6 +14,8 @@ from pytest import approx
 
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.history import MeterHistory
+from lowmere.core.grid.repeating_tariff import RepeatingTariff
+from lowmere.core.grid.tariff import TariffPrices
 from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import FallBack, HealthReport, Ping, SiteConfig
 from lowmere.devices.batteries.guard import GuardedDriver
@@ -302,6 +304,29 @@ async def test_a_saving_follows_a_correction_of_its_own_tariffs_price(tmp_path, 
         await rig.program.describe()
         (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
         assert 1 < account.saving == approx(((0.3 if has_moved else price) - 0.03) * account.discharged_kwh)
+
+
+async def test_a_saving_follows_the_unloading_of_its_price_but_not_later_rates(tmp_path):
+    rig = await booted(tmp_path)
+    rig.stored_kwh = 200
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    await rig.run(903, load_kw=60)
+    await restart(rig)
+    hear = rig.program.round_client.hear
+    for round, rate in (2, 0.2), (3, 0.9):
+        rig.program.round_client.hear = lambda opened, rate=rate: hear(
+            replace(
+                opened,
+                outlook=opened.outlook.priced_by(TariffPrices(repeating=RepeatingTariff("UTC", rate, 0))),
+            )
+        )
+        rig.open(round)
+        rig.program.round_client.hear = hear
+        rig.hear_outcome(round)
+        await rig.run(3)
+        await rig.program.describe()
+        (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+        assert 1 < account.saving == approx((0.2 - 0.03) * account.discharged_kwh)
 
 
 async def test_a_greeting_does_not_wait_for_a_disk_that_hangs(tmp_path, monkeypatch):

@@ -112,7 +112,7 @@ def load(
     from lowmere.runtime.tables.times import zone_named
 
     _checked(usual_price)
-    tariffs, _, currency = read_tariff(file, zone_named(timezone), tariff_id)
+    tariffs, _, currency = read_tariff(file, zone_named(timezone), tariff_id, allow_gaps)
     if not tariffs:
         raise UserError(f"{file} holds no prices")
     if tariff_id != MAIN_TARIFF and tariffs.keys() != {tariff_id}:

@@ -19,6 +19,7 @@ _STATED = """CREATE TABLE IF NOT EXISTS stated
     (interval, unbought_kwh, unsold_kwh, booked, tariff_id, UNIQUE (interval, tariff_id))"""
 _ADD_STATED = """INSERT INTO stated VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (interval, tariff_id) DO UPDATE
     SET unbought_kwh = unbought_kwh + ?2, unsold_kwh = unsold_kwh + ?3, booked = booked + ?4"""
+_LOADED = "CREATE TABLE IF NOT EXISTS loaded (interval, tariff_id, UNIQUE (interval, tariff_id))"
 
 
 class GuessedSaving(NamedTuple):
@@ -73,13 +74,20 @@ def correct(
     outlook: RoundInputs | None,
     tariff_id: str,
 ) -> None:
-    """Follow corrections of a tariff's loaded prices. Another tariff, or new rates, change nothing."""
+    """Follow a tariff's loaded prices as they are corrected or unloaded, but no other tariff or new rates."""
     database.execute(_STATED)
+    database.execute(_LOADED)
     database.executemany(_ADD_STATED, [each for each in savings if each.tariff_id is not None])
     loaded = outlook and replace(outlook, repeating=None)
     rows = database.execute("SELECT rowid, * FROM stated WHERE tariff_id = ?", [tariff_id]).fetchall()
     for row, interval, unbought_kwh, unsold_kwh, booked, _ in rows:
-        true = true_prices(loaded, interval)
+        if true := true_prices(loaded, interval):
+            database.execute("INSERT OR IGNORE INTO loaded VALUES (?, ?)", (interval, tariff_id))
+        elif outlook and outlook.repeating and interval >= outlook.first:
+            gone = database.execute(
+                "DELETE FROM loaded WHERE (interval, tariff_id) = (?, ?)", (interval, tariff_id)
+            )
+            true = true_prices(outlook, interval) if gone.rowcount else None
         if true and abs(error := booked - (unbought_kwh * true[0] - unsold_kwh * true[1])) > 1e-9:
             database.execute("UPDATE measured SET saving = saving - ? WHERE interval = ?", (error, interval))
             database.execute("UPDATE stated SET booked = booked - ? WHERE rowid = ?", (error, row))

@@ -46,14 +46,16 @@ def by_interval(rows: Mapping[int, PriceRow]) -> list[PriceRow]:
     ]
 
 
-def read_tariff(path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TARIFF) -> TariffFile:
+def read_tariff(
+    path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TARIFF, has_gaps: bool = False
+) -> TariffFile:
     """The file's prices. Times with no offset are in `zone`, and are refused if that is None.
 
     Rows with no `tariff_id` are of `default_id`. Raises BadInput for a bad cell, two prices for one tariff
     and time, or a second currency.
     """
     table = cells.read_table(path, TARIFF_COLUMNS)
-    given, read_time = defaultdict(list), cells.time_reader(table, "time")
+    given, read_time = defaultdict(list), cells.time_reader(table, "time", has_gaps=has_gaps)
     usual_price, currency = USUAL_PRICE, ""
     for row in cells.rows_of(table):
         given[tariff_id_in(row, default_id)].append(row)

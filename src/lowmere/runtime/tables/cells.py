@@ -69,11 +69,12 @@ def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
     return rows_of(read_table(path, columns))
 
 
-def time_reader(table: Table, *columns: str) -> TimeReader:
+def time_reader(table: Table, *columns: str, has_gaps: bool = False) -> TimeReader:
     """A reader of a series' column of times, or of the several columns of a table of events."""
     return TimeReader(
         lambda: (row.cells[column] for row in rows_of(table) for column in columns),
         is_series=len(columns) == 1,
+        has_gaps=has_gaps,
     )
 
 

@@ -45,13 +45,14 @@ class TimeReader:
         form: str | None = None,
         is_day_first: bool | None = None,
         is_series: bool = True,
+        has_gaps: bool = False,
     ) -> None:
         """`stamps` gives the whole column, if it is needed to tell day from month. `form` is strptime's.
 
-        Only the dates of a series can be expected to be consecutive days.
+        Only the dates of a series with no gaps can be expected to be consecutive days.
         """
         self._stamps, self._form, self._given_order, self._is_series = stamps, form, is_day_first, is_series
-        self._offsets = set[timedelta | None]()
+        self._offsets, self._is_consecutive = set[timedelta | None](), is_series and not has_gaps
 
     def __call__(self, text: str) -> datetime:
         """The time, which has no zone unless the text gives an offset."""
@@ -100,7 +101,7 @@ class TimeReader:
             for order in orders
             if all((late - early).days == 1 for early, late in pairwise(sorted(filter(None, days[order]))))
         ]
-        return in_a_row if in_a_row and self._is_series else orders
+        return in_a_row if in_a_row and self._is_consecutive else orders
 
 
 @lru_cache(4096)
