@@ -4,8 +4,9 @@
 
 **Cause.** [A correction](a-corrected-price-and-the-statement.md) was only ever a loaded price, since new repeating rates must not rewrite the past.
 
-**Fix.** The logbook notes which savings had a loaded price. If that price goes, the saving follows the repeating one, once.
+**Fix.** The logbook notes the repeating price that a loaded one overrode. If the loaded one goes, the saving returns to that.
+A first version took the rates of the moment of unloading. A co-op that moved from loaded prices to rates at noon then had its morning repriced.
 
-**Test.** `test_a_saving_follows_the_unloading_of_its_price_but_not_later_rates` in `tests/farm/test_records.py`.
+**Test.** `test_an_unloaded_price_gives_way_to_the_rate_that_it_overrode_and_no_later_one` in `tests/farm/test_records.py`.
 
 **Cost.** One small table. The note is made at the logbook's next write, so a price that is unloaded before any write has seen it stays in that one quarter-hour.

@@ -15,7 +15,6 @@ from pytest import approx
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
-from lowmere.core.grid.tariff import TariffPrices
 from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import FallBack, HealthReport, Ping, SiteConfig
 from lowmere.devices.batteries.guard import GuardedDriver
@@ -306,27 +305,32 @@ async def test_a_saving_follows_a_correction_of_its_own_tariffs_price(tmp_path, 
         assert 1 < account.saving == approx(((0.3 if has_moved else price) - 0.03) * account.discharged_kwh)
 
 
-async def test_a_saving_follows_the_unloading_of_its_price_but_not_later_rates(tmp_path):
+@pytest.mark.parametrize(("first_rate", "price"), [(0.2, 0.2), (None, 0.3)])
+async def test_an_unloaded_price_gives_way_to_the_rate_that_it_overrode_and_no_later_one(
+    tmp_path, first_rate, price
+):
+    def publish(round, rate, **unloaded):
+        def with_that_rate(opened):
+            rates = rate and RepeatingTariff("UTC", rate, 0)
+            return hear(replace(opened, outlook=replace(opened.outlook, repeating=rates, **unloaded)))
+
+        client = rig.program.round_client
+        hear, client.hear = client.hear, with_that_rate
+        rig.open(round, prices=np.full(96, 0.3) if round > 1 else 0.4 - CHEAP_FIRST)
+        client.hear = hear
+        rig.hear_outcome(round)
+
     rig = await booted(tmp_path)
     rig.stored_kwh = 200
-    rig.publish(prices=0.4 - CHEAP_FIRST)
+    publish(1, first_rate)
     await rig.run(903, load_kw=60)
     await restart(rig)
-    hear = rig.program.round_client.hear
-    for round, rate in (2, 0.2), (3, 0.9):
-        rig.program.round_client.hear = lambda opened, rate=rate: hear(
-            replace(
-                opened,
-                outlook=opened.outlook.priced_by(TariffPrices(repeating=RepeatingTariff("UTC", rate, 0))),
-            )
-        )
-        rig.open(round)
-        rig.program.round_client.hear = hear
-        rig.hear_outcome(round)
+    for round, unloaded in (2, {}), (3, {"import_price": b"", "export_price": b""}):
+        publish(round, 0.9, **unloaded)
         await rig.run(3)
         await rig.program.describe()
-        (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
-        assert 1 < account.saving == approx((0.2 - 0.03) * account.discharged_kwh)
+    (account,) = rig.logbook.accounts([NOW, NOW + 1], shadow=False)
+    assert 1 < account.saving == approx((price - 0.03) * account.discharged_kwh)
 
 
 async def test_a_greeting_does_not_wait_for_a_disk_that_hangs(tmp_path, monkeypatch):

@@ -126,7 +126,7 @@ class FarmDatabase:
             _prune(database, "guessed", 7 * DAY)
             correct(database, guesses, outlook, tariff_id)
             _prune(database, "stated", 7 * DAY)
-            _prune(database, "loaded", 7 * DAY)
+            _prune(database, "overridden", 7 * DAY)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(

@@ -19,7 +19,12 @@ _STATED = """CREATE TABLE IF NOT EXISTS stated
     (interval, unbought_kwh, unsold_kwh, booked, tariff_id, UNIQUE (interval, tariff_id))"""
 _ADD_STATED = """INSERT INTO stated VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (interval, tariff_id) DO UPDATE
     SET unbought_kwh = unbought_kwh + ?2, unsold_kwh = unsold_kwh + ?3, booked = booked + ?4"""
-_LOADED = "CREATE TABLE IF NOT EXISTS loaded (interval, tariff_id, UNIQUE (interval, tariff_id))"
+# The repeating prices that a loaded one overrode when it was first seen; null if there were none.
+_OVERRIDDEN = """CREATE TABLE IF NOT EXISTS overridden
+    (interval, tariff_id, import_price, export_price, UNIQUE (interval, tariff_id))"""
+_ADD_OVERRIDDEN = "INSERT OR IGNORE INTO overridden VALUES (?, ?, ?, ?)"
+_GET_OVERRIDDEN = """SELECT import_price, export_price FROM overridden
+    WHERE interval = ? AND tariff_id = ? AND import_price IS NOT NULL"""
 
 
 class GuessedSaving(NamedTuple):
@@ -76,18 +81,19 @@ def correct(
 ) -> None:
     """Follow a tariff's loaded prices as they are corrected or unloaded, but no other tariff or new rates."""
     database.execute(_STATED)
-    database.execute(_LOADED)
+    database.execute(_OVERRIDDEN)
     database.executemany(_ADD_STATED, [each for each in savings if each.tariff_id is not None])
-    loaded = outlook and replace(outlook, repeating=None)
+    if not outlook:
+        return
+    loaded, rates = replace(outlook, repeating=None), replace(outlook, import_price=b"", export_price=b"")
     rows = database.execute("SELECT rowid, * FROM stated WHERE tariff_id = ?", [tariff_id]).fetchall()
     for row, interval, unbought_kwh, unsold_kwh, booked, _ in rows:
         if true := true_prices(loaded, interval):
-            database.execute("INSERT OR IGNORE INTO loaded VALUES (?, ?)", (interval, tariff_id))
-        elif outlook and outlook.repeating and interval >= outlook.first:
-            gone = database.execute(
-                "DELETE FROM loaded WHERE (interval, tariff_id) = (?, ?)", (interval, tariff_id)
+            database.execute(
+                _ADD_OVERRIDDEN, (interval, tariff_id, *(true_prices(rates, interval) or [None] * 2))
             )
-            true = true_prices(outlook, interval) if gone.rowcount else None
+        elif outlook.repeating and interval >= outlook.first:
+            true = database.execute(_GET_OVERRIDDEN, (interval, tariff_id)).fetchone()
         if true and abs(error := booked - (unbought_kwh * true[0] - unsold_kwh * true[1])) > 1e-9:
             database.execute("UPDATE measured SET saving = saving - ? WHERE interval = ?", (error, interval))
             database.execute("UPDATE stated SET booked = booked - ? WHERE rowid = ?", (error, row))
