@@ -89,17 +89,18 @@ class MqttFarm:
 
     def __init__(self, broker):
         self.demand_kw, self.solar_kw, self.percent = 20.0, 0.0, 50.0
-        self.silent = set()  # topics on which nothing is reported
+        self._silent, self._reporting = set(), threading.Lock()
         self.heard = []  # every message on the broker that is not one of our reports
         self.delay_s = 0.0  # with which commands reach the battery
         self._port, self._ended = broker.port, threading.Event()
-        self._command = (0.0, 0.0)  # kW, and the Unix time at which it ends
+        self.command = (0.0, 0.0)  # the last: kW, and the Unix time at which it ends
 
     def __enter__(self):
         self.subscribed = threading.Event()
         self._client = Client(CallbackAPIVersion.VERSION2, protocol=MQTTv5)
         self._client.on_connect = lambda client, *_: client.subscribe("#", qos=1)
         self._client.on_subscribe = lambda *_: self.subscribed.set()
+        self._client.on_disconnect = lambda *_: self.subscribed.clear()
         self._client.on_message = lambda client, data, message: self._hear(message)
         self._client.reconnect_delay_set(0.2, 0.2)
         self._client.connect(LOOPBACK, self._port)
@@ -114,6 +115,16 @@ class MqttFarm:
         self._thread.join()
         self._client.disconnect()
         self._client.loop_stop()
+
+    @property
+    def silent(self):
+        """Topics on which nothing is reported. Once it is set, no report on them follows."""
+        return self._silent
+
+    @silent.setter
+    def silent(self, topics):
+        with self._reporting:
+            self._silent = topics
 
     @property
     def driver_table(self):
@@ -132,7 +143,7 @@ class MqttFarm:
     @property
     def battery_kw(self):
         """What the battery is doing. Charging is positive."""
-        battery_kw, until_s = self._command
+        battery_kw, until_s = self.command
         return battery_kw if time.time() < until_s else 0.0
 
     def publish(self, topic, payload, retain=False):
@@ -144,7 +155,7 @@ class MqttFarm:
             time.sleep(self.delay_s)
             command = json.loads(message.payload)
             until_s = min(time.time() + command["hold_s"], command["expires_s"])
-            self._command = (-command["power"] / 1e3, until_s)
+            self.command = (-command["power"] / 1e3, until_s)
         if message.topic not in ("meter", "solar", "battery"):
             self.heard.append(message)
 
@@ -156,5 +167,6 @@ class MqttFarm:
                 "solar": self.solar_kw,
                 "battery": {"power": -1e3 * battery_kw, "soc": self.percent},
             }
-            for topic in reports.keys() - self.silent:
-                self._client.publish(topic, json.dumps(reports[topic]))
+            with self._reporting:  # And whoever hears a report knows that we hear too.
+                for topic in reports.keys() - self.silent if self.subscribed.is_set() else ():
+                    self._client.publish(topic, json.dumps(reports[topic]))

@@ -38,9 +38,13 @@ async def opened(table, **farm):
 
 
 async def until(is_so, within_s=30):
+    """Only a look that begins after the deadline fails it, since this process may be the one that is slow."""
     deadline_s = time.monotonic() + within_s
-    while not is_so():
-        assert time.monotonic() < deadline_s, f"not so within {within_s} s"
+    while True:
+        is_last = time.monotonic() >= deadline_s
+        if is_so():
+            return
+        assert not is_last, f"not so within {within_s} s"
         await asyncio.sleep(0.02)
 
 

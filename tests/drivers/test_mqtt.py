@@ -150,11 +150,11 @@ async def test_a_setpoint_that_the_brokers_rules_refuse_is_an_error(tmp_path):
 async def test_a_command_that_is_delivered_late_ends_when_a_prompt_one_would(farm):
     async with opened(farm.driver_table) as driver:
         await driver.read()
-        farm.delay_s, ends_s = 2, time.time() + 5
+        farm.delay_s, before_s = 2, time.time()
         await driver.command(50, 5)
-        await until(lambda: farm.battery_kw == 50)
-        await asyncio.sleep(ends_s - time.time() + 0.1)
-        assert farm.battery_kw == 0
+        after_s = time.time()
+        await until(lambda: farm.command[0] == 50)
+        assert before_s + 4 < farm.command[1] <= after_s + 5  # It is in whole seconds.
 
 
 async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
