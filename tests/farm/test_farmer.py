@@ -84,6 +84,13 @@ async def test_keep_full_still_discharges_to_keep_a_farm_in_fallback_within_its_
     assert np.mean(rig.draws_kw) <= SITE.share_kw + 0.5
 
 
+def test_keep_full_can_be_ended_on_a_full_disk(tmp_path):
+    set_keep_full(tmp_path, 0, 3600)
+    (tmp_path / "keep-full.new").symlink_to("/dev/full")  # where a new file would be drafted
+    set_keep_full(tmp_path, 0, None)
+    assert keep_full_until_s(tmp_path, 0) is None
+
+
 def test_the_commands_turn_the_switch_and_make_a_page_with_a_new_password_each_time(tmp_path):
     def run(name, *words):
         return CliRunner().invoke(commands, [name, str(path), *words])

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE, Bounds
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
 from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
@@ -32,6 +32,21 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     assert sent[1:] == [(math.inf, math.inf, 15), (30, 5, 15)] and not rig.program.loop.troubles
     await rig.run(3)
     assert rig.program.loop.troubles == {"solar": "it took no limit: does not answer"}
+
+
+@pytest.mark.parametrize(("grid_kw", "parts"), [(20, []), (-20, ["solar"])])
+async def test_a_silent_inverter_that_takes_no_limit_is_a_fault_only_if_the_farm_exports(
+    tmp_path, grid_kw, parts
+):
+    async def asleep(*_):
+        raise OSError("does not answer")
+
+    rig = Rig(tmp_path)
+    rig.can_curtail, rig.limit_solar, rig.load_kw = True, asleep, grid_kw
+    rig.spoil = lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
+    await rig.boot()
+    await rig.run(30)
+    assert list(rig.program.loop.troubles) == parts and not rig.program.loop.battery.inverter.took_limit
 
 
 async def test_a_share_that_may_have_gone_to_others_is_not_used_until_the_next_outcome(tmp_path):

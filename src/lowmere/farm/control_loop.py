@@ -268,6 +268,8 @@ class ControlLoop:
             await self._driver.limit_solar(limit_kw, fallback_kw, _hold_s(command, self._clock.uptime_s()))
         except Exception as error:
             self.battery.inverter.took_limit = False
+            if isinstance(self.sample, SampleWithoutSolar):  # It is asleep, unless the meter shows its sun.
+                return {}
             return {"solar": f"it took no limit: {str(error) or repr(error)}"}
         self.battery.inverter.took_limit = True
         return {}

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from lowmere.errors import UserError
-from lowmere.runtime.files import write_atomically, writing
+from lowmere.runtime.files import sync_folder, write_atomically, writing
 
 LONGEST_DAYS = 7
 LONGEST_S = LONGEST_DAYS * 86_400
@@ -24,4 +24,8 @@ def set_keep_full(data_dir: Path, now_s: float, until_s: float | None) -> None:
         raise UserError(f"the time must be within the next {LONGEST_DAYS} days")
     with writing(path := data_dir / "keep-full"):
         data_dir.mkdir(mode=0o700, exist_ok=True)
-        write_atomically(path, str(until_s or 0).encode())
+        if until_s is None:  # This needs no room on the disk.
+            path.unlink(missing_ok=True)
+            sync_folder(data_dir)
+        else:
+            write_atomically(path, str(until_s).encode())
