@@ -369,6 +369,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A silent solar inverter was recorded as no sun](a-silent-solar-inverter.md)
 - [A simulation waited for a farm that the operator had revoked](a-simulation-that-awaited-a-revoked-farm.md)
 - [A sleeping solar inverter halved the control rate](a-sleeping-solar-inverter.md)
+- [A sleeping inverter that can curtail raised an alarm each night](a-nightly-alarm-for-sleeping-solar.md)
 - [A slow inverter charged on](a-slow-inverter-charged-on.md)
 - [One slow clock gave a stored version up](a-slow-owner-and-a-stored-version.md)
 - [The slow start cancelled the regulator's cut](a-slow-start-that-outlasted-a-cut.md)
@@ -549,6 +550,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Stored formats 2 and 3 had data but no test](formats-2-and-3-under-test-again.md)
 - [A name that began with `=` was written as a formula](formulas-in-a-fleets-tables.md)
 - [Four cluster tests that could fail by chance](four-tests-that-could-fail-by-chance.md)
+- [Races in the drivers' tests](races-in-the-drivers-tests.md)
 - [Three readers still took a missing part of the flow for zero](gaps-in-suppliers-files.md)
 - [Gaps in the readings cancelled today's rise](gaps-that-cancelled-a-rise.md)
 - [Growing from one replica during a pause or refusals](growing-during-refusals.md)
@@ -573,6 +575,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Joining through a revoked replica](joining-through-a-revoked-replica.md)
 - [Keep full gave its charge back in fallback](keep-full-gave-its-charge-back.md)
 - [Keep full ended hours early for a farmer in another zone](keep-full-in-an-unnamed-zone.md)
+- [Keep full could not be ended on a full disk](keep-full-on-a-full-disk.md)
 - [Keys that a thief put back outlived the confirmation](keys-put-back-and-remembered.md)
 - [The review did not list a farm whose keys a thief had taken out or put back](keys-taken-out-or-put-back.md)
 - [Late MQTT readings passed for fresh](late-mqtt-readings.md)

@@ -11,5 +11,16 @@ Failing the check was not built, since a sound inverter is silent all night.
 
 **Cost.** A farm that is checked while its inverter sleeps charges nothing until dawn.
 
-**Still open.** A wrong figure that answers 0, such as an unused input's, is doubted only after a day of readings. A sound one reads the same at night, and a farm doesn't know its daylight hours.
-Doubting every 0 at once would close that, but would stop each farm that is checked after dark. It was not built.
+## A wrong figure that reads 0
+
+**How it showed.** An independent check of that fix gave five farms an unused input as their solar. They passed at noon, and the feeder again reached 121%.
+
+**Cause.** A sound figure reads 0 at night too, and a farm doesn't know its daylight hours. So 0 was doubted only after a day, since a doubt stopped all charging.
+
+**Fix.** Those are two steps now. From its check until a figure is proved, a farm counts at its connection in each day of the sum, and declares that as its peak.
+It may still charge: it never draws more than its connection, and awards go by its net load, which no solar figure changes. The same run now gives 90%, and the five farms charge on their awards.
+
+**Test.** `test_until_its_solar_is_proved_a_farm_counts_at_its_connection_and_still_charges`.
+
+**Cost.** Until the first round after dawn, a farm that was checked after dark takes room from the others' fallback allowance. Its reserve counts as sun, so under an export cap it can raise the solar that the feeder is thought to need.
+A farm whose table names no solar, as with a hybrid inverter or a Modbus profile, may have no panels, so its 0 is believed.

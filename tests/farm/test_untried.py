@@ -10,14 +10,15 @@ from typer.testing import CliRunner
 from lowmere.cli.farm import farm
 from lowmere.core.control.tracking import Flows, IntervalMean
 from lowmere.core.grid.samples import SampleWithoutSolar
-from lowmere.core.grid.site import Battery
+from lowmere.core.grid.site import DAY, Battery
+from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import SiteConfig
 from lowmere.farm.database import SentMessage
 from lowmere.farm.going_live import DAWN, Pass, is_room_kept, read_pass
 from lowmere.farm.measured import IntervalRecord
 from tests.farm.rig import NOW, SITE, Rig
 from tests.farm.test_check import Installation
-from tests.open_bugs import still_open
+from tests.one_farm import read_sum
 
 
 def row(interval, solar_kw=0.0, shadow=False):
@@ -118,9 +119,33 @@ async def test_a_battery_that_only_the_listing_has_is_not_commanded(tmp_path, ch
     assert bool(rig.commands) == (rig.battery_kw < 0) == ("farm check" not in trouble) == is_tried
 
 
-@pytest.mark.parametrize("hours", [24, pytest.param(12, marks=still_open("a night reads the same"))])
-def test_panels_whose_figure_is_always_0_are_doubted(tmp_path, hours):
+def test_panels_whose_figure_is_0_for_a_day_are_doubted(tmp_path):
     logbook, passed = Rig(tmp_path).logbook, Pass("", untried_kw={"solar": 0.5})
-    logbook.write([row(each) for each in range(NOW - 4 * hours, NOW)], [])
+    logbook.write([row(each) for each in range(NOW - DAY, NOW)], [])
     assert not passed.in_doubt(logbook)
     assert replace(passed, has_panels=True).in_doubt(logbook) == ["solar"]
+
+
+@pytest.mark.parametrize(
+    ("hours", "solar_kw", "has_panels", "is_at_worst"),
+    [
+        (0, 0, True, True),
+        (12, 0, True, True),
+        (1, 0.01, False, True),
+        (12, 0, False, False),
+        (1, 10, True, False),
+    ],
+)
+async def test_until_its_solar_is_proved_a_farm_counts_at_its_connection_and_still_charges(
+    tmp_path, hours, solar_kw, has_panels, is_at_worst
+):
+    rig = Rig(tmp_path)
+    rig.passed = Pass("", untried_kw={"solar": 0.5}, interval=NOW - 4 * hours - 1, has_panels=has_panels)
+    rig.logbook.write([row(each, solar_kw) for each in range(NOW - 4 * hours, NOW)], [])
+    await rig.boot()
+    await rig.program.judge_scales()
+    rig.publish()
+    await rig.run(9)
+    summed = read_sum(check_vector(rig.program.loop.battery, NOW))
+    assert (summed.days_kw == pytest.approx(SITE.connection_kw[0])) == is_at_worst
+    assert rig.battery_kw > 0 and summed.load_kw.max() < SITE.connection_kw[0] / 2

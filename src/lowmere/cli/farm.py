@@ -172,8 +172,8 @@ def check(
     untried = untried_scales(found.idle, site, shown, has_free_scales(settings.driver), must_ask)
     if settings.driver.get("solar") == "none" or settings.driver.get("kind") == "trace":
         untried.pop("solar", None)
-    _say_untried(untried, found.is_solar_silent)
     passed = replace(passed, is_solar_silent=found.is_solar_silent, has_panels="solar" in settings.driver)
+    _say_untried(untried, passed.is_solar_silent, passed.has_panels)
     passed = replace(passed, is_reserve_read=found.is_reserve_read, untried_kw=untried)
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
@@ -181,7 +181,9 @@ def check(
     typer.echo("Passed. The farm is live from the controller's next start." if go_live else "Passed.")
 
 
-def _say_untried(untried: dict[str, float | None], is_solar_silent: bool) -> None:
+def _say_untried(untried: dict[str, float | None], is_solar_silent: bool, has_panels: bool) -> None:
+    if has_panels and "solar" in untried:
+        typer.echo("Until its solar figure is tried, the co-op counts the farm at its connection.")
     if is_solar_silent and "solar" in untried:
         typer.echo("The solar figure never answered, so the farm charges nothing until that has shown sun.")
     for name, plain_kw in untried.items():

@@ -46,6 +46,19 @@ class Pass(Struct, frozen=True):
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
     has_panels: bool = False  # by the [driver] table's own word
 
+    def unproved(self, logbook: FarmDatabase) -> list[str]:
+        """The untried figures that no mean has shown right since, so may hide demand. Raises OSError.
+
+        A night reads as a wrong figure does. Only a farm that has not said that it has panels may read 0.
+        """
+        names = []
+        for name, plain_kw in self.untried_kw.items():
+            count, kw = self._positive(name, logbook)
+            is_needed = name != "solar" or count or self.has_panels or self.is_solar_silent
+            if is_needed and (plain_kw is None or kw < plain_kw):
+                names.append(name)
+        return names
+
     def in_doubt(self, logbook: FarmDatabase) -> list[str]:
         """The untried figures that have given readings since, and not that mean. Raises OSError.
 
@@ -53,12 +66,15 @@ class Pass(Struct, frozen=True):
         """
         names = []
         for name, plain_kw in self.untried_kw.items():
-            count, kw = logbook.positive("solar_kw" if name == "solar" else "demand_kw", self.interval + 1)
-            is_overdue = self.has_panels and logbook.positive("demand_kw", self.interval + 1)[0] >= DAY
+            count, kw = self._positive(name, logbook)
+            is_overdue = self.has_panels and self._positive("grid", logbook)[0] >= DAY
             is_unheard = name == "solar" and not count and (self.is_solar_silent or is_overdue)
             if is_unheard or (count > DAWN and (plain_kw is None or kw < plain_kw)):
                 names.append(name)
         return names
+
+    def _positive(self, name: str, logbook: FarmDatabase) -> tuple[int, float]:
+        return logbook.positive("solar_kw" if name == "solar" else "demand_kw", self.interval + 1)
 
 
 class FastClock(WallClock):

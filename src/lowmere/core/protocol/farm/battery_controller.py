@@ -66,6 +66,7 @@ class BatteryController:
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.knows_solar = True  # False if nobody has said whether it has panels, which would hide demand
+        self.may_hide_demand = False  # by an unproved figure. It counts at its connection, but charges.
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.inverter = InverterWatch()
         self._interval = 0  # of the last plan or turn

@@ -92,6 +92,7 @@ class LocalFarm(Protocol):
     model: Model
     planning: Planning
     knows_solar: bool
+    may_hide_demand: bool
 
     @property
     def site(self) -> Site:
@@ -142,7 +143,7 @@ def local_update(
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     declared = declaration(site, farm.history, now, farm.shadow_kw)
-    if not farm.knows_solar:
+    if _counts_at_connection(farm):
         import_kw = site.connection_kw[0]
         declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
     tariff = prices(outlook, now - DAY, 2 * DAY)
@@ -227,10 +228,14 @@ def check_vector(
     return farms_values(farm.site, _checked_week(farm, now), now, bids, farm.shadow_kw, absences)
 
 
+def _counts_at_connection(farm: LocalFarm) -> bool:
+    return farm.may_hide_demand or not farm.knows_solar
+
+
 def _checked_week(farm: LocalFarm, now: int) -> Week:
-    """The week before interval `now`. Panels that nobody has stated may hide demand up to the connection."""
+    """The week before interval `now`. Unstated or unproved solar may hide demand up to the connection."""
     week = farm.history.week_before(now)
-    if farm.knows_solar:
+    if not _counts_at_connection(farm):
         return week
     hidden_kw = (farm.site.connection_kw[0] - possible_demand_kw(farm.site, week)).clip(0)
     return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
@@ -346,6 +351,7 @@ class StandaloneFarm:
     shadow_kw: float = 0.0
     planning: Planning = field(default_factory=Planning)
     knows_solar: bool = True
+    may_hide_demand: bool = False
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
