@@ -14,3 +14,4 @@ An independent check of this fix found that a rounding error failed a sound inve
 **Cost.** By hand, the step first discharges up to 1% of the battery, which takes some minutes.
 
 **Still open.** Where the driver sets the reserve, the check backs off only once the meter shows the refill: a test marked `still_open` briefly draws 80 kW on a connection of 69.
+Keeping it at the charge wherever the connection has no room for the whole battery was not built. An inverter may round it up, and each such check would first have to discharge to it.
