@@ -36,6 +36,7 @@ notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
+notes/clock/F         whether its farms' clocks agree with its owner's; written with its progress
 absences/F            when its live sum lacked each farm, for a week
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
@@ -82,6 +83,7 @@ OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
 COPIES = NOTES + "copies/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
+CLOCKS = NOTES + "clock/"
 PAGES = NOTES + "pages/"
 ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"
@@ -153,6 +155,7 @@ class FeederKeys:
         self.live = LIVE + name
         self.absences = ABSENCES + name
         self.named = f"{NOTES}named/{name}"
+        self.clock = CLOCKS + name
         self.tip = TIPS + name
         self.head = HEADS + name
         self.digest = DIGESTS + name

@@ -16,7 +16,8 @@ from lowmere.replica.api.replicas import offered_list
 from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.replica.coordinator.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
 from lowmere.replica.coordinator.heartbeat import WrongClock
-from lowmere.replica.coordinator.status_records.progress import FeederProgress
+from lowmere.replica.coordinator.status_records.progress import ClockNote, FeederProgress
+from lowmere.replica.monitoring.each_feeder import by_feeder
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
@@ -25,6 +26,7 @@ from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes()
+_ADVICE = "set it right, or if it is right, run `lowmere confirm-clock`"
 
 
 class ClockConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
@@ -103,24 +105,31 @@ def _agreed_now_s(call: RequestContext, callers: datetime) -> float:
 
 
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:
-    """Raises WrongClock if `now_s` is far from every feeder's last round.
+    """Raises WrongClock if `now_s` is far from every feeder's last round, or if the owners doubt theirs.
 
     That is so if all replicas' clocks have jumped. A change made then would drop caps and free shares whose
     time is not up. After an outage it lasts until farms' clocks have let a round open.
     """
     spans = Get(layout.SETTINGS), Get(layout.GAP), under(layout.TIPS), under(layout.ORDERS)
-    stored, gaps, tips, orders, progresses = await client.read(*spans, under(layout.PROGRESS))
+    notes = under(layout.PROGRESS), under(layout.CLOCKS)
+    stored, gaps, tips, orders, progresses, clocks = await client.read(*spans, *notes)
     if not stored or not tips or (gap := marker_in(gaps)).is_restoring:
         return
     settings = decode(stored[0].value, Settings)
     rounds = [decode(tip.value, Tip).round for tip in tips] + [gap.first_round - 1] * (gap.first_round > 1)
-    rounds += filter(None, (decode(each.value, FeederProgress).waiting_round for each in progresses))
+    feeders = by_feeder(progresses, FeederProgress)
+    rounds += filter(None, (each.waiting_round for each in feeders.values()))
     if any(is_confirmed(decode(each.value, Overrides).clock_confirmed_s, settings, now_s) for each in orders):
         return
     doubts = is_in_the_future, would_skip_rounds
     if all(any(doubt(round, settings, now_s) for doubt in doubts) for round in rounds):
         distance = duration_in_words(now_s - settings.start_of(max(rounds)))
-        raise WrongClock(
-            f"this replica's clock is {distance} from the last round; "
-            "set it right, or if it is right, run `lowmere confirm-clock`"
-        )
+        raise WrongClock(f"this replica's clock is {distance} from the last round; {_ADVICE}")
+    # Hourly rounds show no error of under two hours. One feeder whose farms agree is enough.
+    said = {note.is_upheld for each, note in by_feeder(clocks, ClockNote).items() if each in feeders}
+    if True in said:
+        return
+    if False in said:
+        raise WrongClock(f"this replica's clock differs from most farms'; {_ADVICE}")
+    if doubt := min((each.clock_doubt for each in feeders.values()), default=""):
+        raise WrongClock(f"{doubt}; {_ADVICE}")

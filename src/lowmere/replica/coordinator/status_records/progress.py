@@ -5,6 +5,7 @@ No round waits for these records or reads them. Lose them, and they are made aga
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -14,6 +15,7 @@ from msgspec import Struct
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
+from lowmere.replica.coordinator.clock_check import ClockCheck
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.status_records.counts import RoundProgress, RoundStep
 from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
@@ -59,6 +61,12 @@ class FeederProgress(Struct, frozen=True):
     is_held_with_too_few_farms: bool = False  # for a round to publish, even if it were opened
 
 
+class ClockNote(Struct, frozen=True):
+    """What a feeder's farms' clocks say of its owner's."""
+
+    is_upheld: bool | None  # None if too few have told their time
+
+
 async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
     """Record a worker's feeders until cancelled: one write at a time, so as not to crowd out a round's."""
     recorders: dict[Owner, ProgressRecorder] = {}
@@ -84,15 +92,17 @@ class ProgressRecorder:
         self._written: dict[str, Struct] = {}
         self._writer = OrderedWriter(client)
         self._reports = ReportRecorder(client, owner)
-        self._rested_state: tuple[int, str, int] | None = None
+        self._rested_state: tuple[int, str, int, bool | None] | None = None
         self._rested_until_s = 0.0
 
     async def record(self) -> None:
         """Store whatever has changed since the last call."""
         await self._reports.record()
-        machine = self._owner.machine
-        state = machine.round if machine else 0, self._owner.clock_check.doubt, len(self._owner.unheard)
-        if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
+        if not (machine := self._owner.machine):
+            return
+        is_upheld = _is_upheld(self._owner.clock_check, machine)
+        state = machine.round, self._owner.clock_check.doubt, len(self._owner.unheard), is_upheld
+        if state == self._rested_state and time.monotonic() < self._rested_until_s:
             return
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
@@ -108,7 +118,8 @@ class ProgressRecorder:
         )
         progress = FeederProgress(round, *counts, *holds)
 
-        records = {self._keys.roll: missing, self._keys.progress: progress}
+        keys = self._keys
+        records = {keys.roll: missing, keys.progress: progress, keys.clock: ClockNote(is_upheld)}
         puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
         if puts:
             self._written = {}  # A write that times out may or may not be stored.
@@ -132,6 +143,13 @@ class ProgressRecorder:
             tuple(sorted(roster - silent - sealed[-1])) if sealed else (),
             tuple(sorted(silent)),
         )
+
+
+def _is_upheld(clock: ClockCheck, machine: RoundMachine) -> bool | None:
+    config = machine.config
+    if not clock.guard or clock.guard.has_heard_too_few(config.site_ids):
+        return None
+    return not clock.guard.is_out(clock.read(), config.settings, config.site_ids, math.inf)
 
 
 def _round_progress(machine: RoundMachine) -> RoundProgress:
