@@ -75,6 +75,33 @@ def test_a_quiet_farm_with_a_large_connection_stops_no_round_by_being_off():
     assert Coop(changed([0], import_kw=2000), steady_kw(97)).run().run(away=[0]).published
 
 
+def test_a_farm_that_is_off_stops_no_round_before_the_feeders_full_hour_has_passed_unseen():
+    coop = Coop(changed([0], import_kw=2000), steady_kw(80))
+    coop.demand_kw[:, np.arange(coop.demand_kw.shape[1]) % DAY // 4 == 5] *= 97 / 80
+    assert coop.run().run(hours=5, away=[0]).published
+    assert not coop.run(away=[0]).published
+
+
+def test_a_farm_that_misses_a_round_keeps_back_no_more_of_the_sale_than_its_usual_peak():
+    coop = Coop(changed([0], import_kw=2000), steady_kw(80)).run().run(away=[0])
+    assert coop.award_terms.absent_load_kw[coop.slot :][:BID_SPAN].max() < 1.15 * 80
+
+
+@pytest.mark.parametrize("leaves", [1, 13, 23, 24, 25])
+def test_a_farm_that_leaves_may_be_at_its_connection_in_each_quarter_hour_since_midnight(leaves):
+    """It leaves after so many rounds. Each of its readings comes a little late, and the others' in time."""
+    coop = Coop(changed([0], import_kw=2000), steady_kw(80))
+    true_kw = coop.demand_kw.copy()
+    true_kw[0, WEEK + 4 * (leaves - 1) // DAY * DAY - 1 :][:DAY] = 2000
+    for hour in range(leaves + 26):
+        if hour in (0, leaves - 1, leaves, leaves + 1, 23, 24, 25, 47, 48):
+            coop.now = START + 4 * (hour - 1)
+            coop.demand_kw[0, : coop.column + 3] = true_kw[0, : coop.column + 3]
+            terms = coop.run(away=[0] * (hour >= leaves)).award_terms
+            mean_kw = true_kw[0, coop.column - WEEK : coop.column].reshape(7, DAY).mean(0)
+            assert hour < leaves or (np.roll(mean_kw, coop.slot) <= terms.absent_load_kw).all()
+
+
 def test_a_farm_does_not_tell_when_its_pump_was_off():
     coop = Coop()
     coop.demand_kw[0, 40:44] = coop.demand_kw[1, 42:46] = 0

@@ -1,13 +1,13 @@
 """What the cap check remembers from one outcome to the next."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from itertools import compress
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import Floats, pack, unpack
+from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
 from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.limits.peaks import Declaration
@@ -35,6 +35,8 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # by farm, as in `Declaration`
     highest_kw: dict[str, float] = {}
+    peaks_day: int = 0  # the day on which those were declared, but for the farms with `older_peaks`
+    older_peaks: tuple[str, ...] = ()
     # By farm with long gaps: when its last one ended, and until when they count as lost.
     unread: dict[str, tuple[int, int]] = {}
     # By farm, the kWh and kW that it may be charging by: the largest listed since it was last in a sum.
@@ -73,6 +75,15 @@ class CheckState(msgspec.Struct, frozen=True):
         was, until = self.unread.get(site_id, (0 if site_id in self.peaks else gap_end, 0))
         return now + WEEK if gap_end > was else until * bool(gap_end)
 
+    def undeclared(self, site_ids: Sequence[str], now: int) -> Bools:
+        """Farm x slot: where the week before interval `now` may have a reading that is newer than its peaks.
+
+        Peaks end at midnight, when the day's last reading may not have been taken yet.
+        """
+        is_older = np.isin(site_ids, self.older_peaks) | (now // DAY != self.peaks_day)
+        is_new: Bools = is_older[:, None] | ((np.arange(DAY) + 1) % DAY <= now % DAY)
+        return is_new
+
     def declaring(self, feeder: Feeder, declared: Mapping[str, Declaration], now: int = 0) -> "CheckState":
         """The state with these declarations, and only the installed farms. An impossible one is ignored.
 
@@ -85,7 +96,9 @@ class CheckState(msgspec.Struct, frozen=True):
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
         has_sun = dict.fromkeys(self.sunless, False)
         unread = dict(self.unread)
+        older = set(self.older_peaks if now // DAY == self.peaks_day else self.peaks)
         for site_id, each in compress(new.items(), np.ravel(is_possible)):
+            older.discard(site_id)
             peaks[site_id], highest_kw[site_id], has_sun[site_id], gap_end = each
             gap_end = min(max(gap_end, 0), now)
             unread[site_id] = gap_end, (until := self.lost_until(site_id, gap_end, now))
@@ -97,6 +110,8 @@ class CheckState(msgspec.Struct, frozen=True):
             self,
             peaks={site_id: peaks[site_id] for site_id in ids if site_id in peaks},
             highest_kw={site_id: highest_kw[site_id] for site_id in ids if site_id in highest_kw},
+            peaks_day=now // DAY,
+            older_peaks=tuple(site_id for site_id in ids if site_id in older),
             unread={site_id: unread[site_id] for site_id in ids if any(unread.get(site_id, ()))},
             sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
         )

@@ -2,7 +2,7 @@
 
     an absent farm, time withheld, or readings lost           its declared peak, up to its usual peak
     time withheld since midnight                              its connection: no declared peak covers today
-    the last day of any one absent farm                       likewise
+    any one absent farm, since its declared peaks ended       likewise, for a day
     an overload that a sum has shown                          stands while absent or lost days can explain it
 
 None of it starts a discharge. Arrays are by slot, or farm x slot.
@@ -28,6 +28,7 @@ class Lacking(NamedTuple):
     withheld: Floats
     today: Floats  # the part of the week that was withheld since midnight
     lost: Floats  # beyond what is withheld
+    undeclared: Bools  # where an absent farm's last day is newer than its peaks
 
     @classmethod
     def of(
@@ -45,6 +46,7 @@ class Lacking(NamedTuple):
             withheld,
             np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
             np.greater(until, now)[:, None] * (unread / WEEK_DAYS - withheld).clip(0),
+            ~inside[:, None] & state.undeclared(site_ids, now),
         )
 
     def among(self, farms: Bools) -> "Lacking":
@@ -85,7 +87,7 @@ def unsummed_load(
     is_unread = is_absent | (lacking.withheld == 1)
     rise_kw = np.where(is_unread, import_kw, (lacking.lost > 0) * (import_kw - farms.highest_kw[:, None]))
     last_day_kw = np.minimum(rise_kw / WEEK_DAYS, import_kw - gone_kw)[is_heard]
-    heard_kw = declared_kw + last_day_kw[lacking.is_absent[is_heard]].max(0, initial=0)
+    heard_kw = declared_kw + last_day_kw.max(0, initial=0, where=lacking.undeclared[is_heard])
     most_kw = declared_kw + last_day_kw.sum(0)
     if last:
         was_kw = unpack(last.load_kw)
