@@ -10,6 +10,7 @@ from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.messages import Absence
 from lowmere.core.secagg.live.values import CARRY_TICKS, TICK_S, PlainSum, Quantity, Ranges
 from lowmere.core.secagg.noise import noise_for
 from lowmere.lab.fleet.folder import with_connections
@@ -141,6 +142,22 @@ def test_a_farm_that_has_lost_its_disk_is_told_of_the_last_weeks_absences_again(
             world.tell(site_id, absence)
         assert world.disks[ONE].absences == hidden
     assert not live_sums(world, [9 * DAY * TICKS], (), record=record).earlier(ONE)
+
+
+def test_a_farm_hides_an_absence_that_it_could_not_save_when_it_was_told():
+    world = World()
+    world.farms[ONE].received(world.moment, Absence(900.0 * (FIRST - 2), 900.0 * (FIRST - 1)))
+    assert not world.disks[ONE].absences and ONE in world.play(1).checked
+    assert world.disks[ONE].absences == ((FIRST - 2, FIRST - 1),)
+
+
+@pytest.mark.parametrize(("later", "is_kept"), [(1, True), (9 * DAY, False)])
+def test_an_absence_is_dropped_by_the_owners_clock_and_not_by_a_farms_fast_one(later, is_kept):
+    world = World()
+    world.tell(ONE, Absence(900.0 * (FIRST - 2), 900.0 * (FIRST - 1)))
+    world.round += 10 * 24
+    world.tell(ONE, Absence(900.0 * FIRST, 900.0 * (FIRST + later)))
+    assert ((FIRST - 2, FIRST - 1) in world.disks[ONE].absences) == is_kept
 
 
 def test_an_absence_ends_when_the_sums_do():

@@ -97,8 +97,6 @@ class FarmMachine:
                     return self._open(moment, message)
                 case Check():
                     return self._check(moment, message)
-                case Absence():
-                    return self.round.take_absence(moment, message)
                 case Query():
                     return self.keeper.sketch(moment, message)
                 case Unmask():
@@ -155,8 +153,10 @@ class FarmMachine:
     def _note_refusal(self, why: str) -> None:
         self.limits.check_refusal, self.trust.saved = why, replace(self.trust.saved, check_refusal=why)
 
-    def _take_unanswered(self, moment: Clocks, message: KeyExchange | FallBack | Signal) -> None:
+    def _take_unanswered(self, moment: Clocks, message: Absence | KeyExchange | FallBack | Signal) -> None:
         match message:
+            case Absence():
+                self.round.take_absence(moment, message)
             case KeyExchange():
                 self.keeper.meet(message.cards)
             case FallBack():

@@ -169,15 +169,18 @@ class FarmRound:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
             self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
-    def take_absence(self, moment: Clocks, absence: Absence) -> Reaction:
-        """Save a time that its draws must hide for a week. It may be told of one several times."""
-        saved, oldest = self._trust.saved, moment.now_s / INTERVAL_S - WEEK - DAY
+    def take_absence(self, moment: Clocks, absence: Absence) -> None:
+        """Keep a time that its draws must hide for a week, even if the next save fails.
+
+        It may be told of one several times.
+        """
+        saved = self._trust.saved
         first, end = absence.first_s / INTERVAL_S, min(absence.end_s, moment.now_s + MAX_SKEW_S) / INTERVAL_S
-        kept = [each for each in saved.absences if each[1] > oldest]
+        kept = [each for each in saved.absences if each[1] > end - WEEK - DAY]  # Its own clock may be fast.
         if (first := max([first, *(each[1] for each in kept if each[0] < end)])) >= end:
-            return Reaction()
+            return
         first = kept.pop()[0] if kept and kept[-1][1] == first else first
-        return Reaction(replace(saved, absences=(*kept, (first, end))[-MOST_ABSENCES:]))
+        self._trust.saved = replace(saved, absences=(*kept, (first, end))[-MOST_ABSENCES:])
 
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids:
         """Its bids. They hold for the round, since any attempt may decide it."""
