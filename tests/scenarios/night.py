@@ -73,6 +73,7 @@ class Night:
     late: Rows = ()  # Their updates miss the second round's deadline.
     deaf: Rows = ()  # They hear no signal in the last round.
     spoil: tuple[int, Spoil, Rows] = (0, "lowest", ())  # a farm, how it spoils its sums, and in which rounds
+    seed: int = 0  # of the sums' noise
     uninstalled: Rows = ()
     last_cap: float = 1.0  # of the usual cap; a cut that is announced as the last round begins
     stated: dict[str, object] = field(default_factory=dict)  # columns of feeders.csv
@@ -98,7 +99,7 @@ class Night:
             study = Study(
                 self._fleet(),
                 Path(out),
-                StudyOptions(self.rounds, processes=1, seed=drawn(0)),
+                StudyOptions(self.rounds, processes=1, seed=drawn(self.seed)),
                 self._faults(),
             )
             study.run(lambda done: self._before(done + 1, list(study.farms.values())))

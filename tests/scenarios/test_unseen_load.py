@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import Battery
 from lowmere.core.limits.scales import DAY_PARTS
+from tests.open_bugs import still_open
 from tests.scenarios.night import (
     CAP_KW,
     COLUMNS,
@@ -142,6 +143,13 @@ def test_two_large_farms_are_cut_off_and_one_hid_its_peaks_while_the_other_jumps
 @pytest.mark.parametrize("rounds", [{3}, {3, 4}], ids=["as-they-leave", "from-then-on"])
 def test_a_farm_overstates_its_demand_while_farms_with_spikes_leave(rounds):
     weekly_spike(90, away=((), (), PEAKING, PEAKING), spoil=(1, "highest", rounds)).assert_safe_and_charging()
+
+
+@still_open("reserves and the margin for noise leave under 5% of the cap for charging")
+def test_the_others_charge_beside_that_farm_whatever_the_sums_noise():
+    faults = {"away": ((), (), PEAKING, PEAKING), "spoil": (1, "highest", {3, 4})}
+    for seed in range(1, 7):
+        weekly_spike(90, seed=seed, **faults).assert_safe_and_charging()
 
 
 @pytest.mark.parametrize("how", ["highest", "lowest"])

@@ -65,7 +65,7 @@ class WholeChecker(LiveChecker):
 
     def see(self, event: object) -> None:
         match event:
-            case events.Flowed() | events.Looked() | events.Forgets() | events.UnderACut():
+            case events.Flowed() | events.Looked() | events.Forgets() | events.UnderACut() | events.Refused():
                 self._see_caps(event)
             case history.OwnerSaid(message=message) if isinstance(message, OF_NO_ROUND):
                 self._may_be_held |= isinstance(message, messages.FallBack)
@@ -93,6 +93,8 @@ class WholeChecker(LiveChecker):
         match event:
             case events.Flowed(farms):
                 self._flowed(farms)
+            case events.Refused():
+                self._stepped(*event)
             case events.Looked():
                 self.caps.looked(self.now_s, event)
             case events.Forgets(text):
@@ -261,12 +263,16 @@ class WholeChecker(LiveChecker):
         self._sampled_s[site_id] = self.now_s if sample.signal else -math.inf
         if sample.signal:
             self._used(site_id, sample.signal)
-        most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw, sample.measured_kw)
+        self._stepped(site_id, battery_kw, sample.measured_kw)
         if battery_kw > 0:
             draw_kw, connection_kw = sample.load_kw + battery_kw, self._sites[site_id].import_kw
             self._expect(
                 Invariant.CONNECTION, draw_kw <= connection_kw + 0.01, "{}: {:.1f} kW", site_id, draw_kw
             )
+
+    def _stepped(self, site_id: str, battery_kw: float, measured_kw: float) -> None:
+        most_kw, _ = self._grants[site_id].step(self.now_s, battery_kw, measured_kw)
+        if battery_kw > 0:
             figures = site_id, battery_kw, most_kw
             self._expect(Invariant.GRANT, battery_kw <= most_kw + 0.01, "{}: {:.1f} kW of {:.1f}", *figures)
 

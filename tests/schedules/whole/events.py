@@ -59,6 +59,14 @@ class Flowed(NamedTuple):
     farms: dict[str, Flow]
 
 
+class Refused(NamedTuple):
+    """A setpoint that the inverter did not take. The farm's next one builds on it all the same."""
+
+    site_id: str
+    battery_kw: float
+    measured_kw: float
+
+
 class Asked(NamedTuple):
     """The operator has begun to ask for a change. It may act from now on."""
 

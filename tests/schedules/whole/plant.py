@@ -126,6 +126,7 @@ class Yard:
         self.stored_kwh = rng.uniform(97, 100) if is_sunny else rng.uniform(site.backup_kwh, 30)
         self.stored_kwh += 40 * (not is_sunny and site.site_id >= f"farm-{FIRST_UNLIKE}")  # to discharge
         self.on_command: Callable[[float], None] = lambda kw: None
+        self.on_refusal: Callable[[float], None] = lambda kw: None
         self._commands: deque[tuple[float, float]] = deque()  # when each takes effect, and its kW
         self._obeyed_kw = self._commanded_kw = self._until_s = self._stepped_s = self._reserve_kwh = 0.0
         self._solar_limits = math.inf, math.inf, 0.0  # in kW, now and later; and when that is
@@ -189,6 +190,8 @@ class Yard:
             raise OSError("the inverter refuses the write")
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        if self.fails_writes:
+            self.on_refusal(battery_kw)
         self._write()
         self._commands.append((self._now_s() + self._late_s, battery_kw))
         self._commanded_kw, self._until_s = battery_kw, self._now_s() + hold_s

@@ -30,7 +30,7 @@ def test_a_quarter_hour_of_seeded_faults_keeps_every_promise_and_cap(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(2 * len(plant.HARSH_KINDS)))
+@pytest.mark.parametrize("seed", [*range(2 * len(plant.HARSH_KINDS)), 71010])  # The last refuses writes.
 def test_on_a_harsh_plant_caps_are_held_and_status_and_the_proof_are_true(seed):
     world = World(drawn_harsh(seed)).run(check_the_proof)
     assert not world.breach, f"python -m tests.schedules.whole --harsh --first {seed} --trace"

@@ -191,6 +191,7 @@ class World:
         self.record(history.Booted(site_id, StateFile(Path(config.data_dir)).load()))
         self.farms[site_id] = FarmApp(config, lambda site: yard, WallClock())
         yard.on_command = partial(self._commanded, site_id)
+        yard.on_refusal = lambda kw: self.record(events.Refused(site_id, kw, yard.last_read.battery_kw))
         await self.farms[site_id].run()
 
     async def _play(self, visit: Callable[["World"], Coroutine] | None) -> None:
