@@ -11,6 +11,8 @@
 **Cost.** The bug below now also takes an absent farm. On 30 measured sites with hostile farms, 86% of rounds published where all had, and the saving fell from 0.668 of the optimum to 0.594.
 With no hostile farm it went from 0.728 to 0.725, and with meters from 0.916 to 0.917. Those are single runs with all of this release's fixes, and [that loss had another cause](a-cheat-that-stopped-all-charging.md).
 
+All of those refusals are this bug's. On another seed, 48 of 336 rounds were refused: just the 48 in which one farm declared false peaks, such as 994 kW on a connection of 261. No round was refused for the three other hostile farms.
+
 ## Still open: one farm can stop a feeder's rounds
 
 A meter that gives W for kW declares load far beyond its connection. Rounds are refused, and nothing charges, until `lowmere farms overrule`. That breaks P7, and has no fix.

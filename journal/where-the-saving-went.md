@@ -29,6 +29,8 @@ A farm drops the mark only while the last outcome that it heard counted its upda
 | or that reserve less the farm's floor, which is safe | 0.744 |
 | or no reserve for lost readings | 0.744 |
 
+A second seed, on which the loss is larger, agrees. 0.5.0 saved 0.744 and this release 0.714. The smaller guard gave 0.734, no reserve for dead meters 0.721, and both 0.744.
+
 So those two are all of the loss. The smaller guard is safe, but lifts the sum further, and so asks for more false discharge. Netting off the floor gained nothing, and was taken out again.
 On 269 homes with a jump in load, the saving is 0.720 against 0.744. A fleet of 40 of them shows the same two reserves, but they were not switched off there.
 The unstated firm cap cost nothing here, since neither release allowed any charging from the grid in fallback.
