@@ -51,7 +51,7 @@ class Lacking(NamedTuple):
 
     def among(self, farms: Bools) -> "Lacking":
         """The rows of some of the farms."""
-        return Lacking(self.is_absent[farms], *(each[farms] for each in self[1:]))
+        return self._make(each[farms] for each in self)
 
 
 class Unsummed(NamedTuple):
