@@ -799,5 +799,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Both pages left the export cap out of their reasons](reasons-that-left-out-the-export-cap.md)
 - [Of two prices for one hour, either was stored](two-prices-for-one-hour.md)
 - [A farm that lost its disk stopped hiding its absences](a-lost-disk-forgot-its-absences.md)
+- [A farm whose disk failed as it came back never hid its absence](an-absence-that-was-not-saved.md)
+- [Two checks that failed on new seeds](two-failures-on-new-seeds.md)
 - [A late battery that was stopped resumed with no increment](a-stopped-battery-resumed-ungranted.md)
 - [The deployment guide's test failed by the minute at which it began](a-guide-test-that-depended-on-the-minute.md)
