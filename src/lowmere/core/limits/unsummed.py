@@ -51,7 +51,7 @@ class Lacking(NamedTuple):
 
     def among(self, farms: Bools) -> "Lacking":
         """The rows of some of the farms."""
-        return self._make(each[farms] for each in self)
+        return Lacking._make(each[farms] for each in self)
 
 
 class Unsummed(NamedTuple):
