@@ -492,6 +492,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [`status` said "left UNSIGNED" of a round that farms may have](an-unknown-round-called-unsigned.md)
 - [An upgrade looked finished while no farm had been upgraded](an-upgrade-that-looked-finished.md)
 - [Going back to shadow mode erased a live record](back-to-shadow-mode.md)
+- [The status gave a way to go live that was refused](old-advice-on-going-live.md)
 - [The level rose into the room of batteries that had reported a fault](batteries-that-report-a-fault.md)
 - [Batteries that answer late, or never](battery-response.md)
 - [The bold allowance between its candidates](bold-between-candidates.md)
@@ -569,6 +570,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Inputs in a wrong unit, and a rerun in the same folder](implausible-inputs.md)
 - [With no signal, curtailment overloaded a branch that needed its sun](import-caps-that-need-the-sun.md)
 - [A column of import that was given as demand counted the sun twice](import-given-as-demand.md)
+- [A demand beside export was read as the import](demand-taken-for-import.md)
 - [An impossible solar figure was taken for a reversed sign](impossible-solar-taken-for-a-sign.md)
 - [SunSpec model 124 charged from the grid after its timeout](its-own-programme-after-a-timeout.md)
 - [A replica with a wrong clock judged tokens, and dated certificates](joining-by-a-wrong-clock.md)
@@ -579,6 +581,7 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Keys that a thief put back outlived the confirmation](keys-put-back-and-remembered.md)
 - [The review did not list a farm whose keys a thief had taken out or put back](keys-taken-out-or-put-back.md)
 - [Late MQTT readings passed for fresh](late-mqtt-readings.md)
+- [One NaN silenced a whole MQTT topic](a-nan-that-silenced-a-topic.md)
 - [An update is late only once the seal is stored](late-only-once-sealed.md)
 - [A slow heartbeat hid the other replicas' clocks from the check of a late reading](late-readings-and-a-slow-heartbeat.md)
 - [A farm beyond its listing, and the range that a farm can prove](listings-and-ranges.md)

@@ -10,6 +10,7 @@ from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.devices.batteries import guard
 from lowmere.devices.batteries.home_assistant import _settable
 from lowmere.devices.home_assistant import Entity
+from lowmere.devices.mqtt import value_at
 from tests.devices.sunspec import BATTERY, SOLAR, CurtailedFarm, StorageFarm, SunSpecFarm
 from tests.drivers.rig import opened, read_until
 
@@ -87,3 +88,9 @@ async def test_a_busy_answer_is_not_taken_for_the_end_of_the_chain():
             await read_until(driver, lambda sample: not sample.trouble)
             await driver.command(10, 15)
             assert farm.battery_kw == 10
+
+
+@pytest.mark.parametrize("missing", ["NaN", "nan", "-Infinity", "inf"])
+def test_an_mqtt_field_that_is_no_number_silences_only_itself(missing):
+    payload = f'{{"celsius": {missing}, "a \\" nan": {{"inf": 7}}, "power": 1500}}'.encode()
+    assert [value_at(payload, path) for path in ("power", "celsius", 'a " nan.inf')] == [1500, None, 7]

@@ -245,3 +245,19 @@ def test_a_column_that_names_the_end_of_its_rows_dates_them_by_their_end(read, n
     rows = [[form.format(time, time + HOUR), kw] for time, kw in zip(TIMES, USE, strict=True)]
     found = read([[names, "Load kW"], *rows], timezone="UTC")
     assert starts_at(found) == TIMES[0] and hourly(found)[0] == approx(USE, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_chosen"), [("demand_kw", False), ("Total consumption kW", False), ("Load kW", True)]
+)
+def test_all_that_the_farm_used_is_not_taken_for_its_import_beside_export(read, name, is_chosen):
+    net, options = (
+        [kw - 8 * sun for kw, sun in zip(USE, SUN, strict=True)],
+        {"demand_columns": (name,) * is_chosen},
+    )
+    drawn, exported = [max(kw, 0) for kw in net], [max(-kw, 0) for kw in net]
+    with pytest.raises(UserError, match="all that the farm used"):
+        read(table([name, "Export kW"], USE, exported), **options)
+    found = read(table([name, "Export kW"], drawn, exported), **options)
+    assert hourly(found) == [approx(drawn, abs=0.01), approx(exported)]
+    assert "read as the import" in found.ignored

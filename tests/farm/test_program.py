@@ -154,3 +154,9 @@ def test_with_no_coordinator_it_holds_a_real_inverter_to_the_share_and_zeroes_it
         process.terminate()
         assert process.wait(60) == 0
         assert setpoints[-1] == 0
+
+
+def test_the_status_in_shadow_mode_names_the_way_to_go_live_that_the_controller_takes(tmp_path):
+    config = farm_toml(tmp_path)
+    config.write_text(config.read_text().replace("shadow = false", "shadow = true"))
+    assert "farm check farm.toml --go-live" in status(config)[1]

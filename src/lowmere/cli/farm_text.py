@@ -30,7 +30,7 @@ def account_text(account: FarmSummary) -> str:
     if account.shadow:
         lines.append(
             "Shadow mode: the battery is not commanded. Its figures and the saving are make-believe."
-            "\nTo go live, set `shadow = false` in farm.toml, and restart the controller."
+            "\nTo go live, stop the controller, run `lowmere farm check farm.toml --go-live`, and start it."
         )
     lines += [f"  ! {problem}" for problem in account.problems]
     if account.live:

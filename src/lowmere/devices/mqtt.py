@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import select
 import ssl
 from collections.abc import Awaitable, Callable
@@ -28,6 +29,8 @@ _KEEPALIVE_S = 5  # A broker sends the will of a client that is silent for 1.5 t
 Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # no wildcards
 POWER_STALE_S = 10.0  # The control step allows for a power figure that is this late, and no later.
 StaleAfter = Annotated[float, Meta(gt=0, le=900)]
+# Not JSON, but many devices write a missing figure so. Strings are matched too, so that they stay whole.
+_NO_NUMBER = re.compile(rb'("(?:[^"\\]|\\.)*+"?)|-?\b(?:nan|inf|infinity)\b', re.IGNORECASE)
 _UNREADABLE = msgspec.DecodeError, ValueError, IndexError, TypeError, RecursionError
 
 
@@ -197,7 +200,7 @@ def _follow(payload: bytes, path: str) -> Any:
     """Dots part the keys of `path`. A key may hold dots itself, as OBIS codes do: the shortest match wins."""
     if not path:
         return payload.decode()
-    value, parts = msgspec.json.decode(payload), path.split(".")
+    value, parts = msgspec.json.decode(_NO_NUMBER.sub(lambda m: m[1] or b"null", payload)), path.split(".")
     while parts:
         key = parts.pop(0)
         while isinstance(value, dict) and key not in value and parts:

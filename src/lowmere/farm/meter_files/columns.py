@@ -74,7 +74,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         _is_stamped_at_end(table.header[times[-1]], options.stamped_at_end),
         stated_zone or given_zone,
     )
-    rows.is_demand_stated = "demand" in found
+    rows.is_demand_stated, rows.taken_for_import = "demand" in found, _taken_for_import(names, found)
     ends = [] if rows.stamped_at_end else _end_columns(table.header, sample[0] if sample else [], times)
     unread = [column for column, name in enumerate(names) if column not in {*times, *ends, *units}]
     rows.ignored = [names[column] for column in unread if names[column].strip()]
@@ -130,6 +130,14 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
             raise unreadable(f"row {number}", error, hint) from None
     _refuse_other_zone(rows, stated_zone, given_zone)
     return rows
+
+
+def _taken_for_import(names: list[str], found: dict[str, list[int]]) -> tuple[str, str] | None:
+    """The names of a column that is the import only because export is beside it, and of that export."""
+    if found.keys() != {"import", "export"}:
+        return None
+    name, export = names[found["import"][0]], names[found["export"][0]]
+    return None if words_of(name) & QUANTITY_WORDS["import"] else (name, export)
 
 
 def _take_turns(rows: Iterable[list[str]], columns: list[int]) -> bool:

@@ -12,7 +12,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.measured import ENOUGH_S, Readings
 from lowmere.farm.meter_files.columns import likeness, listed, read_columns
-from lowmere.farm.meter_files.net_demand import is_low_in_sun, is_net_of_solar
+from lowmere.farm.meter_files.net_demand import goes_on_during_export, is_low_in_sun, is_net_of_solar
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
     LONGEST_STEP_S,
@@ -82,7 +82,9 @@ def read_meter_file(
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
             raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
-        warnings = [_doubt_net_demand(kw, readings)] if rows.is_demand_stated and not options.insist else []
+        warnings = [_doubt_import(rows, kw)] if readings and not options.insist else []
+        if rows.is_demand_stated and not options.insist:
+            warnings.append(_doubt_net_demand(kw, readings))
         warnings += [*rows.assumptions, *(_doubt_short_total(*column) for column in columns)]
         if (lost_h := (min(readings, default=0) * INTERVAL_S - series.times_s[0]) / HOUR_S) > 24:
             warnings.append(f"its first {lost_h:.0f} hours were left out, since each lacks a figure.")
@@ -176,6 +178,19 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
     around = np.interp(times_s[is_missing, None] + days_s, times_s, np.nan_to_num(values), np.nan, np.nan)
     is_usual = 2 * (around > FAINT * highest).sum(1) > np.isfinite(around).sum(1)
     series.values[0, np.flatnonzero(is_missing)[is_usual]] = np.nan
+
+
+def _doubt_import(rows: MeterRows, kw: Floats) -> str:
+    """A warning for a demand that was read as the import. One that goes on during export is refused."""
+    if not (rows.taken_for_import and kw[1].any()):
+        return ""
+    name, export = rows.taken_for_import
+    if goes_on_during_export(kw):
+        raise BadMeterFile(
+            f"`{name}` stays up during `{export}`, so it may be all that the farm used, and not its import; "
+            f"give the panels' output with --solar-column, or the import with --demand-column. {_INSIST}"
+        )
+    return f"`{name}` was read as the import, beside `{export}`."
 
 
 def _doubt_net_demand(kw: Floats, readings: Readings) -> str:

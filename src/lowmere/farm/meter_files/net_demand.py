@@ -30,6 +30,19 @@ def is_low_in_sun(kw: Floats) -> bool:
     return _falls_in_sun(kw, LITTLE**2 * night_kw, LITTLE * night_kw)
 
 
+def goes_on_during_export(kw: Floats) -> bool:
+    """Whether the first of two flows stays up at the height of the second, as no import does in an export.
+
+    A small export shows nothing, since it seldom lasts for a whole row.
+    """
+    drawn, exported = kw[:, ~np.isnan(kw[0])]
+    usual_kw, height_kw = np.median(drawn), exported.max() / 2
+    during = drawn[exported > height_kw]
+    if len(during) <= 2 or height_kw <= LITTLE * usual_kw:
+        return False
+    return bool(np.quantile(during, OFTEN) > LITTLE * min(usual_kw, height_kw / 2) > 0)
+
+
 def _falls_in_sun(kw: Floats, in_good_kw: float, in_best_kw: float) -> bool:
     """Whether demand is often that low in good sun, or mostly that low in the best, and not in the dark."""
     demand, solar = kw[:, ~np.isnan(kw[0])]

@@ -69,6 +69,7 @@ class MeterRows:
         self.units, self.has_solar, self.stamped_at_end, self._zone = units, has_solar, stamped_at_end, zone
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
         self.is_demand_stated = False  # by a column, and not worked out from the grid's flows
+        self.taken_for_import: tuple[str, str] | None = None  # a column not named so, and the export's
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
         self.assumptions: list[str] = []  # sentences on what the file itself does not say
