@@ -425,6 +425,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [The room at a farm's usual load shrank with today's load](a-usual-room-that-shrank.md)
 - [Replicas that were rolled back forgot the outcome that they had just sent](a-version-ahead-of-its-copy.md)
 - [A temporary cap was lifted between the replicas' upgrade and the farms'](a-cap-that-an-upgrade-lifted.md)
+- [A change under replicas' fast clocks dropped a cap that was in force](a-cap-dropped-by-a-fast-clock.md)
+- [`status` called restored farms never heard, and a removal could not be run again](two-slips-after-a-restore-and-a-removal.md)
 - [With many feeders, `status` said that rounds had stopped](owners-that-crowded-out-the-signer.md)
 - [A theft that was found after the replica's removal started no review](a-theft-found-after-the-removal.md)
 - [A vote under a made-up key crashed every signer](a-vote-under-a-made-up-key.md)

@@ -211,8 +211,8 @@ def remove(
     peer = _named(name, peers)
     signed = _dated(coop, coop.lists.draft(name, None, is_stolen=stolen), listed)
     note, exit_code = _post(coop, api, f"/removals?stolen={stolen}", peer, signed)
-    coop.retire(name)
     coop.point_at(None, instead_of=server_of(peer, 1))
+    coop.retire(name)  # last, since a second try finds the address in that folder
     _say(api, note)
     raise typer.Exit(exit_code)
 

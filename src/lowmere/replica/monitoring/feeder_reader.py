@@ -31,7 +31,7 @@ from lowmere.replica.monitoring.health import (
     OrdersInForce,
     ReplicaHealth,
 )
-from lowmere.replica.monitoring.last_decisions import LastDecisions, decision_age_s
+from lowmere.replica.monitoring.last_decisions import LastDecision, LastDecisions, decision_age_s
 from lowmere.replica.monitoring.listings import Listings
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
@@ -122,7 +122,7 @@ class FeederReader:
                     nominal_cap_kw=nominal_kw,
                     awaits_farms=not version and not (last and last.checked),
                     uninstalled=uninstalled,
-                    never_heard=progress.acknowledged.get(0, 0),
+                    never_heard=_never_heard(acks.get(0, 0), farms, decision),
                     given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
                     metered=metered,
                     is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
@@ -195,6 +195,13 @@ def _acks_known_s(settings: Settings, now_s: float, progress: FeederProgress, ti
     if progress.round and 0 < tip.round - progress.round.round <= MOST_ROUNDS_BEHIND:
         return min(now_s, settings.start_of(progress.round.round + 1) - 1)
     return now_s
+
+
+def _never_heard(unacknowledged: int, farms: int, decision: LastDecision | None) -> int:
+    """No backup holds the acknowledgements, so the last check's word comes first."""
+    if not decision:
+        return unacknowledged
+    return min(unacknowledged, max(farms - decision.last.checked, 0)) * decision.reserved_for_unheard
 
 
 def _means_fallback(settings: Settings, now_s: float, acknowledged_round: int) -> bool:

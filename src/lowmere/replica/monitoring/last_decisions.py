@@ -29,6 +29,7 @@ class LastDecision(NamedTuple):
     version: int
     refusals: int
     checked_caps_kw: Floats  # by slot; inf under a cut that no sum has checked
+    reserved_for_unheard: bool  # Some farm that its sum lacked had never declared its load.
 
 
 class LastDecisions:
@@ -80,7 +81,9 @@ class LastDecisions:
         ended = last.round - (not is_signed)  # Until a refusal is signed and copied, a rollback can undo it.
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, ended)
         caps_kw = np.where(unpack_slots(evidence.limit.unchecked), np.inf, checked_caps_kw(evidence))
-        self._decisions[feeder_id] = LastDecision(last, evidence.decided_s, version, refusals, caps_kw)
+        self._decisions[feeder_id] = LastDecision(
+            last, evidence.decided_s, version, refusals, caps_kw, "unheard_kw" in verdict.idle_terms
+        )
         return self._decisions[feeder_id]
 
 
