@@ -1,6 +1,6 @@
 # The deployment guide's test failed by the minute at which it began
 
-**How it showed.** CI failed at the guide's last step, where batteries must charge within two minutes. Three runs whose clocks jumped at about the start of a quarter-hour passed. Three that jumped in its seventh or eighth minute had a cut of 100%, with over 200 kW unused.
+**How it showed.** CI failed at the guide's last step, where batteries must charge within two minutes. Three runs whose clocks jumped near the turn of a quarter-hour passed. Three that jumped in its seventh or eighth minute had a cut of 100%, with over 200 kW unused.
 
 **Cause.** The test puts every clock forward by four hours, which to the owner is an outage of that length. Since [a surge that no owner saw](a-surge-that-no-owner-saw.md), the minutes of a quarter-hour that had no live sum count at their worst, so charging waits for its end. The test passed only if that end was near, or the quarter-hour had just begun.
 
