@@ -66,7 +66,8 @@ def rounds_are_kept(run: Timeline) -> Cases:
 def rounds_never_go_back(run: Timeline) -> Cases:
     """`status` and `rounds` show no older round or version than either has shown"""
     rounds = [(call, max([call.newest, *getattr(call, "waiting", [])])) for call in run.having("newest")]
-    for shown in rounds, [(call, call.version) for call in run.having("version")]:
+    ended = [(call, call.newest) for call in run.having("rounds")]  # `status` counts a waiting round too.
+    for shown in rounds, ended, [(call, call.version) for call in run.having("version")]:
         seen = HighWater((call.t, number) for call, number in shown)
         yield from ((number >= seen.before(call.start), call) for call, number in shown)
 

@@ -276,3 +276,9 @@ def test_an_update_on_another_base_does_not_explain_a_rounds_count():
         return bool(judge(Timeline([*sound, counted, update]))["P2"].failures)
 
     assert is_broken(7) and not is_broken(0)
+
+
+@pytest.mark.parametrize("waiting", [1, 2])
+def test_a_waiting_round_does_not_excuse_an_ended_one_that_has_gone(waiting):
+    assert "OPS-5" in broken(call(40, "rounds", rounds=[], newest=0, waiting=[waiting]))
+    assert not broken(call(40, "rounds", rounds=[ROUND], newest=1, waiting=[2]))
