@@ -15,6 +15,16 @@ A failure raises `outside_copy_failing`. Making a cold start wait for every repl
 **Left.** The wait ends after about 5 s, or if the store stops answering, so that a slow share does not stop rotations. A change is then only as safe as it was before.
 `tests/store/test_slow_copies.py` shows a change confirmed with no copy holding it, and an outcome sent likewise once its 20 s are over.
 
+I tried waiting with no limit, on three real replicas with rounds of 6 s. All three voted, but the processes that write two of the copies were stopped, as a share that hangs would stop them.
+
+| one run each | versions in 42 s | a new cap |
+|---|---|---|
+| as it is | 7 | confirmed after 5.4 s |
+| no limit | 0 | no answer in 30 s |
+
+Nothing in the store tells a copy that is slow from one that will never be written, so any limit has this bug, and no limit stops a sound cluster. I kept the limits.
+The bug loses data only if every disk that holds the change is then lost or rolled back, which the fault model leaves out.
+
 ## A replica with no copy
 
 The same check found that a replica with no copy of its own took a change while the others were still comparing, which made the loss permanent.

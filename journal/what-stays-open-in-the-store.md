@@ -29,4 +29,4 @@ None of these fixes was built, unless it says so.
 | [One of two survivors is hours slow](two-clocks-that-differ.md) | Farms sign the time, and signers count those. Without that, the slow signer sees just what a thief's round from the future looks like |
 | Rounds stop in an upgrade | Replicas run the earlier release's check too |
 
-[A cold start on a narrow link](a-cold-start-on-a-narrow-link.md) and [a proof on revoked keys](a-proof-on-revoked-keys.md) have their own entries.
+[Waiting for slow copies with no limit](copies-that-lagged.md) was tried. [A cold start on a narrow link](a-cold-start-on-a-narrow-link.md) and [a proof on revoked keys](a-proof-on-revoked-keys.md) have their own entries.
