@@ -61,3 +61,11 @@ def test_most_farms_clocks_put_a_lone_replicas_in_doubt(farms_behind, error_s):
     for number in range(9):
         guard.heard(f"farm-{number}", now.wall_s - 100 * (number < farms_behind), now.monotonic_s)
     assert guard.error_s(now) == error_s
+
+
+@pytest.mark.parametrize("gap_s", [-86_400, -900, 130, 900])
+def test_a_clock_that_is_far_from_most_farms_puts_whole_intervals_in_doubt(gap_s):
+    guard = ClockGuard(JumpDetector(now := ClockReading(5000.0, 5000.0, 7.0)))
+    for number in range(9):
+        guard.heard(f"farm-{number}", now.wall_s - gap_s, now.monotonic_s)
+    assert guard.error_s(now) == 900

@@ -54,6 +54,28 @@ async def test_a_quarter_hour_under_two_owners_is_recorded_once_with_its_excess(
     assert 880 <= int(second["measured_s"]) <= 900
 
 
+@pytest.mark.parametrize("fast_s", [300, 900, 1500, 2700])
+@pytest.mark.parametrize("is_handed_over", [False, True])
+async def test_a_clock_that_was_fast_clears_no_breach_in_the_time_that_it_filled(
+    station, fast_s, is_handed_over
+):
+    clock = station.scene.clock
+    await station.run(10, one=0.4, other=0.4)
+    clock._now_s += fast_s
+    station.scene.owner.feedback.doubt_clock(900.0)
+    await station.run(1780, one=0.4, other=0.4)
+    assert "no" not in {row["over_cap"] for row in await rows(station.scene.store)}
+    clock._now_s -= fast_s
+    station.scene.owner.feedback.doubt_clock(0.0)
+    if is_handed_over:
+        await station.change_owner()
+    await station.run(20, one=1.2, other=1.2)
+    await station.run(20)
+    await station.run(1800, one=1.2, other=1.2)
+    found = await rows(station.scene.store)
+    assert [row["over_cap"] for row in found[2:4]] == ["yes", "yes"]
+
+
 @pytest.mark.parametrize("roster", [False], indirect=True)
 async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been(station):
     live, clock = station.scene.owner.feedback, station.scene.clock

@@ -62,7 +62,7 @@ async def read_draws(client: Client, feeder_id: str, first: int, end: int) -> Dr
 
 
 async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequence[Condition]) -> None:
-    """Records these intervals, if the `fence` holds. They replace any records that cover no more time."""
+    """Records these intervals, if the `fence` holds. See `_is_news` for the records that they replace."""
     keys = FeederKeys(feeder_id)
     for day in sorted({interval // DAY for interval, _ in draws}):
         (items,) = await client.read(Get(keys.draws(day), keys.draws(day + 1)))
@@ -77,8 +77,13 @@ async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequenc
 
 
 def _is_news(new: RecordedDraw, old: RecordedDraw | None) -> bool:
-    """The same figures keep the source that they were first stored with, if meters have come or gone."""
-    return not old or (new.covered_s >= old.covered_s and replace(new, is_metered=old.is_metered) != old)
+    """Whether it covers as much time, or is far surer, as a true record is than one by a doubted clock.
+
+    The same figures keep the source that they were first stored with, if meters have come or gone.
+    """
+    if not old or (old.is_bounded and 2 * (new.below_w + new.above_w) < old.below_w + old.above_w):
+        return True
+    return new.covered_s >= old.covered_s and replace(new, is_metered=old.is_metered) != old
 
 
 def _merged(items: Iterable[Item]) -> Draws:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH, MOST_DRAW
 from lowmere.core.secagg.live.values import TICK_S
 
@@ -118,6 +118,7 @@ class IntervalMeans:
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
+        self._forget_misdated(now_s)
         from_s, last = self._last_s, self._last
         if 0 < now_s - from_s <= LONGEST_STEP_S:
             between, unreserved_kw = _between(last, flow), (last.unreserved_kw + flow.unreserved_kw) / 2
@@ -138,6 +139,19 @@ class IntervalMeans:
         if 0 <= now_s - from_s < flow.period_s:
             self._backdate(math.ceil(from_s / INTERVAL_S) - 1, flow.bounds, flow.period_s - (now_s - from_s))
         self._last_s, self._last, self._last_cap_kw = now_s, flow, cap_kw
+
+    def _forget_misdated(self, now_s: float) -> None:
+        """Make way for the true readings, where a fast clock has filled time that is yet to come.
+
+        It may be this clock that is wrong, so it drops only readings that were too doubtful to prove much.
+        """
+        for interval in (now := int(now_s // INTERVAL_S)), now + 1:
+            if (
+                (each := self.intervals.get(interval))
+                and each.covered_s > now_s - interval * INTERVAL_S + MAX_SKEW_S
+                and each.most_kw - each.least_kw > (each.highest_kw - each.lowest_kw) / 2
+            ):
+                del self.intervals[interval]
 
     def _backdate(self, interval: int, bounds: Bounded, earlier_s: float) -> None:
         """Allow for a change that one meter shows having come so long before the other's last reading."""

@@ -105,4 +105,4 @@ def _doubt(draw: RecordedDraw) -> str:
         return "an earlier release recorded it"
     doubts = [f"{INTERVAL_S - draw.covered_s:.0f} s were not measured"] * (draw.covered_s < INTERVAL_S)
     doubts += ["a sum can't see all load"] * (not draw.is_metered)
-    return ", and ".join(doubts) or "the meters differed or were in doubt"
+    return ", and ".join(doubts) or "the meters differed, or they or the clock were in doubt"

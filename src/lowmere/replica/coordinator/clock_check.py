@@ -42,7 +42,7 @@ class ClockCheck:
             self.guard.heard(site_id, wall_s, self.read().monotonic_s)
 
     def error_s(self) -> float:
-        """By how much the farms' clocks say that ours is out, within what rounds allow."""
+        """By how much the farms' clocks say that ours is out."""
         return self.guard.error_s(self.read()) if self.guard else 0.0
 
     def holds_rounds(self, machine: RoundMachine, now: ClockReading) -> bool:

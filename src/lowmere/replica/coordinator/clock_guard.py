@@ -9,7 +9,7 @@ import statistics
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.replica.coordinator.clock_leads import CLOSE_S
@@ -116,13 +116,13 @@ class ClockGuard:
         return f"the owner's clock {what}; {votes}"
 
     def error_s(self, now: ClockReading) -> float:
-        """How far our clock is from the middle farm's, if that is too little to hold rounds; 0 if close."""
+        """How far our clock is from the middle farm's: 0 if it is close, and an interval if it is far."""
         if len(self._farm_offsets_s) < MIN_SUM:
             return 0.0
         if self._median_offset_s is None:
             self._median_offset_s = statistics.median(self._farm_offsets_s.values())
         gap_s = abs(self._median_offset_s - now.offset_s)
-        return gap_s if CLOSE_S <= gap_s < MAX_SKEW_S else 0.0
+        return INTERVAL_S if gap_s >= MAX_SKEW_S else gap_s * (gap_s >= CLOSE_S)
 
     def has_heard_too_few(self, roster: Collection[str]) -> bool:
         """Whether too few farms have told their time for any round to publish."""
