@@ -13,3 +13,5 @@
 One more test passed by its seed, and is now open too. With 1% of noise, a frozen meter had no alarm two minutes after a step of 8% of the cap in 8 of 200 runs, and in two of them was not yet suspected. The other meter steers meanwhile.
 
 **Cost.** A new owner may probe sound meters once, sooner than it would have.
+
+**Two more that other draws showed, both open.** The probes' noise can pass for an error that no farm could fake, so a liar among ten took 1 kW more than its test allows, under one draw in 46. And behind two gateways that hide a delay of 60 s, probes cost over 3% of the room in 10 runs of 60. In one of those, the first probes convicted the meters before the delay was found, and batteries discharged for nothing. Both err on the safe side, under an alarm. No fix was tried.

@@ -55,6 +55,19 @@ def test_an_owner_whose_clock_may_be_out_keeps_a_cap_for_longer_and_proves_less(
     assert feeder.live.intervals[FIRST + 1].verdict == "may_be_over" and feeder.draws_kw[-1] > 850
 
 
+@pytest.mark.parametrize("error_s", [20, 100])
+def test_idle_seconds_that_a_fast_clock_took_from_the_last_quarter_hour_pay_for_no_surge(error_s):
+    feeder = FeederModel(300.0, 0.0, 900.0)
+    feeder.live.doubt_clock(error_s)
+    feeder.want[:] = 0
+    feeder.run(900 + error_s)
+    feeder.want[:] = 1
+    for other_kw, seconds in (0.0, 100), (1666.0, 150), (0.0, 650):
+        feeder.other_kw = other_kw
+        feeder.run(seconds)
+    assert 0.9 < sum(feeder.draws_kw[-900:]) / 900 / CAP_KW < 1
+
+
 @pytest.mark.parametrize(("farms_behind", "error_s"), [(4, 0), (5, 100)])
 def test_most_farms_clocks_put_a_lone_replicas_in_doubt(farms_behind, error_s):
     guard = ClockGuard(JumpDetector(now := ClockReading(5000.0, 5000.0, 7.0)))

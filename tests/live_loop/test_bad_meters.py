@@ -2,6 +2,7 @@
 
 import re
 from collections import deque
+from functools import partial
 
 import numpy as np
 import pytest
@@ -346,6 +347,15 @@ def test_a_hidden_delay_is_told_and_costs_no_room_and_is_forgotten_once_mended()
     feeder.meters = dict.fromkeys(BOTH, sound)
     feeder.run(2 * 3600)
     assert not feeder.alarm_text
+
+
+@pytest.mark.slow
+@still_open("probes cost late meters room, and can convict them before the delay is found")
+def test_a_hidden_delay_costs_no_room_whatever_the_noise(monkeypatch):
+    model = FeederModel
+    for seed in range(60):
+        monkeypatch.setitem(globals(), "FeederModel", partial(model, seed=seed))
+        assert behind_late_gateways(BOTH)[1].mean() > 0.97
 
 
 def test_a_round_that_follows_a_reading_but_no_signal_does_not_call_a_low_meter_silent():

@@ -154,6 +154,20 @@ def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ende
     assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
 
 
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
+@pytest.mark.parametrize("back_s", [20, 100])
+def test_a_step_back_of_the_owners_clock_does_not_forget_a_surge(meters, back_s):
+    feeder = FeederModel(400.0, 0.0, 900.0, meters)
+    feeder.run(120)
+    feeder.load_kw, feeder.is_stalled[:] = feeder.load_kw + 100, True
+    feeder.run(150)
+    feeder.load_kw, feeder.is_stalled[:] = feeder.load_kw - 100, False
+    before = feeder.run(150)[-30:].mean()
+    feeder.now_s, feeder._sum = feeder.now_s - back_s, None
+    feeder.boot(slice(None))  # In the model, farms go by the same clock.
+    assert 0.9 * before < feeder.run(300)[-120:].mean() < before + 0.07 < 0.85
+
+
 def measure(live, now_s, seconds, part_of_cap):
     for _ in range(seconds // 5):
         for meter_id in BOTH:

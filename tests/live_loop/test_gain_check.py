@@ -8,6 +8,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from tests.live_loop.feeder_model import BOTH, CARRYING, FIRST, FeederModel, sound
 from tests.open_bugs import still_open
+from tests.seeding import drawn
 
 ONE_FARM_OR_BOTH_METERS = still_open("one farm's false battery power looks just like meters that read low")
 
@@ -156,6 +157,12 @@ def test_a_lie_is_told_from_low_meters_whatever_the_noise(scenario, figure, monk
     for seed in range(1, 41):
         monkeypatch.setitem(globals(), "FeederModel", partial(FeederModel, seed=seed))
         scenario(figure)
+
+
+@ONE_FARM_OR_BOTH_METERS
+def test_noise_in_the_probes_adds_nothing_to_the_room_that_a_liar_takes(monkeypatch):
+    monkeypatch.setitem(globals(), "FeederModel", partial(FeederModel, seed=75_000 - drawn(0)))
+    test_one_farm_that_fakes_every_probe_takes_no_more_room_than_its_connection(10)
 
 
 @pytest.mark.slow

@@ -12,13 +12,14 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.live.interface import Measured
 from lowmere.core.live.means import Flow, IntervalMeans, Intervals, LatestSums, last_hour
 from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import Handover
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, ConstraintStatus, Source
 
 LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
@@ -44,6 +45,11 @@ class ConstraintLog:
         is_over = flow.kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw
         self._over_since_s = now_s - self.over_cap_s(now_s) if is_over else math.inf
         self._read_s, self._has_no_sum = now_s, False
+
+    def with_clock_error(self, seen: Measurement, cap_kw: float) -> Measurement:
+        """Allow for the true interval having seconds at the cap, in place of idle ones in this clock's."""
+        misdated_kw_s = min(self.clock_error_s, MAX_SKEW_S) * cap_kw
+        return seen._replace(unmeasured_kw_s=seen.unmeasured_kw_s + misdated_kw_s)
 
     def note_with_no_sum(self, now_s: float, told: Flow, cap_kw: float, possible: Bounded) -> None:
         """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""

@@ -227,6 +227,7 @@ class FeederController:
         """
         if now_s < self._known_s:  # The clock was set back, so nothing that is dated still holds.
             self._ledger, self._regulator, self._began_s = None, Regulator(), now_s
+            self._regulator.inherit(now_s, self.intervals)
         self.begin(now_s)
         ledger, self._known_s = self._ledger, now_s
         has_new_reading, self._has_new_reading = self._has_new_reading, False
@@ -246,6 +247,7 @@ class FeederController:
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
             seen = self._checking.judged(now_s, seen, self._cap_kw[slot], self._sums.lifted_kw(summed))
             seen = seen._replace(unmeasured_kw_s=self._recall.unmeasured_kw_s(self._sums.highest_kw - cap_kw))
+            seen = self.log.with_clock_error(seen, cap_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
             decision = Decision(*parts, age_s, response_s, pause_s, True)
@@ -275,6 +277,7 @@ class FeederController:
         check, slot, response_s = self._meters.gain_check, slot_at(now_s), self.responses.allowed_s
         battery_kw = float(self._battery_kw @ self.recipients)
         seen = self._meters.measure(reading, cap_kw, self._connection_kw, unseen_kw, battery_kw)
+        seen = self.log.with_clock_error(seen, cap_kw)
         # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
         sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
         cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)

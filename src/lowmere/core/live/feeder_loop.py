@@ -140,11 +140,14 @@ class FeederLoop(FeederController):
         if now_s < self._known_s and self._feeder:  # The clock was set back.
             self._export = None
             self._follow_export(self._feeder)
+            if self._export:
+                self._export.inherit(now_s, self._export_log.means.intervals)
         if not (decision := self.tick(now_s, connected)):
             return []
         if not (export := self._export):
             return [signal for signal, _ in self._by_section(now_s, self.recipients, decision)]
         seen, reached = self._measure_export(export, now_s, connected, decision)
+        seen = self._export_log.with_clock_error(seen, export.cap_kw)
         sections = list(self._by_section(now_s, self.recipients | reached, decision))
         for (farms, own), _ in sections:
             export.note_grants(now_s, farms, 1.0 if self.is_urgent else own.cut, own.increment)
