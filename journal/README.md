@@ -155,6 +155,8 @@ older ones describe designs and files that have since been replaced. [The manual
 - [A farm that had lost its readings was counted at its share](a-farm-that-lost-its-readings.md)
 - [A farm's start](a-farms-start.md)
 - [An owner's fast clock ended a cap early](a-fast-clock-ended-a-cap-early.md)
+- [A fast clock filled the next quarter-hour, and the proof cleared a breach in it](a-fast-clock-filled-the-next-quarter-hour.md)
+- [A small error in the owner's clock left a surge unpaid](a-step-of-the-clock-after-a-surge.md)
 - [A fast clock lengthened every MQTT command](a-fast-clock-lengthened-commands.md)
 - [A feeder that was added after a restore held up every replacement of a replica](a-feeder-added-after-a-restore.md)
 - [A feeder without farms kept the co-op at "Rounds are NOT running"](a-feeder-without-farms.md)
