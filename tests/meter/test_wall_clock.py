@@ -22,7 +22,7 @@ from tests.devices.mqtt import Broker, MqttFarm
 from tests.devices.sunspec import SunSpecFarm
 from tests.enrolment.conftest import InitialisedCoop
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1200)]
+pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1200 + 900)]  # It may wait out a whole quarter-hour.
 
 CAP_KW, DEMAND_KW = 900, 50
 PROMISED_S = 30  # docs/promises.md
