@@ -4,8 +4,9 @@
 
 **Cause.** Only the bare word `utc` stated a zone, and only `end` or `ending` an end.
 
-**Fix.** GMT, UTC and an offset are read from the time columns' names, or from a column of zones with one value. `--timezone` does not fit a file if its offset differs at any row. A name with other words, such as `GMT/BST` or `(UTC+01:00) Bern`, means a local time, and still needs the option.
+**Fix.** GMT, UTC and an offset are read from the time columns' names, or from a column of zones with one value. `--timezone` does not fit a file if its offset differs at any row. A name with a word for local time, such as `GMT/BST`, or a place after its offset, such as `(UTC+01:00) Bern`, still needs the option.
+At first any other word did, so an independent check had `Time (GMT/UTC)` and `Reading time (GMT)` overruled.
 
-**Tests.** The last three in `tests/farm/test_import_unread.py`.
+**Tests.** `test_a_zone_that_the_file_states_is_used_and_not_overruled` and the two after it, in `tests/farm/test_import_unread.py`.
 
 **Cost.** A file that says GMT and holds summer time must have its column renamed.

@@ -13,6 +13,8 @@ A demand that is only low by day is read, with a warning.
 
 A sensor replaces the last of its type to end before it, if its highest figures are at least two thirds of that one's. The time between the two stays a gap, and a warning names the pair. Days that are left out at a file's start are now named too.
 
+An independent check of this fix set the new sensor up days early, and its zeros between the two were stored as 0 kW. They are a gap now.
+
 **Measured.** Each load was given a measured array's output, with a peak of 0.3, 1 and 3 times its mean. The table has the percentage of 27-day files that were refused, before and after. The dairies are synthetic, 60 of each kind.
 
 | load | true demand | import, 0.3 | import, 1 | import, 3 |

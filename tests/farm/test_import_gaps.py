@@ -275,6 +275,12 @@ def test_a_replacement_that_was_set_up_days_before_it_counted_is_read(tmp_path):
     assert list(read(tmp_path, lines).values()) == approx(NET, abs=0.01)
 
 
+@pytest.mark.parametrize(("kind", "values"), [("solar_production", SUN), ("grid_consumption", USE)])
+def test_the_zeros_of_a_replacement_that_does_not_count_yet_are_a_gap(tmp_path, kind, values):
+    lines = with_sensor(in_turn(kind, values, HOURS[:72]), kind, [""] * 24 + [0] * 96 + values[120:])
+    assert {*HOURS[:72], *HOURS[128:]} <= read(tmp_path, lines).keys() <= {*HOURS[:72], *HOURS[120:]}
+
+
 def test_the_replacement_of_one_array_does_not_stand_in_for_another_that_was_lost(tmp_path):
     lines = in_turn("solar_production", [kw / 2 for kw in SUN], HOURS[:48], HOURS[:120], HOURS[120:])
     assert list(read(tmp_path, lines)) == list(HOURS[:48]) and "last 119 hours" in warnings(tmp_path)

@@ -211,6 +211,9 @@ def starts_at(found):
     ("names", "zone", "ahead_h"),
     [
         (["Time (GMT)"], [], 0),
+        (["Time (GMT/UTC)"], [], 0),
+        (["GMT reading time"], [], 0),
+        (["Date and time (UTC+00:00)"], [], 0),
         (["Time (UTC+02:00)"], [], 2),
         (["Time GMT-0330"], [], -3.5),
         (["Time", "Time zone"], ["UTC"], 0),

@@ -78,14 +78,19 @@ def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> list[tuple
     known_s = {n: times_s[~np.isnan(each)] for n, each in enumerate(figures) if not np.isnan(each).all()}
     first_s, last_s = ({n: end(each) for n, each in known_s.items()} for end in (np.min, np.max))
 
+    def takes_over_s(old: int, new: int) -> float:
+        """When the new one begins. Days of zeros don't count, unless they start as the old one ends."""
+        counts_s = times_s[figures[new] > 0].min(initial=last_s[new])
+        is_prompt = min(abs(each - first_s[new]) for each in (last_s[old], counts_s)) <= OVERLAP_S
+        return float(first_s[new] if is_prompt else counts_s)
+
     def highest(sensor: int, near_s: float) -> float:
         return float(np.nanquantile(figures[sensor, np.abs(times_s - near_s) <= 14 * OVERLAP_S], 0.98))
 
     def is_replaced(old: int, new: int) -> bool:
         if kinds[old] != kinds[new] or first_s[old] >= first_s[new] or last_s[old] >= last_s[new]:
             return False
-        began_s = times_s[figures[new] > 0].min(initial=last_s[new])  # It may have been set up earlier.
-        if min(abs(each - last_s[old]) for each in (first_s[new], began_s)) <= OVERLAP_S:
+        if abs((began_s := takes_over_s(old, new)) - last_s[old]) <= OVERLAP_S:
             return True
         ends_s = [last_s[each] for each in known_s.keys() - {new} if kinds[each] == kinds[old]]
         is_next = not any(last_s[old] + OVERLAP_S < end_s <= began_s + OVERLAP_S for end_s in ends_s)
@@ -94,7 +99,8 @@ def _hand_over(figures: Floats, kinds: list[str], times_s: Floats) -> list[tuple
 
     pairs = [pair for pair in permutations(known_s, 2) if is_replaced(*pair)]
     for old, new in pairs * len(pairs):  # A replacement may have been replaced in turn.
-        figures[old, (times_s > last_s[old]) & (times_s >= first_s[new]) & ~np.isnan(figures[new])] = 0.0
+        is_after = (times_s > last_s[old]) & (times_s >= takes_over_s(old, new))
+        figures[old, is_after & ~np.isnan(figures[new])] = 0.0
         figures[new, (times_s < first_s[new]) & (times_s <= last_s[old]) & ~np.isnan(figures[old])] = 0.0
     return pairs
 

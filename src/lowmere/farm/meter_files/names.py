@@ -35,6 +35,7 @@ OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "
 TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
+_LOCAL_WORDS = {"local", "bst", "ist", "dst", "standard", "london", "dublin"}
 _NAMED_ZONE = re.compile(
     r"(?<![a-z])(?:utc|gmt)(?![a-z])(?: ?([-+\u2212]) ?([01]?[0-9])(?::?([0-5][05]))?\b)?"
 )
@@ -63,8 +64,8 @@ def named_zone(name: str) -> timezone | None:
     """The offset that a name such as `Time (GMT)` states. `GMT/BST` or `(UTC+01:00) Bern` is a local time."""
     if not (found := _NAMED_ZONE.search(name.lower())):
         return None
-    others = words_of(name.lower().replace(found[0], " ")) - TIME_WORDS - {"", "interval", "period", "in"}
-    if others and found[0] != "utc":
+    place = words_of(name.lower()[found.end() :]) - TIME_WORDS - {"", "utc", "gmt"}
+    if words_of(name) & _LOCAL_WORDS or (found[1] and place):
         return None
     offset = timedelta(hours=int(found[2] or 0), minutes=int(found[3] or 0))
     return timezone(offset if found[1] == "+" else -offset)
