@@ -114,7 +114,7 @@ def believed_through(exports_kw):
     for signal, kw in enumerate(exports_kw):
         trials.note_reading(now_s := 10.0 * signal, LoneExport("m", kw), (1000, 100), 10)
         believed.append(not trials.is_set_aside(now_s, "m", kw))
-        if believed[-1] and now_s >= trials.released_until_s:
+        if believed[-1] and not trials.is_releasing:
             trials.note_shedding(now_s)
     return believed
 
@@ -142,7 +142,7 @@ def test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside(is_opposed,
             now_s, kw = 10.0 * signal, 250 + sun_kw - 100 * sheds.pop(0)
             trials.note_reading(now_s, LoneExport("m", kw, is_opposed), (1000, 100), lag_s)
             assert not trials.is_set_aside(now_s, "m", 250)
-            sheds.append(now_s >= trials.released_until_s)
+            sheds.append(not trials.is_releasing)
             if sheds[-1]:
                 trials.note_shedding(now_s)
 
@@ -150,6 +150,24 @@ def test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside(is_opposed,
 @still_open("a reversed meter gives the very same readings")
 def test_sun_that_rises_and_falls_twice_in_step_with_the_trials_sets_no_meter_aside():
     assert all(believed_through([300, 500] * 2 + [300] * 9))
+
+
+TOO_SLOW = still_open("a release that hardly shows in a minute is no evidence")
+
+
+@pytest.mark.parametrize(
+    ("late_signals", "climb_kw"),  # in each signal
+    [*itertools.product([0, 1], [20, 50, 200]), (2, 200), pytest.param(2, 20, marks=TOO_SLOW)],
+)
+def test_a_reversed_meter_is_set_aside_behind_inverters_that_are_late_or_start_softly(late_signals, climb_kw):
+    trials, solar_kw, sheds = SheddingTrials(), 200.0, [False] * late_signals
+    for now_s in range(0, 300, 10):
+        trials.note_reading(now_s, LoneExport("m", kw := 400 - solar_kw), (1000, 100), 10)
+        sheds.append(not trials.is_releasing and not trials.is_set_aside(now_s, "m", kw))
+        if sheds[-1]:
+            trials.note_shedding(now_s)
+        solar_kw = max(solar_kw - 100, 0) if sheds.pop(0) else min(solar_kw + climb_kw, 200)
+    assert trials.is_set_aside(300, "m", 200) and solar_kw == 200
 
 
 def test_a_meter_that_shedding_hardly_moved_is_believed_once_that_little_could_hold_the_cap():

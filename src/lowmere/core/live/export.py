@@ -179,7 +179,7 @@ class ExportController:
         if shed > 0 and (is_expected or self._is_clearly_over(seen, intervals, interval)):
             self._sheds_in = interval
         shed = shed if self._sheds_in == interval else min(shed, 0.0)
-        shed = -1.0 if now_s < self.trials.released_until_s else shed
+        shed = -1.0 if self.trials.is_releasing else shed
         return Lease(float(cut), float(increment), float(shed))
 
     def _is_clearly_over(self, seen: Measurement, intervals: Intervals, interval: int) -> bool:

@@ -93,7 +93,11 @@ class SheddingTrials:
         self._untried: LoneExport | None = None
         self._failed: dict[str, _Failures] = {}  # by meter, if its last trial ended with a release
         self._believed_until_s: dict[str, float] = {}
-        self.released_until_s = -math.inf
+
+    @property
+    def is_releasing(self) -> bool:
+        """Whether the signal must release all solar, for a trial."""
+        return bool(self._trial and self._trial.rise_kw is not None)
 
     def is_set_aside(self, now_s: float, meter_id: str, export_kw: float) -> bool:
         """Whether a meter is not believed when it shows this export."""
@@ -106,18 +110,22 @@ class SheddingTrials:
         """Call it before each signal. The caps are the larger and the export's. A signal shows in `lag_s`."""
         rating_kw, cap_kw = caps_kw
         shown = shown if shown and shown.kw > cap_kw else None
-        if self._trial and now_s >= max(self._trial.since_s + lag_s, self.released_until_s):
+        if self._trial and now_s >= self._trial.since_s + lag_s:
             since_s, before, rise_kw = self._trial
+            has_waited = now_s >= since_s + lag_s + TRIAL_S  # as slow inverters need, for either step
             clear_kw = max(METER_MISMATCH * before.kw, LEAST_CLEAR * rating_kw)
             if not shown or shown.meter_id != before.meter_id:
                 self._believe(before.meter_id, now_s)
             elif rise_kw is not None:
-                self._judge(self._trial, shown.kw, clear_kw, cap_kw)
-            elif abs(rise_kw := shown.kw - before.kw) > clear_kw or now_s >= since_s + lag_s + TRIAL_S:
+                # It looks only twice, since a changing flow would be back by chance at one of many looks.
+                is_back = now_s < since_s + lag_s + PERIOD_S and shown.kw < before.kw + clear_kw / 2
+                if has_waited or is_back or rise_kw <= clear_kw:
+                    self._judge(self._trial, shown.kw, clear_kw, cap_kw)
+            elif abs(rise_kw := shown.kw - before.kw) > clear_kw or has_waited:
                 before = before._replace(is_opposed=before.is_opposed or shown.is_opposed)
                 is_suspect = rise_kw > clear_kw or before.is_opposed or before.meter_id not in self._failed
                 if is_suspect and rise_kw >= -clear_kw:
-                    self._trial, self.released_until_s = _Trial(now_s, before, rise_kw), now_s + lag_s
+                    self._trial = _Trial(now_s, before, rise_kw)
                 else:
                     self._believe(before.meter_id, now_s + BELIEVED_S)
         is_believed = shown and now_s < self._believed_until_s.get(shown.meter_id, -math.inf)
