@@ -9,3 +9,5 @@
 **Test.** `test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported` in `tests/control/test_export.py`.
 
 **Cost.** A wrong finding can only curtail more. Of 400 drawn quarter-hours with lost signals and a step in load every 100 s, 276 had an excess, and now 11 do. In those that were traced, load had twice stepped in the same sample as the solar, so the figures seemed late. Such an excess is made up within the quarter-hour.
+
+**With late figures it is open.** An independent check of the fix had a battery's figure 6 s late. Export stayed at 32 to 34 kW for 95 s, on a share of about 29, as it had before. The farm can't tell that from a late meter, and taking a late meter at its word makes the limit swing. In the model the excess fades over about two minutes. The same test shows it, as a case that is expected to fail.

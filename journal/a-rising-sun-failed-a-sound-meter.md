@@ -16,7 +16,7 @@ The part of the time for which a sound meter was set aside, in ten drawn days of
 
 **What failed.** Asking every trial to end where it began. The first begins while the cut of leases is still taking hold, so a reversed meter was not found, and half the solar was lost. Judging the release at the first reading. That set a sound meter aside for at most 0.2% of the time, but an independent check of the fix had inverters that climb by 1% a second, and beside a reversed meter they lost all their solar. A release that has not undone the growth now gets 40 s more. Looking at every reading in that time doubled the errors in rough sun, so it looks only at the last.
 
-**What is left.** Load that follows two whole trials looks exactly like a reversed meter, so no rule can tell the two apart. Only never setting a meter aside is safe then, and that sheds all solar for as long as one is reversed. The error lasts five minutes, under `meters_differ` and `over_cap`, and ends sooner if export grows.
+**What is left.** Load that follows two whole trials looks exactly like a reversed meter, so no rule can tell the two apart. Only never setting a meter aside is safe then, and that sheds all solar for as long as one is reversed. The error lasts five minutes, or an hour if load follows a third trial too. An independent check made that happen, and export stayed at 255 kW of 200. It is under `meters_differ` and `over_cap`, and ends sooner if export grows.
 
 **Cost.** A reversed meter is set aside up to 100 s later. As before, it is not found behind inverters that are both late and slow, and solar then stays shed until the meter is revoked.
 

@@ -10,6 +10,7 @@ from lowmere.core.control.meter_validator import SiteRatings
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.tracking import new_states
+from tests.open_bugs import still_open
 
 DEMAND_KW, SUN_KW, SHARE_KW = 10.0, 110.0, 20.0
 
@@ -161,14 +162,19 @@ def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_expo
     assert -grid_kw[falls_s + 1 :] == pytest.approx(49, abs=0.5)
 
 
-@pytest.mark.parametrize("falls_s", [60, 120, 240])
-def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s):
+LATE = still_open("such a fall looks like a late meter behind the battery's climb")
+
+
+@pytest.mark.parametrize(("falls_s", "late"), [(60, 0), (120, 0), (240, 0), pytest.param(120, 2, marks=LATE)])
+def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s, late):
     bounds = Bounds(50.0, 70.0, export_share_kw=49.0, export_kw=160.0)
     inputs = StepInputs(Targets(), bounds, BatteryParams(200.0, 25.0, 1.0, 0.0))
     state, solar_kw, battery_kw = new_states(1)[0], 160.0, 0.0
+    shown_kw = [0.0] * late  # The battery's figure is so many samples late.
     for now_s in np.arange(900.0, 1190.0, 3.0):
+        shown_kw.append(battery_kw)
         demand_kw = 55.0 if now_s < 900 + falls_s else 25.0
-        figures = demand_kw - solar_kw + battery_kw + 1e-6 * now_s, solar_kw, battery_kw, 60.0
+        figures = demand_kw - solar_kw + battery_kw + 1e-6 * now_s, solar_kw, shown_kw.pop(0), 60.0
         turn(state, (now_s, now_s), figures, SiteRatings(25.0, 110.0, 160.0), inputs, NO_SIGNAL)
         solar_kw, battery_kw = float(state["solar_limit_kw"]), float(state["setpoint_kw"])
         assert solar_kw - demand_kw - battery_kw < 49.01
