@@ -162,23 +162,25 @@ def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_expo
     assert -grid_kw[falls_s + 1 :] == pytest.approx(49, abs=0.5)
 
 
-LATE = still_open("such a fall looks like a late meter behind the battery's climb")
+@still_open("such a fall looks like a late meter behind the battery's climb")
+def test_a_fall_in_load_is_not_exported_while_a_large_battery_with_a_late_figure_climbs():
+    test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(100, 100.0, 2)
 
 
-@pytest.mark.parametrize(("falls_s", "late"), [(60, 0), (120, 0), (240, 0), pytest.param(120, 2, marks=LATE)])
-def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s, late):
+@pytest.mark.parametrize("falls_s", [60, 120, 240])
+def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s, kw=25.0, late=0):
     bounds = Bounds(50.0, 70.0, export_share_kw=49.0, export_kw=160.0)
-    inputs = StepInputs(Targets(), bounds, BatteryParams(200.0, 25.0, 1.0, 0.0))
+    inputs = StepInputs(Targets(), bounds, BatteryParams(8 * kw, kw, 1.0, 0.0))
     state, solar_kw, battery_kw = new_states(1)[0], 160.0, 0.0
     shown_kw = [0.0] * late  # The battery's figure is so many samples late.
     for now_s in np.arange(900.0, 1190.0, 3.0):
         shown_kw.append(battery_kw)
         demand_kw = 55.0 if now_s < 900 + falls_s else 25.0
         figures = demand_kw - solar_kw + battery_kw + 1e-6 * now_s, solar_kw, shown_kw.pop(0), 60.0
-        turn(state, (now_s, now_s), figures, SiteRatings(25.0, 110.0, 160.0), inputs, NO_SIGNAL)
+        turn(state, (now_s, now_s), figures, SiteRatings(kw, 110.0, 160.0), inputs, NO_SIGNAL)
         solar_kw, battery_kw = float(state["solar_limit_kw"]), float(state["setpoint_kw"])
         assert solar_kw - demand_kw - battery_kw < 49.01
-    assert 20 < battery_kw < 25 and solar_kw - demand_kw - battery_kw > 48.5
+    assert 0.8 * kw < battery_kw < kw and solar_kw - demand_kw - battery_kw > 48.5
 
 
 def test_a_fall_in_load_in_the_very_sample_of_a_lower_limit_is_not_taken_for_a_late_meter():
