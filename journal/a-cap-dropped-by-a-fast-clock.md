@@ -7,10 +7,13 @@ It deleted a cap that had half an hour to run, and the new one began 45 minutes 
 
 **Fix.** Each owner notes in the store whether most of its farms' clocks agree with its own. Changes that go by the time are refused while some feeder's farms disagree and none's agree.
 With no farms to ask, they are refused while every owner holds its rounds for the clock. That covers OpenADR's events and invitations too, which pass the same check.
-Keeping ended caps for longer was turned down, since the new cap would still start late.
+
+A second check got past that in two ways: with a `confirm-clock` from before the jump, and with seven farms in touch where I had asked for eight.
+So a confirmation outweighs the farms for only four minutes, and three farms can dispute the clock. The operator's caps also stay stored for a day after their end, so that an error that nothing shows deletes none.
 
 **Test.** `tests/coordinator/test_changes_under_a_fast_clock.py`.
 
-**Cost.** If it is most farms of every feeder that are wrong, the operator must run `lowmere confirm-clock` before setting a cap. The error says so. `pause` and `to-share` need no clock.
+**Cost.** If it is most farms of every feeder that are wrong, the operator must run `lowmere confirm-clock` just before setting a cap, and OpenADR's events wait likewise. The error says so. `pause` and `to-share` need no clock.
 
-**Left.** The note is up to a second old. If the replicas boot with a wrong time, nothing shows it until eight farms of a feeder have connected.
+**Left.** If the replicas boot with a fast clock while under three farms of each feeder are in touch, a cap that is set "from now" starts late by that error. The command prints its start. That test is expected to fail.
+Nothing in the cluster can tell then. The caller's clock could, but a laptop with a wrong time would keep an emergency cap from being set, so that was not built.

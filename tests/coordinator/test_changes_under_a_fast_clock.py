@@ -5,8 +5,10 @@ import time
 
 import pytest
 
+from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.coordinator.heartbeat import WrongClock
 from lowmere.replica.coordinator.status_records.progress import ClockNote, FeederProgress, ProgressRecorder
@@ -14,6 +16,8 @@ from lowmere.store import layout
 from tests.coordinator import test_monitor
 from tests.coordinator.test_feeder_without_farms import guarded_owner
 from tests.coordinator.test_monitor import FARMS, ROSTER
+from tests.deployment.test_sudden_caps import NOW_S, caps_of, founded
+from tests.open_bugs import still_open
 
 roster, scene = test_monitor.roster, test_monitor.scene
 KEYS = layout.FeederKeys(ROSTER.feeder_id)
@@ -35,6 +39,44 @@ async def test_changes_are_refused_just_while_most_farms_dispute_the_clock(scene
             await recorder.record()
         with pytest.raises(WrongClock, match="most farms") if wrong > 1 else contextlib.nullcontext():
             await check(scene)
+
+
+@pytest.mark.parametrize(("heard", "is_refused"), [(2, False), (3, True), (7, True)])
+async def test_fewer_farms_than_a_round_needs_can_dispute_the_clock(scene, heard, is_refused):
+    scene.tasks[-1].cancel()
+    owner = await guarded_owner(scene, ROSTER.feeder_id)
+    for site_id in FARMS[:heard]:
+        owner.clock_check.heard(site_id, time.time() - 2700)
+    await ProgressRecorder(scene.store, owner).record()
+    with pytest.raises(WrongClock, match="most farms") if is_refused else contextlib.nullcontext():
+        await check(scene)
+
+
+async def test_a_confirmation_from_before_the_jump_does_not_outweigh_the_farms(scene):
+    note(scene, ROSTER.feeder_id, False)
+    scene.store.put(KEYS.orders, encode(Overrides(clock_confirmed_s=scene.clock.now_s() - 2700)))
+    with pytest.raises(WrongClock, match="most farms"):
+        await check(scene)
+
+
+async def caps_after_changes_under_an_unnoticed_error() -> list[float]:
+    """The caps in force by the true time, of 500 kW from before, and 550 kW from then."""
+    call = await founded()
+    await add_cap(call, "feeder", NewTemporaryCap(500, end=time_at(now := int(NOW_S // 900) + 1)))
+    call.clock.set(NOW_S + 2700)
+    for cap_kw in 550, 560:
+        await add_cap(call, "feeder", NewTemporaryCap(cap_kw))
+    await cancel_cap(call, "feeder", (await list_caps(call, "feeder"))[-1].id)
+    return [cap.cap_kw for cap in await caps_of(call) if cap.start < now <= cap.end]
+
+
+async def test_a_fast_clock_that_nothing_shows_drops_no_cap():
+    assert 500 in await caps_after_changes_under_an_unnoticed_error()
+
+
+@still_open("with under three farms in touch, nothing shows that the clock is fast")
+async def test_a_cap_from_now_is_not_dated_by_a_fast_clock_that_nothing_shows():
+    assert 550 in await caps_after_changes_under_an_unnoticed_error()
 
 
 def note(scene, feeder_id: str, is_upheld: bool | None, doubt: str = "") -> None:

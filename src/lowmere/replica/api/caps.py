@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import temporary_cap_doubts
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S, time_at
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import TemporaryCap
@@ -84,10 +84,10 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
-    caps = caps_in(stored, cap.announced)
+    caps = caps_in(stored, now := cap.announced)
     while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
         cap = replace(cap, announced=cap.announced - 1)
-    writes.append(Put(keys.caps, encode([*caps, cap])))
+    writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *caps, cap])))
     words = _in_words(cap)
     message = f"{feeder_id} is capped at {words}.{consequence}"
     overlapping = (
@@ -111,13 +111,14 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
     (stored,) = await call.read(key)
-    caps = caps_in(stored, int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S))  # An owner's may lag.
+    now = int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S)  # An owner's clock may lag.
+    caps = caps_in(stored, now)
     if not (cap := next((each for each in caps if _shown(each).id == id), None)):
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
     what = AuditEvent(words, AuditKind.CAP_CANCELLED, _target(feeder_id, cap), cap.cap_kw)
     caps.remove(cap)
-    await call.commit(what, Put(key, encode(caps)))
+    await call.commit(what, Put(key, encode([*lately_ended(stored, now), *caps])))
     back = " It comes back if the OpenADR server still lists its event." if cap.event_id else ""
     return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.{back}")
 
@@ -179,6 +180,11 @@ async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
 def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
     """The stored caps that have not ended by interval `now`."""
     return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
+
+
+def lately_ended(items: list[Item], now: int) -> list[TemporaryCap]:
+    """The operator's caps that ended in the day before `now`. They stay stored, in case our clock is fast."""
+    return [cap for cap in caps_in(items, now - DAY) if cap.end <= now and not cap.event_id]
 
 
 def _shown(cap: TemporaryCap) -> ListedCap:

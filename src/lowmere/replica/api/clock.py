@@ -26,6 +26,7 @@ from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes()
+FRESH_S = 2 * MAX_SKEW_S  # for which the operator's word outweighs the farms'
 _ADVICE = "set it right, or if it is right, run `lowmere confirm-clock`"
 
 
@@ -119,17 +120,22 @@ async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     rounds = [decode(tip.value, Tip).round for tip in tips] + [gap.first_round - 1] * (gap.first_round > 1)
     feeders = by_feeder(progresses, FeederProgress)
     rounds += filter(None, (each.waiting_round for each in feeders.values()))
-    if any(is_confirmed(decode(each.value, Overrides).clock_confirmed_s, settings, now_s) for each in orders):
+    said = {note.is_upheld for each, note in by_feeder(clocks, ClockNote).items() if each in feeders}
+    confirmed_s = [decode(each.value, Overrides).clock_confirmed_s for each in orders]
+    # Hourly rounds show no error of under two hours, and a confirmation may be from before such a jump.
+    is_fresh = any(each is not None and abs(now_s - each) < FRESH_S for each in confirmed_s)
+    if any(is_confirmed(each, settings, now_s) for each in confirmed_s) and (is_fresh or not _dispute(said)):
         return
     doubts = is_in_the_future, would_skip_rounds
     if all(any(doubt(round, settings, now_s) for doubt in doubts) for round in rounds):
         distance = duration_in_words(now_s - settings.start_of(max(rounds)))
         raise WrongClock(f"this replica's clock is {distance} from the last round; {_ADVICE}")
-    # Hourly rounds show no error of under two hours. One feeder whose farms agree is enough.
-    said = {note.is_upheld for each, note in by_feeder(clocks, ClockNote).items() if each in feeders}
-    if True in said:
-        return
-    if False in said:
+    if _dispute(said):
         raise WrongClock(f"this replica's clock differs from most farms'; {_ADVICE}")
-    if doubt := min((each.clock_doubt for each in feeders.values()), default=""):
+    if True not in said and (doubt := min((each.clock_doubt for each in feeders.values()), default="")):
         raise WrongClock(f"{doubt}; {_ADVICE}")
+
+
+def _dispute(are_upheld: set[bool | None]) -> bool:
+    """One feeder whose farms agree is enough."""
+    return False in are_upheld and True not in are_upheld

@@ -17,6 +17,7 @@ from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import first_unused_round
 
 SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
+WITNESSES = 3  # the fewest farms whose clocks can keep changes from being made
 LATE_ROUNDS = 0.5  # A replica whose clock is slow by less than this still signs each round in time.
 
 
@@ -127,6 +128,12 @@ class ClockGuard:
     def has_heard_too_few(self, roster: Collection[str]) -> bool:
         """Whether too few farms have told their time for any round to publish."""
         return sum(site_id in roster for site_id in self._farm_offsets_s) < MIN_SUM
+
+    def is_upheld(self, now: ClockReading, roster: Collection[str]) -> bool | None:
+        """Whether most farms that have told their time agree with ours; None if too few say either."""
+        gaps_s = self._gaps_s(now, roster)
+        against = sum(gap_s >= MAX_SKEW_S for gap_s in gaps_s)
+        return 2 * against <= len(gaps_s) if max(against, len(gaps_s) - against) >= WITNESSES else None
 
     def is_out(self, now: ClockReading, settings: Settings, roster: Collection[str], rounds: float) -> bool:
         """Whether most farms' clocks differ from ours, by less than so many rounds."""

@@ -21,7 +21,7 @@ from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw
 from lowmere.errors import UserError
-from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked
+from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked, lately_ended
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.api.routes import Transaction, update
 from lowmere.replica.coordinator.config import OpenAdrConfig, ReplicaConfig
@@ -227,7 +227,7 @@ async def store_event_caps(
     added = [replace(cap, announced=now - 1) for cap in asked if cap not in known]  # A clock may lag.
     if not (ended := [cap for cap in before if cap not in kept]) and not added:
         return
-    writes = [Put(key, encode([*kept, *added]))]
+    writes = [Put(key, encode([*lately_ended(stored, now), *kept, *added]))]
     (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
     usual_kw = min((decode(each.value, Feeder).cap_kw for each in rosters), default=math.inf)
     if (first := first_lowered(before, added, now, usual_kw)) is not None:

@@ -5,7 +5,6 @@ No round waits for these records or reads them. Lose them, and they are made aga
 
 import asyncio
 import logging
-import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -15,7 +14,6 @@ from msgspec import Struct
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
-from lowmere.replica.coordinator.clock_check import ClockCheck
 from lowmere.replica.coordinator.owner import Owner
 from lowmere.replica.coordinator.status_records.counts import RoundProgress, RoundStep
 from lowmere.replica.coordinator.status_records.farm_reports import ReportRecorder
@@ -100,7 +98,8 @@ class ProgressRecorder:
         await self._reports.record()
         if not (machine := self._owner.machine):
             return
-        is_upheld = _is_upheld(self._owner.clock_check, machine)
+        clock = self._owner.clock_check
+        is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
         state = machine.round, self._owner.clock_check.doubt, len(self._owner.unheard), is_upheld
         if state == self._rested_state and time.monotonic() < self._rested_until_s:
             return
@@ -143,13 +142,6 @@ class ProgressRecorder:
             tuple(sorted(roster - silent - sealed[-1])) if sealed else (),
             tuple(sorted(silent)),
         )
-
-
-def _is_upheld(clock: ClockCheck, machine: RoundMachine) -> bool | None:
-    config = machine.config
-    if not clock.guard or clock.guard.has_heard_too_few(config.site_ids):
-        return None
-    return not clock.guard.is_out(clock.read(), config.settings, config.site_ids, math.inf)
 
 
 def _round_progress(machine: RoundMachine) -> RoundProgress:
