@@ -17,6 +17,7 @@ from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, WallClock
 from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import FEEDER, SITES, eventually, in_background, running_coop, until
+from tests.open_bugs import still_open
 from tests.tariffs.entsoe.server import EUR_PER_MWH, TOKEN, cheapest_now, replaying
 
 pytestmark = pytest.mark.cluster
@@ -136,6 +137,43 @@ def test_new_terms_with_a_market_leave_the_past_prices_by_which_farms_book_their
                 if first // DAY == last // DAY:  # The list starts at midnight.
                     assert after[: first % DAY + 1] == pytest.approx(before[: first % DAY + 1])
                     assert after[last % DAY + 1] != pytest.approx(before[last % DAY + 1])
+
+
+def test_a_move_to_a_market_leaves_past_prices_through_unload_and_unset(tmp_path, monkeypatch):
+    def shown(interval):
+        """None if a midnight has passed since."""
+        rows = coop.ask("tariff", "show", "main")
+        is_same_day = int(time.time() // INTERVAL_S) // DAY == now // DAY
+        return rows[interval - now // DAY * DAY]["import_price"] if is_same_day else None
+
+    with replaying(cheapest_now()) as entsoe:
+        for name, value in entsoe.env.items():
+            monkeypatch.setenv(name, value)
+        with running_coop(tmp_path) as coop:
+            now = int(time.time() // INTERVAL_S)
+            coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.5), 0.05)
+            set_terms(coop, "main", MARKET)
+            for _ in range(2):
+                coop.ask("tariff", "unload", "main")
+                assert shown(now) in (0.5, None) and shown(now + 4) != 0.5
+
+            coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.7), 0.05)  # by mistake
+            coop.ask("tariff", "unload", "main")
+            assert (by_market := shown(now)) not in (0.5, 0.7)
+            coop.ask("tariff", "unset", "main")
+            set_terms(coop, "main", MARKET.replace("0.1", "0.6"))
+            assert shown(now) in (by_market, None)
+
+
+@still_open("no record is kept of the repeating rates before the last")
+def test_a_market_that_follows_another_change_of_rates_leaves_past_prices(tmp_path, monkeypatch):
+    monkeypatch.delenv("ENTSOE_API_KEY", raising=False)  # so that no market is asked
+    flat = {"timezone": "UTC", "import_price": 0.25, "export_price": 0.0}
+    market = flat | {"day_ahead": {"source": "entsoe", "area": "BE"}}
+    with running_coop(tmp_path) as coop:
+        for terms in flat, flat | {"import_price": 0.5}, market:
+            coop.request("POST", "/api/v1/tariffs/main", coop.token, json.dumps(terms).encode())
+        assert [each["import_price"] for each in coop.ask("tariff", "show", "main")][:1] == [0.25]
 
 
 def test_an_alarm_says_why_prices_are_missing_before_they_are_needed(tmp_path, monkeypatch):

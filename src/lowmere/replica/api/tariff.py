@@ -142,7 +142,8 @@ async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
     if not await _has_terms(call, tariff_id):
         raise NotFound(f"tariff {tariff_id} has no rates from `lowmere tariff set`")
     what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF, tariff_id)
-    await call.commit(what, Delete(layout.tariff_terms(tariff_id)))
+    kept = await _keeping_past_prices(call, tariff_id, None)
+    await call.commit(what, Delete(layout.tariff_terms(tariff_id)), *kept)
     return Done(f"Tariff {tariff_id} now has only the prices that are loaded.")
 
 
@@ -211,6 +212,7 @@ async def load_tariff(
 async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
     """Drop a tariff's loaded prices from today (UTC) on, so that its terms hold.
 
+    Past prices stay if they are from before the tariff's present terms, and those follow a market.
     Given a market's name, such as market:entsoe/IE_SEM, it drops the fetched ones, which are fetched again.
     """
     await refuse_if_outvoted(call.client)
@@ -220,7 +222,9 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
         )
     keys = await _coming_keys(call, tariff_id, _now(call) // DAY * DAY)
     what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"
-    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *map(Delete, keys))
+    kept = await _keeping_earlier_prices(call, tariff_id)
+    dropped = [Delete(key) for key in keys if all(key != each.key for each in kept)]
+    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *dropped, *kept)
     return Done(f"{what[0].upper()}{what[1:]}.")
 
 
@@ -248,13 +252,14 @@ async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
     return any(await call.read(layout.tariff_terms(tariff_id)))
 
 
-async def _keeping_past_prices(call: RequestContext, tariff_id: str, new: TariffTerms) -> list[Put]:
+async def _keeping_past_prices(call: RequestContext, tariff_id: str, new: TariffTerms | None) -> list[Put]:
     """The writes that store the prices so far as loaded ones, if the old or the new terms follow a market.
 
     Farms are sent such a tariff's past prices, and would take a change in those for a correction.
     """
     (stored,) = await call.read(layout.tariff_terms(tariff_id))
-    if (old := value_of(stored, TariffTerms, new)) == new or not (old.day_ahead or new.day_ahead):
+    old = value_of(stored, TariffTerms, new)
+    if old == new or not any(each and each.day_ahead for each in (old, new)):
         return []
     days = range(max((now := _now(call)) // DAY - 2, 0), now // DAY + 1)  # all that an open round is sent
     loaded = await call.read(*(layout.tariff(day, tariff_id) for day in days))
@@ -265,6 +270,20 @@ async def _keeping_past_prices(call: RequestContext, tariff_id: str, new: Tariff
         if np.isfinite(rows).any():
             writes.append(Put(layout.tariff(day, tariff_id), encode(_over(day, tariff_id, rows, items))))
     return writes
+
+
+async def _keeping_earlier_prices(call: RequestContext, tariff_id: str) -> list[Put]:
+    """The writes that keep today's prices so far, if they were stored before terms that follow a market."""
+    day, slot = divmod(_now(call), DAY)
+    terms, today = await call.read(layout.tariff_terms(tariff_id), layout.tariff(day, tariff_id))
+    if not (terms and today) or today[0].revision > terms[0].revision:
+        return []
+    if not decode(terms[0].value, TariffTerms).day_ahead:
+        return []
+    rows = decode(today[0].value, Prices).over().rows
+    rows[:, slot + 1 :] = np.nan
+    # The terms are written again, so that these prices are still no later than they.
+    return [Put(today[0].key, encode(_over(day, tariff_id, rows, []))), Put(terms[0].key, terms[0].value)]
 
 
 async def _coming_keys(call: RequestContext, tariff_id: str, first: int) -> list[str]:
