@@ -105,7 +105,8 @@ class ProgressRecorder:
             return
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
-        missing = self._missing(machine, self._inherited | self._owner.acknowledged)
+        held = dict.fromkeys(machine.participants.not_upgraded, 0)  # No outcome ends their fallback.
+        missing = self._missing(machine, self._inherited | self._owner.acknowledged | held)
         acknowledged = Counter(missing.behind.values())
         acknowledged[missing.round] += len(machine.config.site_ids) - len(missing.behind)
         round = _round_progress(machine) if machine.logs else None
