@@ -8,4 +8,5 @@
 
 **Test.** `test_a_silent_inverter_that_takes_no_limit_is_a_fault_only_if_the_farm_exports` in `tests/farm/test_solar_limit.py`.
 
-**Cost.** None. The farm still counts as unable to curtail while it sleeps, since nothing shows with which limit it will wake.
+**Still open.** The farm counts as unable to curtail while it sleeps, since nothing shows with which limit it will wake. Under an export cap, an independent check still had `export_cap_unheld` each night.
+Keeping the day's proof overnight was not built: an inverter that forgets its limit would then wake unreserved. A test marked `still_open` in the same file shows it.

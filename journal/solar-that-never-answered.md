@@ -22,5 +22,13 @@ It may still charge: it never draws more than its connection, and awards go by i
 
 **Test.** `test_until_its_solar_is_proved_a_farm_counts_at_its_connection_and_still_charges`.
 
-**Cost.** Until the first round after dawn, a farm that was checked after dark takes room from the others' fallback allowance. Its reserve counts as sun, so under an export cap it can raise the solar that the feeder is thought to need.
+**Cost.** Until the first round after dawn, a farm that was checked after dark takes room from the others' fallback allowance. In a round with no sum its declared peak can close the slot, so neighbours give back that quarter-hour's charge.
 A farm whose table names no solar, as with a hybrid inverter or a Modbus profile, may have no panels, so its 0 is believed.
+
+## Still open under an export cap
+
+An independent check of that fix had four of nine farms unproved. Their reserve, demand above net load, passed for sun that the import cap needs. So the export cap yielded, and with no signal the sound farms exported 255 kW under a cap of 100.
+That took only a check after dark, so the rule is now off under an export cap, where a 0 is again believed for a day.
+
+A farm that charges nothing, because its solar is unstated or silent, has always added the same reserve to the sum. That is shown by a test, and was not run on the real programs.
+Left to try for both: the owner takes the connections of farms that declare them as their peaks out of the need for sun. Tests marked `still_open` in `tests/farm/test_untried.py` show each.

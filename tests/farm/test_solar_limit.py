@@ -11,6 +11,7 @@ from lowmere.core.protocol.farm.local import check_vector
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
 from tests.one_farm import read_sum
+from tests.open_bugs import still_open
 
 
 async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported_if_refused(tmp_path):
@@ -47,6 +48,22 @@ async def test_a_silent_inverter_that_takes_no_limit_is_a_fault_only_if_the_farm
     await rig.boot()
     await rig.run(30)
     assert list(rig.program.loop.troubles) == parts and not rig.program.loop.battery.inverter.took_limit
+
+
+@still_open("nothing shows with which limit it will wake")
+async def test_an_inverter_that_took_its_limits_by_day_still_counts_as_curtailing_while_it_sleeps(tmp_path):
+    async def asleep(*_):
+        raise OSError("does not answer")
+
+    rig = Rig(tmp_path)
+    rig.can_curtail, rig.limit_solar = True, lambda *figures: answer(*figures)
+    answer = obey
+    await rig.boot()
+    await rig.run(9)
+    by_day = rig.program.loop.battery.inverter.curtails
+    answer, rig.spoil = asleep, lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
+    await rig.run(9)
+    assert (by_day, rig.program.loop.battery.inverter.curtails) == (True, True)
 
 
 async def test_a_share_that_may_have_gone_to_others_is_not_used_until_the_next_outcome(tmp_path):

@@ -19,6 +19,7 @@ from lowmere.farm.measured import IntervalRecord
 from tests.farm.rig import NOW, SITE, Rig
 from tests.farm.test_check import Installation
 from tests.one_farm import read_sum
+from tests.open_bugs import still_open
 
 
 def row(interval, solar_kw=0.0, shadow=False):
@@ -149,3 +150,29 @@ async def test_until_its_solar_is_proved_a_farm_counts_at_its_connection_and_sti
     summed = read_sum(check_vector(rig.program.loop.battery, NOW))
     assert (summed.days_kw == pytest.approx(SITE.connection_kw[0])) == is_at_worst
     assert rig.battery_kw > 0 and summed.load_kw.max() < SITE.connection_kw[0] / 2
+
+
+async def summed_days_under_an_export_cap(folder, is_silent=False):
+    """Of a farm that has panels, and whose solar figure has read 0 since its check."""
+    rig = Rig(folder)
+    rig.passed = Pass(
+        "", untried_kw={"solar": 0.5}, interval=NOW - 1, has_panels=True, is_solar_silent=is_silent
+    )
+    await rig.boot()
+    await rig.program.judge_scales()
+    client, hear = rig.program.round_client, rig.program.round_client.hear
+    client.hear = lambda opened: hear(replace(opened, outlook=replace(opened.outlook, export_cap_kw=100.0)))
+    rig.open(1)
+    return read_sum(check_vector(rig.program.loop.battery, NOW))
+
+
+@pytest.mark.parametrize(
+    "is_silent", [False, pytest.param(True, marks=still_open("its reserve counts as sun"))]
+)
+async def test_an_unproved_farm_shows_no_sun_for_which_an_export_cap_would_yield(tmp_path, is_silent):
+    assert (await summed_days_under_an_export_cap(tmp_path, is_silent)).solar_kw().max() < 1
+
+
+@still_open("a sum can't tell a reserve from sun that the feeder needs")
+async def test_under_an_export_cap_an_unproved_farm_counts_at_its_connection(tmp_path):
+    assert (await summed_days_under_an_export_cap(tmp_path)).days_kw == pytest.approx(SITE.connection_kw[0])

@@ -183,7 +183,7 @@ def check(
 
 def _say_untried(untried: dict[str, float | None], is_solar_silent: bool, has_panels: bool) -> None:
     if has_panels and "solar" in untried:
-        typer.echo("Until its solar figure is tried, the co-op counts the farm at its connection.")
+        typer.echo("Until its solar figure is tried, the co-op may count the farm at its connection.")
     if is_solar_silent and "solar" in untried:
         typer.echo("The solar figure never answered, so the farm charges nothing until that has shown sun.")
     for name, plain_kw in untried.items():

@@ -68,7 +68,7 @@ class FarmApp:
             self.round_client, driver, self._writer, clock, config.shadow, backup, is_tried
         )
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
-        self.loop.battery.may_hide_demand = bool(self._passed.untried_kw)  # until the logbook is read
+        self.loop.battery.has_unproved_figure = bool(self._passed.untried_kw)  # until the logbook is read
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
@@ -152,7 +152,7 @@ class FarmApp:
             with contextlib.suppress(OSError):  # That is shown already.
                 self._untried = await asyncio.to_thread(self._passed.in_doubt, logbook)
                 unproved = await asyncio.to_thread(self._passed.unproved, logbook)
-                self.loop.battery.may_hide_demand = bool(unproved)
+                self.loop.battery.has_unproved_figure = bool(unproved)
             self.loop.battery.knows_solar = self._states_solar and not self._untried
 
     async def _keep_judging_scales(self) -> None:

@@ -66,7 +66,7 @@ class BatteryController:
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.knows_solar = True  # False if nobody has said whether it has panels, which would hide demand
-        self.may_hide_demand = False  # by an unproved figure. It counts at its connection, but charges.
+        self.has_unproved_figure = False  # which may be too small, and so hide demand
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.inverter = InverterWatch()
         self._interval = 0  # of the last plan or turn
@@ -81,6 +81,15 @@ class BatteryController:
     def site(self) -> Site:
         """The site as it is trained, checked and steered by."""
         return self._trust.site
+
+    @property
+    def may_hide_demand(self) -> bool:
+        """Whether it counts at its connection, though it charges.
+
+        Not under an export cap: that reserve would pass for sun that the feeder needs, and lift the cap.
+        """
+        outlook = self._limits.outlook
+        return self.has_unproved_figure and not (outlook and outlook.export_limit_kw < math.inf)
 
     @property
     def shadow_kw(self) -> float:

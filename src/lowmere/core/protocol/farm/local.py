@@ -92,7 +92,10 @@ class LocalFarm(Protocol):
     model: Model
     planning: Planning
     knows_solar: bool
-    may_hide_demand: bool
+
+    @property
+    def may_hide_demand(self) -> bool:
+        """Whether it counts at its connection, though it charges."""
 
     @property
     def site(self) -> Site:
