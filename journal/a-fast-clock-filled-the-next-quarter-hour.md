@@ -8,4 +8,4 @@
 
 **Test.** `test_a_clock_that_was_fast_clears_no_breach_in_the_time_that_it_filled` in `tests/coordinator/test_proof.py`, and `tests/coordinator/test_close_clocks.py`.
 
-**Cost.** While most farms' clocks are over two minutes from their owner's, the proof says `possibly`, whichever is wrong. A new owner may then stop charging until the quarter-hour ends. With under eight farms connected, nothing shows that the clock is wrong.
+**Cost.** While most farms' clocks are over two minutes from their owner's, the proof says `possibly`, whichever is wrong. A new owner may then stop charging until the quarter-hour ends. At first eight farms had to be heard, until an independent check of the fix tried seven. With under three it is still open, since one farm's word would then be enough to put every row in doubt.

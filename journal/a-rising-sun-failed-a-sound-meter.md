@@ -18,6 +18,6 @@ The part of the time for which a sound meter was set aside, in ten drawn days of
 
 **What is left.** Load that follows two whole trials looks exactly like a reversed meter, so no rule can tell the two apart. Only never setting a meter aside is safe then, and that sheds all solar for as long as one is reversed. The error lasts five minutes, or an hour if load follows a third trial too. An independent check made that happen, and export stayed at 255 kW of 200. It is under `meters_differ` and `over_cap`, and ends sooner if export grows.
 
-**Cost.** A reversed meter is set aside up to 100 s later. As before, it is not found behind inverters that are both late and slow, and solar then stays shed until the meter is revoked.
+**Cost.** A reversed meter is set aside up to 100 s later. As before, it is not found behind inverters that are both late and slow, and solar then stays shed until the meter is revoked. The longer release has a price beside a sound meter: under the swinging suns above, trials release solar for 9 to 11% of the time over the cap, where it was 2%. That can cost a quarter-hour which needs nearly all solar shed, and is open. Believing a meter for longer after such a release only brought that to 6 to 9%.
 
 **Test.** `test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside`, and those around it, in `tests/live_loop/test_export_meters.py`.

@@ -164,12 +164,14 @@ def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_expo
 
 @still_open("such a fall looks like a late meter behind the battery's climb")
 def test_a_fall_in_load_is_not_exported_while_a_large_battery_with_a_late_figure_climbs():
-    test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(100, 100.0, 2)
+    test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(100, 100.0, 29.0, 2)
 
 
 @pytest.mark.parametrize("falls_s", [60, 120, 240])
-def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(falls_s, kw=25.0, late=0):
-    bounds = Bounds(50.0, 70.0, export_share_kw=49.0, export_kw=160.0)
+def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(
+    falls_s, kw=25.0, share_kw=49.0, late=0
+):
+    bounds = Bounds(50.0, 70.0, export_share_kw=share_kw, export_kw=160.0)
     inputs = StepInputs(Targets(), bounds, BatteryParams(8 * kw, kw, 1.0, 0.0))
     state, solar_kw, battery_kw = new_states(1)[0], 160.0, 0.0
     shown_kw = [0.0] * late  # The battery's figure is so many samples late.
@@ -179,8 +181,8 @@ def test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(
         figures = demand_kw - solar_kw + battery_kw + 1e-6 * now_s, solar_kw, shown_kw.pop(0), 60.0
         turn(state, (now_s, now_s), figures, SiteRatings(kw, 110.0, 160.0), inputs, NO_SIGNAL)
         solar_kw, battery_kw = float(state["solar_limit_kw"]), float(state["setpoint_kw"])
-        assert solar_kw - demand_kw - battery_kw < 49.01
-    assert 0.8 * kw < battery_kw < kw and solar_kw - demand_kw - battery_kw > 48.5
+        assert solar_kw - demand_kw - battery_kw < share_kw + 0.01
+    assert 0.8 * kw < battery_kw < kw and solar_kw - demand_kw - battery_kw > share_kw - 0.02 * kw
 
 
 def test_a_fall_in_load_in_the_very_sample_of_a_lower_limit_is_not_taken_for_a_late_meter():

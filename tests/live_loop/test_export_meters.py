@@ -152,6 +152,16 @@ def test_sun_that_rises_and_falls_twice_in_step_with_the_trials_sets_no_meter_as
     assert all(believed_through([300, 500] * 2 + [300] * 9))
 
 
+@still_open("a rise that outlasts a release looks like inverters that are slow")
+def test_the_trials_of_a_sound_meter_under_a_rising_sun_release_solar_for_one_signal_each():
+    trials, releases = SheddingTrials(), 0
+    for now_s in range(0, 200, 10):
+        trials.note_reading(now_s, LoneExport("m", 300 + 20 * now_s), (1000, 100), 10)
+        trials.note_shedding(now_s)
+        releases += trials.is_releasing
+    assert releases <= 2
+
+
 TOO_SLOW = still_open("a release that hardly shows in a minute is no evidence")
 
 

@@ -17,7 +17,7 @@ from lowmere.runtime.clock import duration_in_words
 from lowmere.store.recovery_marker import first_unused_round
 
 SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
-WITNESSES = 3  # the fewest farms whose clocks can keep changes from being made
+WITNESSES = 3  # the fewest farms whose clocks can put ours in doubt, and keep changes from being made
 LATE_ROUNDS = 0.5  # A replica whose clock is slow by less than this still signs each round in time.
 
 
@@ -118,7 +118,7 @@ class ClockGuard:
 
     def error_s(self, now: ClockReading) -> float:
         """How far our clock is from the middle farm's: 0 if it is close, and an interval if it is far."""
-        if len(self._farm_offsets_s) < MIN_SUM:
+        if len(self._farm_offsets_s) < WITNESSES:
             return 0.0
         if self._median_offset_s is None:
             self._median_offset_s = statistics.median(self._farm_offsets_s.values())
