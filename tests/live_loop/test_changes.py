@@ -154,6 +154,14 @@ def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ende
     assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
 
 
+def test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge_at_its_end():
+    live = FeederModel().live
+    now_s = measure(live, FIRST * 900.0, 100, 0.4)
+    now_s = measure(live, now_s - 100, 800, 0.95)
+    measure(live, now_s, 105, 2.0)
+    assert live.intervals[FIRST].bounds.most >= (800 * 950 + 100 * 2000) / 900
+
+
 @pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
 @pytest.mark.parametrize("back_s", [20, 100])
 def test_a_step_back_of_the_owners_clock_does_not_forget_a_surge(meters, back_s):

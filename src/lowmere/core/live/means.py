@@ -170,6 +170,10 @@ class IntervalMeans:
                 del self.intervals[old]  # by distance, since the clock may have jumped either way
         elif so_far.covered_s < INTERVAL_S and not (so_far.is_covered and interval + 1 in self.intervals):
             self.intervals[interval] = so_far.plus(more)
+        elif more.covered_s <= LONGEST_STEP_S:  # This clock may be right, and as many idle seconds misdated.
+            added_kw = max(more.most_kw - min(so_far.least_kw, 0.0), 0.0) * more.covered_s / so_far.covered_s
+            most_kw = max(min(so_far.most_kw + added_kw, so_far.highest_kw), so_far.most_kw)
+            self.intervals[interval] = so_far._replace(most_kw=most_kw)
 
     def doubt_gain(self, gain: float) -> None:
         """Allow for the readings of every kept interval having shown only this part of the flow."""
