@@ -9,11 +9,11 @@ It deleted a cap that had half an hour to run, and the new one began 45 minutes 
 With no farms to ask, they are refused while every owner holds its rounds for the clock. That covers OpenADR's events and invitations too, which pass the same check.
 
 A second check got past that in two ways: with a `confirm-clock` from before the jump, and with seven farms in touch where I had asked for eight.
-So a confirmation outweighs the farms for only four minutes, and three farms can dispute the clock. The operator's caps also stay stored for a day after their end, so that an error that nothing shows deletes none.
+So a confirmation outweighs the farms for only 14 minutes, in which each tells its time again, and three farms can dispute the clock. The operator's caps also stay stored for a day after their end, so that an error that nothing shows deletes none.
 
 **Test.** `tests/coordinator/test_changes_under_a_fast_clock.py`.
 
-**Cost.** If it is most farms of every feeder that are wrong, the operator must run `lowmere confirm-clock` just before setting a cap, and OpenADR's events wait likewise. The error says so. `pause` and `to-share` need no clock.
+**Cost.** If it is most farms of every feeder that are wrong, the operator must run `lowmere confirm-clock` just before setting a cap, and OpenADR's events wait likewise. So it is for up to ten minutes after most farms' clocks were set, since a farm tells its time only that often. The error says so. `pause` and `to-share` need no clock.
 
 **Left.** If the replicas boot with a fast clock while under three farms of each feeder are in touch, a cap that is set "from now" starts late by that error. The command prints its start. That test is expected to fail.
 Nothing in the cluster can tell then. The caller's clock could, but a laptop with a wrong time would keep an emergency cap from being set, so that was not built.

@@ -4,10 +4,12 @@ import contextlib
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.coordinator.heartbeat import WrongClock
@@ -57,6 +59,13 @@ async def test_a_confirmation_from_before_the_jump_does_not_outweigh_the_farms(s
     scene.store.put(KEYS.orders, encode(Overrides(clock_confirmed_s=scene.clock.now_s() - 2700)))
     with pytest.raises(WrongClock, match="most farms"):
         await check(scene)
+
+
+async def test_a_confirmation_lasts_until_farms_have_told_their_time_again_however_short_the_rounds(scene):
+    note(scene, ROSTER.feeder_id, False)
+    scene.store.put(layout.SETTINGS, encode(replace(test_monitor.QUICK, round_s=60)))
+    scene.store.put(KEYS.orders, encode(Overrides(clock_confirmed_s=scene.clock.now_s() - RESYNC_S)))
+    await check(scene)
 
 
 async def caps_after_changes_under_an_unnoticed_error() -> list[float]:

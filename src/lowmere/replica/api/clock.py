@@ -10,6 +10,7 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Settings
+from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.replicas import offered_list
@@ -26,7 +27,8 @@ from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes()
-FRESH_S = 2 * MAX_SKEW_S  # for which the operator's word outweighs the farms'
+# The operator's word outweighs the farms' until each has had to tell its time again.
+FRESH_S = RESYNC_S + 2 * MAX_SKEW_S
 _ADVICE = "set it right, or if it is right, run `lowmere confirm-clock`"
 
 
@@ -124,18 +126,14 @@ async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     confirmed_s = [decode(each.value, Overrides).clock_confirmed_s for each in orders]
     # Hourly rounds show no error of under two hours, and a confirmation may be from before such a jump.
     is_fresh = any(each is not None and abs(now_s - each) < FRESH_S for each in confirmed_s)
-    if any(is_confirmed(each, settings, now_s) for each in confirmed_s) and (is_fresh or not _dispute(said)):
+    is_disputed = False in said and True not in said and not is_fresh  # One feeder that agrees is enough.
+    if any(is_confirmed(each, settings, now_s) for each in confirmed_s) and not is_disputed:
         return
     doubts = is_in_the_future, would_skip_rounds
     if all(any(doubt(round, settings, now_s) for doubt in doubts) for round in rounds):
         distance = duration_in_words(now_s - settings.start_of(max(rounds)))
         raise WrongClock(f"this replica's clock is {distance} from the last round; {_ADVICE}")
-    if _dispute(said):
+    if is_disputed:
         raise WrongClock(f"this replica's clock differs from most farms'; {_ADVICE}")
     if True not in said and (doubt := min((each.clock_doubt for each in feeders.values()), default="")):
         raise WrongClock(f"{doubt}; {_ADVICE}")
-
-
-def _dispute(are_upheld: set[bool | None]) -> bool:
-    """One feeder whose farms agree is enough."""
-    return False in are_upheld and True not in are_upheld
