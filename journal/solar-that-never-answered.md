@@ -30,5 +30,5 @@ A farm whose table names no solar, as with a hybrid inverter or a Modbus profile
 An independent check of that fix had four of nine farms unproved. Their reserve, demand above net load, passed for sun that the import cap needs. So the export cap yielded, and with no signal the sound farms exported 255 kW under a cap of 100.
 That took only a check after dark, so the rule is now off under an export cap, where a 0 is again believed for a day.
 
-A farm that charges nothing, because its solar is unstated or silent, has always added the same reserve to the sum. That is shown by a test, and was not run on the real programs.
+A farm that charges nothing, because its solar is unstated or silent, has always added the same reserve to the sum. A check after dark of an inverter that sleeps leads to that. The same independent check measured 264 kW under a cap of 100, and 293 before this fix.
 Left to try for both: the owner takes the connections of farms that declare them as their peaks out of the need for sun. Tests marked `still_open` in `tests/farm/test_untried.py` show each.
