@@ -6,7 +6,7 @@
 
 **Fix.** Readings by a clock that is far from most farms' bound nothing, so their rows never say `no`. Such readings are dropped if they cover more of a quarter-hour than has passed. In the store, a far surer record replaces theirs, even if it covers less time. No sure record is dropped, since the later clock may be the wrong one.
 
-A check of the fix found the same in a model for errors under two minutes, which fill a quarter-hour early. Readings that a full one can't take now raise its most, as if they replaced idle seconds. Its mean still lacks them, so the proof says `possibly`, and no breach is announced.
+A check of the fix found the same in a model for errors under two minutes, which fill a quarter-hour early. Readings that a full one can't take now raise its most, as if they replaced idle seconds. Its mean still lacks them, so the proof says `possibly`, and no breach is announced. The mirror is open: the least is not lowered, so a misdated surge can give a false `yes`. No fix was tried.
 
 **Test.** `test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge_at_its_end` in `tests/live_loop/test_changes.py`, `test_a_clock_that_was_fast_clears_no_breach_in_the_time_that_it_filled` in `tests/coordinator/test_proof.py`, and `tests/coordinator/test_close_clocks.py`.
 

@@ -8,6 +8,7 @@ import pytest
 
 from lowmere.core.grid.site import DAY
 from tests.live_loop.feeder_model import BOTH, CAP_KW, CARRYING, FIRST, FeederModel
+from tests.open_bugs import still_open
 
 with_one_meter_or_two = pytest.mark.parametrize("meters", [BOTH[:1], BOTH], ids=["one meter of two", "two"])
 
@@ -152,6 +153,15 @@ def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ende
     live.inherit(now_s, last.handover(now_s))
     measure(live, now_s, 200, 0.5)
     assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
+
+
+@still_open("readings that a full quarter-hour can't take do not lower its least")
+def test_a_surge_that_a_fast_clock_took_from_the_last_quarter_hour_proves_no_breach():
+    live = FeederModel().live
+    now_s = measure(live, FIRST * 900.0, 100, 1.9)
+    now_s = measure(live, now_s - 100, 800, 0.98)
+    measure(live, now_s, 105, 0.0)
+    assert live.intervals[FIRST].verdict != "over"
 
 
 def test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge_at_its_end():
