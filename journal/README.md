@@ -810,3 +810,4 @@ older ones describe designs and files that have since been replaced. [The manual
 - [Two checks that failed on new seeds](two-failures-on-new-seeds.md)
 - [A late battery that was stopped resumed with no increment](a-stopped-battery-resumed-ungranted.md)
 - [The deployment guide's test failed by the minute at which it began](a-guide-test-that-depended-on-the-minute.md)
+- [A new replica went on with an old copy of its disk](a-founder-that-voted-on-an-unknown-log.md)

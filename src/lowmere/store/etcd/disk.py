@@ -183,14 +183,15 @@ class MemberDisk:
             # File times are coarse, so a change in the same instant as the last would not show.
             self._synced_ns = changed_ns if abs(time.time_ns() - changed_ns) > 10**9 else 0
 
-    def pin_log(self, afresh: bool = False) -> None:
-        """Notes which folder etcd's log is in, unless it has none yet, or that is noted already."""
+    def pin_log(self, afresh: bool = False) -> bool:
+        """Notes which folder etcd's log is in, unless that is noted already. False if it has none yet."""
         if afresh and self._pinned_log is not None:
             os.close(self._pinned_log)
             self._pinned_log = None
         if self._pinned_log is None:
             with contextlib.suppress(FileNotFoundError):
                 self._pinned_log = os.open(self.wal_dir, os.O_RDONLY)
+        return self._pinned_log is not None
 
     def was_log_replaced(self) -> bool:
         """Whether the pinned folder is no longer in its place, as when a copy is put back under etcd."""

@@ -216,7 +216,8 @@ class OwnMember:
     async def _confirm_voting(self, etcd: Etcd) -> bool:
         own = self.admin(self._config.name)
         with contextlib.suppress(OSError):
-            self.disk.pin_log()
+            if not self.disk.pin_log():  # It could vote by the time it answers, on a log that we don't know.
+                return False
             self.disk.sync_database_folder()
             etcd.trim_log()
         try:
