@@ -10,6 +10,7 @@ from pytest import approx
 from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
+from tests.open_bugs import still_open
 
 HOUR = timedelta(hours=1)
 TIMES = [datetime(2024, 10, 25, tzinfo=UTC) + n * HOUR for n in range(96)]  # across a change of the clocks
@@ -264,3 +265,16 @@ def test_all_that_the_farm_used_is_not_taken_for_its_import_beside_export(read, 
     found = read(table([name, "Export kW"], drawn, exported), **options)
     assert hourly(found) == [approx(drawn, abs=0.01), approx(exported)]
     assert "read as the import" in found.ignored
+
+
+@pytest.mark.parametrize(
+    "name", ["Import kW", pytest.param("Consumption kW", marks=still_open("it looks like all that was used"))]
+)
+def test_an_import_that_shares_its_hours_with_export_is_read(read, name):
+    """The load runs for half of each hour, and the sun is exported in the other half."""
+    drawn = [kw - 1.5 * sun for kw, sun in zip(USE, SUN, strict=True)]
+    try:
+        found = hourly(read(table([name, "Export kW"], drawn, [1.5 * sun for sun in SUN])))[0]
+    except UserError as error:
+        found = str(error)
+    assert found == approx(drawn, abs=0.01)

@@ -164,12 +164,21 @@ def test_a_surge_that_a_fast_clock_took_from_the_last_quarter_hour_proves_no_bre
     assert live.intervals[FIRST].verdict != "over"
 
 
-def test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge_at_its_end():
+def surge_after_a_fast_clock():
     live = FeederModel().live
     now_s = measure(live, FIRST * 900.0, 100, 0.4)
     now_s = measure(live, now_s - 100, 800, 0.95)
     measure(live, now_s, 105, 2.0)
-    assert live.intervals[FIRST].bounds.most >= (800 * 950 + 100 * 2000) / 900
+    return live
+
+
+def test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge_at_its_end():
+    assert surge_after_a_fast_clock().intervals[FIRST].bounds.most >= (800 * 950 + 100 * 2000) / 900
+
+
+@still_open("readings that a full quarter-hour can't take are not in its mean")
+def test_a_breach_at_the_end_of_a_quarter_hour_that_a_fast_clock_filled_early_is_announced():
+    assert breaches(surge_after_a_fast_clock())
 
 
 @pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
