@@ -35,8 +35,8 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.runtime.clock import INTERVAL_S, WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.catalogue import Bootstrap, put_tariff

@@ -25,7 +25,7 @@ from lowmere.meter.config import MeterConfig
 from lowmere.provision.operator import OperatorConfig
 from lowmere.replica.api.openapi import FAILURES, describe
 from lowmere.replica.api.server import ROUTES
-from lowmere.replica.coordinator.config import ApiConfig, OpenAdrConfig, ReplicaConfig
+from lowmere.replica.config import ApiConfig, OpenAdrConfig, ReplicaConfig
 from lowmere.replica.monitoring.health import Health
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.runtime.pki.tls import TlsFiles

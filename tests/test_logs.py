@@ -11,7 +11,7 @@ import threading
 import uvloop
 
 from lowmere.farm.config import read_farm_config
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.logs import log_to_stderr
 from tests.deployment.coop import SITES, Coop
 

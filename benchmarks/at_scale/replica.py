@@ -17,7 +17,7 @@ from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import write_replica
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence

@@ -6,9 +6,9 @@ import hashlib
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Hello, OwnerChanged, Welcome, to_farm
-from lowmere.replica.coordinator.gateway import frame
-from lowmere.replica.coordinator.link import Wire
-from lowmere.replica.coordinator.relay import Relay
+from lowmere.replica.link.batches import Wire
+from lowmere.replica.link.gateway import frame
+from lowmere.replica.relay.process import Relay
 from tests.schedules import workload
 
 

@@ -13,8 +13,8 @@ from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Prices, TemporaryCap
 from lowmere.core.protocol.signal_messages import WHOLE
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.owner.status_records.live_draw import DrawRecorder
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
 from lowmere.store.recovery_marker import RecoveryMarker

@@ -12,8 +12,8 @@ from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.clock import check_clock_against_rounds
-from lowmere.replica.coordinator.heartbeat import WrongClock
-from lowmere.replica.coordinator.status_records.progress import ClockNote, FeederProgress, ProgressRecorder
+from lowmere.replica.owner.status_records.progress import ClockNote, FeederProgress, ProgressRecorder
+from lowmere.replica.ownership.heartbeat import WrongClock
 from lowmere.store import layout
 from tests.coordinator import test_monitor
 from tests.coordinator.test_feeder_without_farms import guarded_owner

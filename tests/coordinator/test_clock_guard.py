@@ -5,7 +5,7 @@ import math
 import pytest
 
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, JumpDetector
+from lowmere.replica.ownership.clock_guard import ClockGuard, ClockReading, JumpDetector
 
 SETTINGS, ROSTER, MONTH_S = Settings(epoch_s=1e9), {f"farm-{n}" for n in range(100)}, 30 * 86400
 NEXT_S = SETTINGS.start_of(11)

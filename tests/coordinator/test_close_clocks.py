@@ -5,10 +5,10 @@ import time
 import pytest
 
 from lowmere.core.protocol.codec import encode
-from lowmere.replica.coordinator.clock_guard import ClockGuard, ClockReading, JumpDetector
-from lowmere.replica.coordinator.clock_leads import HEARTBEATS, ClockLeads
-from lowmere.replica.coordinator.heartbeat import Heartbeat, HeartbeatSender
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.clock_guard import ClockGuard, ClockReading, JumpDetector
+from lowmere.replica.ownership.clock_leads import HEARTBEATS, ClockLeads
+from lowmere.replica.ownership.heartbeat import Heartbeat, HeartbeatSender
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from tests.coordinator.test_monitor import roster, scene  # noqa: F401
 from tests.live_loop.feeder_model import CAP_KW, FIRST, FeederModel

@@ -10,12 +10,12 @@ from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.live.record import DrawRecord, Handover
 from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
-from lowmere.replica.coordinator.status_records.counts import ReportCounts
 from lowmere.replica.monitoring.diagnosis import find_alarms, for_viewers
 from lowmere.replica.monitoring.draw_records import live_draw
 from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.replica.monitoring.roster_room import unseen_room
+from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.store.recovery_marker import RecoveryMarker
 
 CAP_KW, NOW = 1500.0, 100  # NOW is an interval

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.secagg.keepers import MIN_SUM
-from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.replica.coordinator.owner import Owner, read_clocks
-from lowmere.replica.coordinator.status_records.progress import FeederProgress, ProgressRecorder
 from lowmere.replica.monitoring.diagnosis import clock_problem, excuse_those_without_farms
+from lowmere.replica.owner.feeder_owner import Owner, read_clocks
+from lowmere.replica.owner.status_records.progress import FeederProgress, ProgressRecorder
+from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
 from lowmere.store import layout
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor
@@ -33,7 +33,7 @@ async def held(scene, monkeypatch):
     monkeypatch.setattr(
         "lowmere.replica.monitoring.feeder_reader.excuse_those_without_farms", beside_the_others
     )
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0.001)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.CLOCK_LOOK_S", 0.001)
     scene.tasks[-1].cancel()
     scene.clock.set(QUICK.start_of(10))
     scene.owner = await guarded_owner(scene, ROSTER.feeder_id)

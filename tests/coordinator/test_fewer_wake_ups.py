@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.replica.coordinator.coalescing import LONGEST_PAUSE_S, Coalescer
-from lowmere.replica.coordinator.fence_reader import FenceReader
+from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, Coalescer
+from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.layout import FeederKeys
 from tests.coordinator.pipes import settle
@@ -22,7 +22,7 @@ async def test_only_a_relay_with_many_farms_pauses_and_only_with_nothing_to_do(
     monkeypatch, peers, has_queue, expected_s
 ):
     pauses_s = []
-    monkeypatch.setattr("lowmere.replica.coordinator.coalescing.time", SimpleNamespace(sleep=pauses_s.append))
+    monkeypatch.setattr("lowmere.replica.link.coalescing.time", SimpleNamespace(sleep=pauses_s.append))
     coalescer = Coalescer(lambda: peers, lambda: has_queue)
     running = asyncio.create_task(coalescer.run())
     for _ in range(50):

@@ -4,8 +4,8 @@ import pytest
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Welcome
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from tests.coordinator.pipes import Farm
 from tests.coordinator.test_resignations import FARMS, three_workers

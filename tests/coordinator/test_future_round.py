@@ -6,8 +6,8 @@ import pytest
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.replica.coordinator.owner import Owner, read_clocks
+from lowmere.replica.owner.feeder_owner import Owner, read_clocks
+from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker

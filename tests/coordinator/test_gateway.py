@@ -12,9 +12,9 @@ import uvloop
 
 from lowmere.farm.config import read_farm_config
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.replica.coordinator import admission, gateway
-from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, MAX_UNPROVEN, UNPROVEN_PER_NAME
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.link import admission, gateway
+from lowmere.replica.link.admission import CONNECTIONS_PER_FARM, MAX_UNPROVEN, UNPROVEN_PER_NAME
 from lowmere.runtime.pki.authority import new_key, write_key
 from lowmere.runtime.pki.checks import key_fingerprint
 from lowmere.runtime.pki.tls import TlsFiles

@@ -5,7 +5,7 @@ import pytest
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Hello
 from lowmere.core.secagg.mask_keys import public_key
-from lowmere.replica.coordinator.greeting import OtherFormat, read_greeting
+from lowmere.replica.link.greeting import OtherFormat, read_greeting
 from tests.protocol.test_formats import released
 from tests.schedules import workload
 

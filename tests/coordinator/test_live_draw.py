@@ -18,8 +18,8 @@ from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.secagg.live.values import PlainSum
 from lowmere.replica.api.rounds import _round
-from lowmere.replica.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.replica.monitoring.metrics import exposition
+from lowmere.replica.owner.status_records.live_draw import DrawRecorder
 from lowmere.store import layout
 from lowmere.store.client import Delete
 from lowmere.store.credentials import MeterEnrolment, Meters
@@ -135,7 +135,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
 ):
     async def now_after(written_s):
         owners = SimpleNamespace(time=lambda: time.time() + owners_error_s - written_s)
-        monkeypatch.setattr("lowmere.replica.coordinator.status_records.live_draw.time", owners)
+        monkeypatch.setattr("lowmere.replica.owner.status_records.live_draw.time", owners)
         await station.run(5, one=0.9)
         station.scene.store.beat(WORKER_IDS[0], owners_error_s)
         return (await station.live()).now

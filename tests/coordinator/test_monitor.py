@@ -18,20 +18,20 @@ from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.heartbeat import FailureDetector, Heartbeat
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.signing import Signer, read_credentials
-from lowmere.replica.coordinator.status_records.farm_reports import (
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.monitoring.diagnosis import find_alarms
+from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.owner.status_records.farm_reports import (
     SOFTWARE,
     Report,
     count_reports,
     read_reports,
 )
-from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
-from lowmere.replica.monitoring.diagnosis import find_alarms
-from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.replica.owner.status_records.progress import ProgressRecorder
+from lowmere.replica.ownership.heartbeat import FailureDetector, Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.signer.signing import Signer, read_credentials
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
@@ -267,8 +267,8 @@ async def test_a_reader_tells_a_slow_clock_from_a_wrong_one_and_from_death(
             store.beat(worker, error_s * (worker == doubtful))
 
     clock = SimpleNamespace(time=time.time, monotonic=lambda: sum(waits))
-    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.time", clock)
-    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr("lowmere.replica.ownership.heartbeat.time", clock)
+    monkeypatch.setattr("lowmere.replica.ownership.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
     for worker in WORKER_IDS:
         store.beat(worker, error_s * (worker == doubtful))
     detector = FailureDetector()
@@ -284,7 +284,7 @@ async def test_a_reader_tells_a_slow_clock_from_a_wrong_one_and_from_death(
 
 @pytest.fixture
 def prompt(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.replica.coordinator.status_records.farm_reports.WRITE_EVERY_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.status_records.farm_reports.WRITE_EVERY_S", 0)
     return scene
 
 
@@ -338,7 +338,7 @@ async def test_a_revoked_farms_report_is_dropped(prompt):
 
 
 async def test_a_farm_that_keeps_changing_its_report_causes_no_more_writes(prompt, monkeypatch):
-    monkeypatch.setattr("lowmere.replica.coordinator.status_records.farm_reports.WRITE_EVERY_S", 600)
+    monkeypatch.setattr("lowmere.replica.owner.status_records.farm_reports.WRITE_EVERY_S", 600)
     for number in range(50):
         await faults_after(prompt, {FARMS[0]: HealthReport(str(number), ())})
     assert sum(isinstance(each, Put) and "/reports/" in each.key for each in prompt.store.operations) == 1

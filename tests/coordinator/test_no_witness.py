@@ -9,8 +9,8 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.worker.process import Worker
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, StoreUnavailable
 from tests.coordinator.test_takeover import ROSTER
@@ -53,12 +53,12 @@ def play(monkeypatch, tmp_path):
 
     async def run(configs, story):
         monkeypatch.setattr(
-            "lowmere.replica.coordinator.relay_links.RelayLinks.run", lambda *_: asyncio.Event().wait()
+            "lowmere.replica.worker.relay_links.RelayLinks.run", lambda *_: asyncio.Event().wait()
         )
         await found(scene.etcd, founding)
         for server, path in configs.items():
             member = scene.members[server.name]
-            monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_, member=member: member)
+            monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_, member=member: member)
             config = read_replica_config(path)
             scene.workers[server.name] = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s))
         running = [asyncio.create_task(each.run()) for each in scene.workers.values()]

@@ -5,11 +5,11 @@ from dataclasses import replace
 import pytest
 
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.coordinator.clock_guard import ClockReading
-from lowmere.replica.coordinator.clock_judge import ClockJudge, FarmsVerdict
-from lowmere.replica.coordinator.heartbeat import ClusterView
-from lowmere.replica.coordinator.ownership import Assign, Calm, Holding, Leave, decide, store_patience_s
-from lowmere.replica.coordinator.placement import Resignation, WorkerId
+from lowmere.replica.ownership.clock_guard import ClockReading
+from lowmere.replica.ownership.clock_judge import ClockJudge, FarmsVerdict
+from lowmere.replica.ownership.heartbeat import ClusterView
+from lowmere.replica.ownership.placement import Resignation, WorkerId
+from lowmere.replica.ownership.plan import Assign, Calm, Holding, Leave, decide, store_patience_s
 
 A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
 VIEW = ClusterView(Settings(0), {"f": 10}, frozenset({A, B}), {"f": A}, {"f": 7}, missed={A: 0, B: 0})

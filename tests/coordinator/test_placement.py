@@ -8,7 +8,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import read_farm_config
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.placement import WorkerId, deadline_delay_s, handover, place, standbys
+from lowmere.replica.ownership.placement import WorkerId, deadline_delay_s, handover, place, standbys
 
 WORKER_IDS = [
     WorkerId(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)

@@ -13,8 +13,8 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.preflight import check_replica
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.preflight import check_replica
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.pki.authority import Authority, load_key, new_key, write_certificate, write_key
 from lowmere.store.catalogue import Bootstrap
@@ -111,7 +111,7 @@ def test_a_port_in_use_is_named(config: Path) -> None:
 
 def test_a_port_that_an_outgoing_connection_could_take_is_refused_unless_it_is_reserved(config, monkeypatch):
     kernel, port = config.parent, read_replica_config(config).farm_port + 1
-    monkeypatch.setattr("lowmere.replica.coordinator.preflight.KERNEL", kernel, raising=False)
+    monkeypatch.setattr("lowmere.replica.preflight.KERNEL", kernel, raising=False)
     (kernel / "ip_local_port_range").write_text(f"{port}\t60999\n")
     (kernel / "ip_local_reserved_ports").write_text("\n")
     check_replica(read_replica_config(config))  # on loopback

@@ -17,10 +17,10 @@ from lowmere.core.protocol.messages import (
     TryAnother,
     Welcome,
 )
-from lowmere.replica.coordinator.clock_check import ClockCheck
-from lowmere.replica.coordinator.link import SILENT_BEATS, Link, Wire
-from lowmere.replica.coordinator.link_messages import LinkMessage, Registered, Write, key_digest
-from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
+from lowmere.replica.link.messages import LinkMessage, Registered, Write, key_digest
+from lowmere.replica.owner.clock_check import ClockCheck
+from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_resignations import FARMS, three_workers
@@ -93,7 +93,7 @@ async def test_only_the_owner_answers_a_ping_that_dates_signals(scene):
 
 
 async def test_farms_keep_their_connections_while_no_replica_has_a_quorum(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    monkeypatch.setattr("lowmere.replica.relay.process.LEAST_BEAT_S", 0)
     for worker in scene.workers.values():
         worker._view = None
         for owner in worker.owners():
@@ -122,7 +122,7 @@ async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):
 async def test_a_relay_that_is_cut_off_with_its_owner_sends_its_farms_on_at_the_first_missed_beat(
     scene, monkeypatch
 ):
-    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    monkeypatch.setattr("lowmere.replica.relay.process.LEAST_BEAT_S", 0)
     name = scene.owner().replica
     relay, worker, farm = scene.network.relays[name], scene.workers[name], scene.farms["abc".index(name)]
     scene.network.block(*((other, name) for other in "abc" if other != name))
@@ -220,7 +220,7 @@ async def test_a_relay_holds_nothing_for_a_connection_that_the_owner_has_not_adm
     told = []
     monkeypatch.setattr(Owner, "from_relay", lambda *arguments: told.append(arguments))
     monkeypatch.setattr(Owner, "received", lambda *arguments: told.append(arguments))
-    monkeypatch.setattr("lowmere.replica.coordinator.reception.refusal", lambda *_: "not its key")
+    monkeypatch.setattr("lowmere.replica.worker.reception.refusal", lambda *_: "not its key")
     scene.connect("b", impostor := Farm(FARMS[1])).say(SHARE)
     await settle()
     assert not told and not impostor.is_open and scene.farms[1].is_in

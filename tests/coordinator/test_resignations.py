@@ -19,13 +19,13 @@ from lowmere.core.secagg.mask_keys import public_key
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.reach import FORGET_S, Reach, is_out_of_reach
-from lowmere.replica.coordinator.resignations import REST_ROUNDS
-from lowmere.replica.coordinator.signing import Signer, read_credentials
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import read_replica_config
 from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.ownership.reach import FORGET_S, Reach, is_out_of_reach
+from lowmere.replica.signer.signing import Signer, read_credentials
+from lowmere.replica.worker.process import Worker
+from lowmere.replica.worker.resignations import REST_ROUNDS
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.etcd.status import Status, SupervisorClient
@@ -97,10 +97,10 @@ async def three_workers(monkeypatch, tmp_path, feeders=(ROSTER,), broken=""):
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr("lowmere.replica.monitoring.monitor.Client", lambda *_: scene)
-    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: scene)
-    monkeypatch.setattr("lowmere.replica.coordinator.resignations.RETAKE_S", 0)
+    monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_: scene)
+    monkeypatch.setattr("lowmere.replica.worker.resignations.RETAKE_S", 0)
     monkeypatch.setattr(
-        "lowmere.replica.coordinator.resignations.time", SimpleNamespace(monotonic=lambda: scene.now_s)
+        "lowmere.replica.worker.resignations.time", SimpleNamespace(monotonic=lambda: scene.now_s)
     )
     await found(scene, founding)
     with cluster_folders(tmp_path, CoopKeys.create(), founding, "abc") as paths:

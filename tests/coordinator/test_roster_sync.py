@@ -3,7 +3,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from lowmere.core.protocol.messages import Hello, to_farm
-from lowmere.replica.coordinator.roster_sync import RosterSync
+from lowmere.replica.owner.roster_sync import RosterSync
 from lowmere.store.credentials import Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.protocol.world import World

@@ -11,9 +11,9 @@ from lowmere.core.grid.site import Battery
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
 from lowmere.core.protocol.signal_messages import STEPS_PER_S
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.signal_sender import LEASE_S, RENEW_S
-from lowmere.replica.coordinator.signing import Signer
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.owner.signal_sender import LEASE_S, RENEW_S
+from lowmere.replica.signer.signing import Signer
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.credentials import MeterEnrolment
@@ -128,7 +128,7 @@ class Scene(Etcd):
 
 @pytest.fixture
 def scene(monkeypatch):
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.time", scene := Scene())
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.time", scene := Scene())
     return scene
 
 

@@ -10,8 +10,8 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.worker.process import Worker
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, StoreUnavailable
 from tests.coordinator.test_takeover import ROSTER
@@ -48,9 +48,7 @@ def test_a_feeder_has_one_steady_owner_with_a_quick_disk_if_there_is_one(
     async def run(configs):
         await found(etcd, founding)
         for server, path in configs.items():
-            monkeypatch.setattr(
-                "lowmere.replica.coordinator.worker.Client", lambda *_, n=server.name: members[n]
-            )
+            monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_, n=server.name: members[n])
             workers[server.name] = Worker(read_replica_config(path), 0, SimulatedClock(SETTINGS.epoch_s))
         beating = [asyncio.create_task(beat(each, asyncio)) for each in workers.values()]
         await asyncio.sleep(10)

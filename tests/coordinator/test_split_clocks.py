@@ -9,9 +9,9 @@ import pytest
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import Open
-from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.replica.coordinator.heartbeat import FailureDetector, Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
+from lowmere.replica.ownership.heartbeat import FailureDetector, Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.client import Item
 from tests.coordinator import test_stored_versions
@@ -58,7 +58,7 @@ def timed_farm(site_id, error_s):
 
 async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
     """They would take their own clocks for wrong and idle, and be given the caps of another time."""
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
 
@@ -81,7 +81,7 @@ async def test_it_tells_farms_nothing_until_most_agree(monkeypatch, tmp_path):
 async def test_nor_does_it_give_them_a_new_time_before_the_others_can_have_disputed_it(monkeypatch, tmp_path):
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         slow = SimpleNamespace(time=lambda: time.time() - 600, monotonic=time.monotonic)
-        monkeypatch.setattr("lowmere.replica.coordinator.owner.time", slow)
+        monkeypatch.setattr("lowmere.replica.owner.feeder_owner.time", slow)
         farm = timed_farm(FARMS[0], 0)
         scene.connect(scene.owner().replica, farm)
         await settle()
@@ -95,7 +95,7 @@ def test_the_right_one_owns_though_the_other_is_slow():
 
 @pytest.mark.parametrize(("farms_error_s", "gives_way"), [(0, False), (600, True), (30 * 86400, False)])
 async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_path, farms_error_s, gives_way):
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         name = scene.owner().replica
 
@@ -116,7 +116,7 @@ async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_pat
 
 async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
     """The replicas' clocks may still differ, because the other's is wrong too."""
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
         monkeypatch.setattr(FailureDetector, "clocks_are_split", True)
@@ -129,7 +129,7 @@ async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
         await scene.beats(1)
         assert worker._clock_judge.gives_way
         right = SimpleNamespace(time=lambda: time.time() + 600, monotonic=time.monotonic)
-        monkeypatch.setattr("lowmere.replica.coordinator.owner.time", right)
+        monkeypatch.setattr("lowmere.replica.owner.feeder_owner.time", right)
         await scene.beats(1)
         assert not worker._clock_judge.gives_way
 
@@ -148,7 +148,7 @@ async def test_rounds_go_on_while_the_only_other_signer_is_slow(cluster, slow_s)
 
 async def test_it_gives_the_feeder_back_however_far_ahead_it_is(monkeypatch, tmp_path):
     """The other gave way to farms whose clocks have since been set right. And they may be set again."""
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.CLOCK_LOOK_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.CLOCK_LOOK_S", 0)
     async with three_workers(monkeypatch, tmp_path) as scene, asyncio.timeout(60):
         worker = scene.workers[scene.owner().replica]
         other = next(each for each in scene.workers.values() if each is not worker)

@@ -21,9 +21,9 @@ from lowmere.replica.api.overrides import EarlierVersion, FeederSelection, go_ba
 from lowmere.replica.api.replicas import refuse_to_lose_a_version
 from lowmere.replica.api.rounds import explain_round, list_rounds
 from lowmere.replica.api.routes import Conflict, NotFound, RequestContext
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.signing import Signer, SigningRecord
-from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.owner.status_records.progress import ProgressRecorder
+from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.store import layout
 from lowmere.store.backup import WORKING
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
@@ -142,12 +142,10 @@ class Cluster(Scene):
 @pytest.fixture
 def cluster(monkeypatch):
     cluster = Cluster()
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.time", cluster)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.time", cluster)
     monkeypatch.setattr("lowmere.store.votes.time", cluster, raising=False)
     monkeypatch.setattr("lowmere.replica.api.rounds.time", cluster, raising=False)
-    monkeypatch.setattr(
-        "lowmere.replica.coordinator.signing.LOOK_S", 5.0
-    )  # Hours pass. A new outcome wakes it.
+    monkeypatch.setattr("lowmere.replica.signer.signing.LOOK_S", 5.0)  # Hours pass. A new outcome wakes it.
     monkeypatch.setattr("lowmere.store.votes.LONGEST_WAIT_S", 5.0)
     return cluster
 

@@ -16,12 +16,12 @@ from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.fence_reader import FenceReader
-from lowmere.replica.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
-from lowmere.replica.coordinator.link_messages import Lost
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.link.messages import Lost
+from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.ownership.heartbeat import DEAD_AFTER_BEATS, Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.worker.process import Worker
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from tests.coordinator.pipes import Farm, Network, settle
@@ -72,7 +72,7 @@ async def scene(monkeypatch, tmp_path):
         write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
     )
     config = replace(config, enrolment_key=public_key(workload.ENROLMENT).hex())
-    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: scene)
+    monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_: scene)
     await found(scene, founding)
     scene.put(OWNER_KEY, encode(OWNER))
     scene.relay = (network := Network()).add_relay(config)
@@ -133,7 +133,7 @@ async def test_a_rebooted_farm_that_a_check_awaits_needs_a_read_of_the_fence_and
     await scene.beats(2, OWNER, THIRD)
     check = SimpleNamespace(closed=False, missing={ROSTER.sites[0].site_id})
     monkeypatch.setattr(type(owner.machine), "session", check)
-    monkeypatch.setattr("lowmere.replica.coordinator.fence_reader.GATHER_S", 0)
+    monkeypatch.setattr("lowmere.replica.owner.fence_reader.GATHER_S", 0)
     scene.worker._fences = FenceReader(scene)  # with no read under way
     if is_replaced:
         scene.put(OWNER_KEY, encode(THIRD))
@@ -143,9 +143,9 @@ async def test_a_rebooted_farm_that_a_check_awaits_needs_a_read_of_the_fence_and
 
 
 async def test_farms_do_not_wait_for_ever_for_a_feeder_that_does_not_load(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.Owner.run", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.Owner.run", lambda _: asyncio.Event().wait())
     assert await scene.beats(DEAD_AFTER_BEATS, THIRD) == "a"
-    monkeypatch.setattr("lowmere.replica.coordinator.relay.LEAST_BEAT_S", 0)
+    monkeypatch.setattr("lowmere.replica.relay.process.LEAST_BEAT_S", 0)
     scene.relay._beat_s, farm = 0.01, Farm(ROSTER.sites[0].site_id)
     scene.create_task(scene.relay.keep_watch())
     await asyncio.wait_for(scene.relay.serve_farm(farm), 20)

@@ -9,7 +9,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import TemporaryCap
-from lowmere.replica.coordinator.signing import Signer
+from lowmere.replica.signer.signing import Signer
 from lowmere.store.catalogue import put_caps
 from lowmere.store.credentials import Enrolment, read_register
 from tests.coordinator.test_between_rounds import KEYS, change_owner, shown

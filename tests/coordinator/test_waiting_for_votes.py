@@ -9,9 +9,9 @@ import pytest
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.signer import Digest
-from lowmere.replica.coordinator.signing import Signer
 from lowmere.replica.monitoring import last_decisions, signatures
 from lowmere.replica.monitoring.signatures import VoteWatch
+from lowmere.replica.signer.signing import Signer
 from lowmere.store import layout
 from lowmere.store.feeder_log import FeederLog
 from lowmere.store.votes import count_votes

@@ -16,11 +16,11 @@ from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.heartbeat import ClusterView, Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.signing import run_signer
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.ownership.heartbeat import ClusterView, Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.signer.signing import run_signer
+from lowmere.replica.worker.process import Worker
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import StoreUnavailable
@@ -64,10 +64,10 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
     store, clock, opened = Store(), SimulatedClock(SETTINGS.epoch_s), []
     expected = [1, 1 + hours] if others_jump_too and is_confirmed else [1]
     wall = SimpleNamespace(time=time.time, monotonic=time.monotonic)
-    monkeypatch.setattr("lowmere.replica.coordinator.owner.time", wall)
-    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.time", wall)
-    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: store)
-    monkeypatch.setattr("lowmere.replica.coordinator.signing.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.replica.owner.feeder_owner.time", wall)
+    monkeypatch.setattr("lowmere.replica.ownership.heartbeat.time", wall)
+    monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.replica.signer.signing.Client", lambda *_: store)
 
     orders = Overrides(clock_confirmed_s=SETTINGS.epoch_s + hours * 3600 if is_confirmed else None)
     store.put(layout.FeederKeys(workload.FEEDER_ID).orders, encode(orders))
@@ -102,8 +102,8 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
 
 async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(monkeypatch, tmp_path):
     store, decided = Store(), asyncio.Event()
-    monkeypatch.setattr("lowmere.replica.coordinator.worker.Client", lambda *_: store)
-    monkeypatch.setattr("lowmere.replica.coordinator.signing.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.replica.worker.process.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.replica.signer.signing.Client", lambda *_: store)
     roster = workload.roster(random.Random(0))
     settings = replace(SETTINGS, timings=Timings(upload_window_s=0.2, grace_s=0.1, beat_s=0.01))
     bootstrap = Bootstrap(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
@@ -170,7 +170,7 @@ async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_tu
         workers = []
         for server, path in configs.items():
             monkeypatch.setattr(
-                "lowmere.replica.coordinator.worker.Client", lambda *_, name=server.name: members[name]
+                "lowmere.replica.worker.process.Client", lambda *_, name=server.name: members[name]
             )
             worker = Worker(read_replica_config(path), 0, SimulatedClock(SETTINGS.epoch_s))
             workers.append(asyncio.create_task(worker.run()))

@@ -23,7 +23,7 @@ from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
 from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.tables.cells import time_of
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client

@@ -13,7 +13,7 @@ from lowmere.core.protocol.farm.state import Saved
 from lowmere.core.protocol.messages import FromFarm
 from lowmere.farm.state_file import StateFile
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.config import BadConfig
 from lowmere.store.etcd.connections import MAX_ANONYMOUS, MAX_WAITING
 from tests.deployment.coop import running_coop

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.client import Client
 from lowmere.store.draws import RecordedDraw, add_draws
 from tests.deployment.coop import eventually, running_coop

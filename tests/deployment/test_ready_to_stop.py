@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.replica.coordinator.heartbeat import FailureDetector
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.heartbeat import FailureDetector
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store.etcd.member_list import read_member_list
 from lowmere.store.etcd.membership import Admin, Member, Membership
 from lowmere.store.etcd.status import Status

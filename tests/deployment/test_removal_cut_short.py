@@ -11,7 +11,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.folders import Server, write_coop
 from lowmere.provision.replicas import CoopFolder
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 
 
 @pytest.mark.parametrize("step", ["point_at", "retire"])

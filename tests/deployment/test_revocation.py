@@ -17,7 +17,7 @@ from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import write_meter
-from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.websocket import keep_asking_for_lists, open_websocket
 from lowmere.store.client import Client, StoreUnavailable

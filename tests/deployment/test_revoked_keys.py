@@ -22,7 +22,7 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.folders import Server, write_coop
 from lowmere.provision.operator import read_operator_config, trusted_der
 from lowmere.provision.replicas import CoopFolder
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_as_text
 
 

@@ -16,8 +16,8 @@ from lowmere.core.protocol.outcome import sign, signature_of, verify
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.replica_list import sign_list
 from lowmere.core.protocol.signer import Digest, signed_by
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.signer.signing import read_credentials
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable, under
 from lowmere.store.votes import votes_in

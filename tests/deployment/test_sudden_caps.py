@@ -14,8 +14,8 @@ from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_
 from lowmere.replica.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.routes import Conflict, RequestContext
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup, read_store

@@ -14,7 +14,7 @@ from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.clock import WallClock
 from tests.deployment.coop import CommandLine, until
 from tests.deployment.farms import connected, with_flat_history

@@ -11,7 +11,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.key_changes import sign_key_change
 from lowmere.core.protocol.messages import Hello
 from lowmere.core.secagg.mask_keys import Invitation, mask_public_key, public_key
-from lowmere.replica.coordinator.roster_sync import RosterSync, refusal
+from lowmere.replica.owner.roster_sync import RosterSync, refusal
 from lowmere.runtime.pki.authority import fingerprint, new_key
 from lowmere.store import layout
 from lowmere.store.after_theft import kept_enrolments

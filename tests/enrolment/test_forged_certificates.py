@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
 from lowmere.core.protocol.messages import Hello, Rejected, Renew
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.pki.authority import Authority, key_pem, new_key, write_certificate
 
 pytestmark = pytest.mark.cluster

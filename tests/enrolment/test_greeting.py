@@ -14,7 +14,7 @@ from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Saved, SiteReading
 from lowmere.core.protocol.messages import SiteConfig, from_farm, to_farm
 from lowmere.core.protocol.owner.round_config import RoundConfig
-from lowmere.replica.coordinator.roster_sync import RosterSync
+from lowmere.replica.owner.roster_sync import RosterSync
 from lowmere.store.credentials import Enrolment, Register
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests import one_farm

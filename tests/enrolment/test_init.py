@@ -8,7 +8,7 @@ from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Timings
 from lowmere.provision.folders import Server
 from lowmere.provision.replicas import CoopFolder
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 
 HEADER = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"

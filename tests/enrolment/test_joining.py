@@ -28,7 +28,7 @@ from lowmere.farm.state_file import StateFile
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
 from lowmere.replica.api.server import ROUTES
-from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM
+from lowmere.replica.link.admission import CONNECTIONS_PER_FARM
 from lowmere.runtime.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.store.credentials import read_register
 from tests.deployment.coop import store_of, until

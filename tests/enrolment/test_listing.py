@@ -14,7 +14,7 @@ from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.farms import FarmChange, change_farm
 from lowmere.replica.api.routes import Conflict, RequestContext
-from lowmere.replica.coordinator.roster_sync import RosterSync
+from lowmere.replica.owner.roster_sync import RosterSync
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import SHARE_RELEASE_S, read_register
 from tests.enrolment.granted import granted_kw, roomy_world

@@ -27,7 +27,7 @@ from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import claim
-from lowmere.replica.coordinator.roster_sync import MAX_ROTATIONS
+from lowmere.replica.owner.roster_sync import MAX_ROTATIONS
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.authority import fingerprint, load_key
 from lowmere.store import layout

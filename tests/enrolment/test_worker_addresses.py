@@ -12,9 +12,9 @@ from lowmere.errors import Unavailable
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api import enrolment
 from lowmere.replica.api.routes import RequestContext
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.etcd.config import Peer

@@ -18,10 +18,10 @@ from lowmere.core.protocol.outcome import Outcome, sign, signers
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.signer import Digest, signed_by
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.replica.coordinator import gateway
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.gateway import PeerSocket, frame
-from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.link import gateway
+from lowmere.replica.link.gateway import PeerSocket, frame
+from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.pki.authority import certificate_pem
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, Get, Put, under

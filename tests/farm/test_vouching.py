@@ -5,8 +5,8 @@ import time
 import pytest
 
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.coordinator.clock_guard import ClockGuard, JumpDetector
-from lowmere.replica.coordinator.owner import read_clocks
+from lowmere.replica.owner.feeder_owner import read_clocks
+from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
 from lowmere.runtime.clock import WallClock
 from tests.farm.rig import NOW, Rig
 

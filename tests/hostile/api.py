@@ -12,7 +12,7 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.replica.api.server import Api
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.clock import WallClock
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import StoreUnavailable

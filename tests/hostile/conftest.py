@@ -17,7 +17,7 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.clock import WallClock
 from lowmere.store.feeder_log import persist, read_evidence
 from tests.deployment.coop import Coop, store_of

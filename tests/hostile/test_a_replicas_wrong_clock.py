@@ -26,8 +26,8 @@ from lowmere.core.protocol.joining import (
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.errors import Unavailable
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.runtime.pki.authority import Authority, new_key, public_der
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
@@ -208,7 +208,7 @@ async def test_neither_a_stopped_replica_nor_a_tie_sends_late_readings_on(scene,
 
 @pytest.mark.parametrize("late_s", [20.3, 25])
 async def test_late_readings_are_answered_at_once_while_the_clocks_agree(scene, post, monkeypatch, late_s):
-    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", None)  # A wait would fail.
+    monkeypatch.setattr("lowmere.replica.ownership.heartbeat.asyncio", None)  # A wait would fail.
     scene.set_clocks(0, -0.5, beating="abc")  # Each heartbeat is half a second old.
     assert (await post(-late_s))[0] == 200
 
@@ -233,7 +233,7 @@ async def test_it_is_all_the_same_with_a_slow_heartbeat(
         if seconds >= 3:
             beat_all()
 
-    monkeypatch.setattr("lowmere.replica.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr("lowmere.replica.ownership.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
     scene.set_clocks(error_s, 0, beating="")
     beat_all()
     assert (await post(-late_s))[0] == status

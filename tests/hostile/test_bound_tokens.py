@@ -19,7 +19,7 @@ from lowmere.errors import UserError
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.replica.api.login import SESSIONS
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.pki.tokens import bind
 from lowmere.store import layout
 from lowmere.store.credentials import token_sha256

@@ -28,7 +28,7 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.runtime.config import BadConfig
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.etcd import protobuf, wal

@@ -17,8 +17,8 @@ from lowmere.core.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.operator import read_operator_config
 from lowmere.replica.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
-from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.link.admission import CONNECTIONS_PER_FARM
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.backup import unpack
 from lowmere.store.credentials import login_digest

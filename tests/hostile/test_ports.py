@@ -35,7 +35,7 @@ from lowmere.core.protocol.messages import (
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.learning.update import LocalUpdate
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.admission import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
+from lowmere.replica.link.admission import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
 from lowmere.runtime.pki.authority import new_key, write_certificate, write_key
 from tests.hostile.mutate import SCALE, TEXTS, bytes_mutant, encoded_mutant, tries
 

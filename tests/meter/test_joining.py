@@ -11,8 +11,8 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.joining import MeterToken
 from lowmere.errors import Unavailable, UserError
 from lowmere.meter.joining import join
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from tests.hostile.api import serving
 

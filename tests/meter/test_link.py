@@ -12,9 +12,9 @@ from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
 from lowmere.provision.folders import Server, write_meter
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator import gateway
-from lowmere.replica.coordinator import meters as server_module
-from lowmere.replica.coordinator.meters import MeterServer
+from lowmere.replica.link import gateway
+from lowmere.replica.worker import meters as server_module
+from lowmere.replica.worker.meters import MeterServer
 from lowmere.runtime.pki.authority import write_certificate
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.credentials import MeterEnrolment, Meters

@@ -16,7 +16,7 @@ from lowmere.core.protocol.meter_messages import Excess, answer_to
 from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.replica.coordinator.owner import Owner
+from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.store.credentials import MeterEnrolment, Meters
 
 SITES = tuple(Site(f"farm-{n:02}", 80.0, Battery(100, 50, 0.95, 0), 100.0, 0.0) for n in range(12))

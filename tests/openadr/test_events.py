@@ -15,7 +15,7 @@ from lowmere.core.protocol.settings import Settings, TemporaryCap
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.api.routes import Transaction
-from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link, openadr_alarms
 from lowmere.replica.openadr.events import ServerFailure, caps_of
 from lowmere.replica.openadr.events2 import read_list

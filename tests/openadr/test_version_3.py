@@ -16,7 +16,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NO_END, caps_in
-from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.openadr.events import Event, EventList, ServerFailure, caps_of
 from lowmere.replica.openadr.events3 import read_event
 from lowmere.replica.openadr.follower import _Follower

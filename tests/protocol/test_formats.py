@@ -32,11 +32,11 @@ from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap, Timings
 from lowmere.core.protocol.signer import Digest, Vote
 from lowmere.farm.keys import NewKeys
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
-from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.follower import Turn
+from lowmere.replica.owner.status_records.farm_reports import ReportCounts, ReportGroup
+from lowmere.replica.owner.status_records.progress import FeederProgress, MissingFarms
+from lowmere.replica.ownership.heartbeat import Heartbeat
 from lowmere.store.audit import AuditEntry, CapsEntry
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Bootstrap

@@ -14,7 +14,7 @@ from lowmere.core.protocol.records import Decided, Head, Opened
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signer import Digest
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.replica.coordinator.signing import Signer, SigningRecord
+from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.store.feeder_log import FeederLog
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import count_votes

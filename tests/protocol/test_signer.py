@@ -20,7 +20,7 @@ from lowmere.core.protocol.records import Decided, Evidence, Head
 from lowmere.core.protocol.replica_list import LoneHistory, sign_list
 from lowmere.core.protocol.signer import Digest, Vote, signed_by
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.replica.coordinator.signing import Signer, SigningRecord
+from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.store.client import Delete, under
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.layout import COMING_VOTES, COPIES, FeederKeys

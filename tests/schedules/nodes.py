@@ -26,9 +26,9 @@ from lowmere.core.protocol.messages import (
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.core.protocol.relay.messages import Held
 from lowmere.core.protocol.replica_list import Credentials
-from lowmere.replica.coordinator.gateway import frame
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.signing import Signer, SigningRecord
+from lowmere.replica.link.gateway import frame
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.runtime.clock import Clock
 from lowmere.store.client import Operation, Put
 from tests import one_farm

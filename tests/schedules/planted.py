@@ -36,7 +36,7 @@ from lowmere.core.secagg.keeper import KeeperSession
 from lowmere.core.secagg.live import aggregator, keeper
 from lowmere.core.secagg.live.client import Pads
 from lowmere.core.secagg.ranges import UNITS_PER_KW
-from lowmere.replica.coordinator.signal_sender import Lease
+from lowmere.replica.owner.signal_sender import Lease
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
 from tests.schedules.schedule import KEYS

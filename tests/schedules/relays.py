@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.relay.machine import RelayMachine
 from lowmere.core.protocol.relay.messages import FromRelay, Held, HeldShares, ToRelay
-from lowmere.replica.coordinator.peer import ShareHolder
+from lowmere.replica.link.peer import ShareHolder
 from tests.schedules.faults import Faults
 
 if TYPE_CHECKING:

@@ -69,7 +69,7 @@ class Schedule:
     def run(self) -> History:
         self._loop.set_exception_handler(lambda loop, context: self._raised(context.get("exception")))
         with (
-            patch("lowmere.replica.coordinator.owner.time", self.clock),
+            patch("lowmere.replica.owner.feeder_owner.time", self.clock),
             patch("lowmere.core.protocol.farm.trust.Keyring", workload.keyring),
         ):
             try:

@@ -26,7 +26,7 @@ from lowmere.replica import start_gate
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
-from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
 from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig

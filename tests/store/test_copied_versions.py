@@ -16,10 +16,10 @@ from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.records import Decided
 from lowmere.replica.api import rounds
 from lowmere.replica.api.routes import RequestContext
-from lowmere.replica.coordinator import signing
-from lowmere.replica.coordinator.signing import Signer
 from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.replica.outside_copy import OutsideCopy
+from lowmere.replica.signer import signing
+from lowmere.replica.signer.signing import Signer
 from lowmere.replica.start_gate import catch_up
 from lowmere.store import copy_notes, layout
 from lowmere.store.audit import AuditEvent, change

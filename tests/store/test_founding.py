@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.etcd import own_member
 from lowmere.store.etcd.wal_records import encode_records

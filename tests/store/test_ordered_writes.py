@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from lowmere.replica.coordinator.heartbeat import HeartbeatSender
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.status_records.progress import ProgressRecorder
+from lowmere.replica.owner.status_records.progress import ProgressRecorder
+from lowmere.replica.ownership.heartbeat import HeartbeatSender
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.ordered_writes import OrderedWriter
 from tests.coordinator.test_monitor import roster, scene  # noqa: F401

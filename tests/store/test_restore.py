@@ -16,9 +16,9 @@ from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.run.store_records import last_change_revision, read_operations
 from lowmere.replica.api import enrolment, farms, overrides, routes
 from lowmere.replica.api.routes import Conflict, RequestContext
-from lowmere.replica.coordinator import heartbeat
-from lowmere.replica.coordinator.heartbeat import Heartbeat
-from lowmere.replica.coordinator.placement import WorkerId
+from lowmere.replica.ownership import heartbeat
+from lowmere.replica.ownership.heartbeat import Heartbeat
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import audit, layout
 from lowmere.store import backup as backing_up
 from lowmere.store import restore as restoring

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, Get, StoreUnavailable
 from tests.hostile.api import FEEDER

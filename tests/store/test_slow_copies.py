@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.errors import Unavailable
-from lowmere.replica.coordinator import signing
 from lowmere.replica.monitoring.last_decisions import LastDecisions
 from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
+from lowmere.replica.signer import signing
 from lowmere.store import copy_notes, layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Put, under

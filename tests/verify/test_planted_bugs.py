@@ -105,9 +105,9 @@ BUGS = {
     ),
     "push before commit": Bug(
         "killed owner",
-        "replica/coordinator/round_driver.py",
+        "replica/owner/round_driver.py",
         "await self._fault_hook(self._feeder_id, entry, False)",
-        "from lowmere.replica.coordinator.gateway import frame; "
+        "from lowmere.replica.link.gateway import frame; "
         "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]"
         "; [await asyncio.sleep(0) for _ in range(10)]",  # The links must have sent it before the kill.
         {Invariant.ONE_OUTCOME},
@@ -308,7 +308,7 @@ BUGS = {
 # No bug in itself: a woken worker may always hear late that it owns nothing. It settles the race.
 SLOW_NEWS = Bug(
     "paused owner",
-    "replica/coordinator/worker.py",
+    "replica/worker/process.py",
     "self._ownerships.pop(feeder_id)[1].cancel()",
     "return asyncio.get_running_loop().call_later(2, self._ownerships.pop(feeder_id)[1].cancel)",
     set(),

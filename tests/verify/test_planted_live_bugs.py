@@ -47,15 +47,13 @@ def provocation(file: str, before: str, line: str) -> Bug:
 
 # From half past, the owner only repeats its last signal.
 REPLAYING = provocation(
-    "replica/coordinator/signal_sender.py",
+    "replica/owner/signal_sender.py",
     "framed = frame(self.last)",
     "self.last = self._old = self._old if now_s % 3600 > 1800 else self.last",
 )
 # A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.
-STAYING = provocation(
-    "replica/coordinator/worker.py", "if self._view and _now_s() - self._view_got", "return"
-)
-RELAY_STAYING = provocation("replica/coordinator/relay.py", "return is_in_minority and all(", "return False")
+STAYING = provocation("replica/worker/process.py", "if self._view and _now_s() - self._view_got", "return")
+RELAY_STAYING = provocation("replica/relay/process.py", "return is_in_minority and all(", "return False")
 # The lockstep moves only the newest owner, but real time would not stop for the one that it replaced.
 TICKING_ON = provocation(
     "lab/cluster/lockstep.py",
@@ -206,7 +204,7 @@ BUGS = {
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
-        "replica/coordinator/signal_sender.py",
+        "replica/owner/signal_sender.py",
         "now, asked = self._read_clocks()",
         "return True",
         {Invariant.LEASE},

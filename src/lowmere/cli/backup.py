@@ -89,7 +89,7 @@ def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
     import asyncio
 
-    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.config import read_replica_config
     from lowmere.store.etcd import recovery
 
     member = read_replica_config(config).member
@@ -105,8 +105,8 @@ def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
 
 async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     """Restores through this machine's replica, whose certificate stands in for a login."""
-    from lowmere.replica.coordinator.config import read_replica_config
-    from lowmere.replica.coordinator.heartbeat import check_clock
+    from lowmere.replica.config import read_replica_config
+    from lowmere.replica.ownership.heartbeat import check_clock
     from lowmere.store.after_theft import for_review
     from lowmere.store.client import Client, StoreUnavailable
     from lowmere.store.etcd.member_list import current_peers

@@ -85,7 +85,7 @@ def init(
     from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
-    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.config import read_replica_config
     from lowmere.replica.monitoring.roster_room import unseen_room
 
     servers = _servers(replica, workers)

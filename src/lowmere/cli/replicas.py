@@ -41,10 +41,10 @@ NOT_RECORDED = "The cluster has no quorum or can't be reached, so this is missin
 
 def replica(config: ReplicaToml) -> None:
     """Run one replica: an etcd member, its supervisor, and coordinator workers."""
-    from lowmere.replica.coordinator.config import read_replica_config
-    from lowmere.replica.coordinator.preflight import check_replica
+    from lowmere.replica.config import read_replica_config
     from lowmere.replica.launcher import run_replica
     from lowmere.replica.outside_copy import with_a_witness
+    from lowmere.replica.preflight import check_replica
     from lowmere.runtime.config import naming
     from lowmere.runtime.logs import log_to_stderr
 

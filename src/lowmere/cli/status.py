@@ -67,7 +67,7 @@ def _ask(api: ApiClient) -> Any:
 def _examine(replica: Path) -> "Health":
     import asyncio
 
-    from lowmere.replica.coordinator.config import read_replica_config
+    from lowmere.replica.config import read_replica_config
     from lowmere.replica.monitoring.monitor import Monitor
     from lowmere.runtime.clock import WallClock
 

@@ -19,8 +19,8 @@ from lowmere.farm.state_file import StateFile
 from lowmere.meter.config import REPLICA_LIST, MeterConfig
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.replica.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
-from lowmere.replica.coordinator.signing import RecordFile, SigningRecord
+from lowmere.replica.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.replica.signer.signing import RecordFile, SigningRecord
 from lowmere.runtime.config import write_config
 from lowmere.runtime.files import sync_folder, writing
 from lowmere.runtime.pki.authority import write_certificate, write_key, write_secret

@@ -24,7 +24,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.provision.folders import Server, write_replica_files
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import OperatorConfig, write_operator
-from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.runtime.config import read_config
 from lowmere.runtime.files import write_atomically, writing
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache

@@ -24,13 +24,13 @@ from lowmere.core.live.ledger import warm_up_ledger
 from lowmere.core.protocol.codec import NewerFormat
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.replica.api.server import Api
-from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.coordinator.relay import Relay
-from lowmere.replica.coordinator.signing import run_signer
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.openadr.follower import follow_network_operator
 from lowmere.replica.prices.fetcher import fetch_prices
+from lowmere.replica.relay.process import Relay
+from lowmere.replica.signer.signing import run_signer
 from lowmere.replica.start_gate import NO_QUORUM, pass_gate
+from lowmere.replica.worker.process import Worker
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.runtime.logs import log_to_stderr

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically

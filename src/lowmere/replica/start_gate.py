@@ -19,7 +19,7 @@ from pathlib import Path
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.errors import Unavailable, UserError
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.outside_copy import read_copy, with_later_copy
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout

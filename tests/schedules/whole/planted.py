@@ -19,9 +19,12 @@ from lowmere.core.protocol.farm.trust import Trust
 from lowmere.farm import control_loop, round_client
 from lowmere.farm.state_file import StateFile
 from lowmere.replica.api import caps
-from lowmere.replica.coordinator import heartbeat, operator_changes, ownership, resignations
-from lowmere.replica.coordinator.round_driver import RoundDriver
 from lowmere.replica.monitoring import draw_records
+from lowmere.replica.owner import operator_changes
+from lowmere.replica.owner.round_driver import RoundDriver
+from lowmere.replica.ownership import heartbeat
+from lowmere.replica.ownership import plan as ownership
+from lowmere.replica.worker import resignations
 from tests.schedules.whole.plant import Yard
 
 

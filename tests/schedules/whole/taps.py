@@ -13,7 +13,7 @@ from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import Instruction, to_farm
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.state_file import StateFile
-from lowmere.replica.coordinator.relayed_session import RelayedSession
+from lowmere.replica.worker.relayed_session import RelayedSession
 from tests.schedules.booted_copy import assert_a_boot_loosens_nothing
 from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
 from tests.schedules.whole.events import Forgets, Keyed, Logged

@@ -28,9 +28,9 @@ from lowmere.farm.state_file import StateFile
 from lowmere.meter.app import MeterApp
 from lowmere.replica import launcher
 from lowmere.replica.api.server import Api
-from lowmere.replica.coordinator.config import read_replica_config
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.relay import Relay
+from lowmere.replica.config import read_replica_config
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.relay.process import Relay
 from lowmere.runtime.clock import WallClock
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Condition, Operation, Put

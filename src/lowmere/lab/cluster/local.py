@@ -14,7 +14,7 @@ from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.faults import STOPPING, ReplicaAction
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.replica.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.runtime.config import read_config, write_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, StoreUnavailable

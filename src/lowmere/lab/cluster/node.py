@@ -17,7 +17,7 @@ from lowmere.lab.run.history import HISTORY_FOLDER, LARGE
 from lowmere.lab.run.scenario import farm_secret
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.coordinator.config import read_replica_config
+from lowmere.replica.config import read_replica_config
 from lowmere.store.etcd.disk import MemberDisk
 
 log = logging.getLogger(__name__)

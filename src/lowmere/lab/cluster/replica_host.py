@@ -22,14 +22,14 @@ from lowmere.lab.cluster.clock import MachineClock
 from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts, let_tasks_run
 from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
-from lowmere.replica.coordinator.config import ReplicaConfig, read_replica_config
-from lowmere.replica.coordinator.owner import Owner
-from lowmere.replica.coordinator.relay import Relay
-from lowmere.replica.coordinator.relay_links import RelayConnector, relay_connector
-from lowmere.replica.coordinator.relayed_session import RelayedSession
-from lowmere.replica.coordinator.signing import run_signer
-from lowmere.replica.coordinator.worker import Worker
+from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.replica.launcher import run_replica
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.relay.process import Relay
+from lowmere.replica.signer.signing import run_signer
+from lowmere.replica.worker.process import Worker
+from lowmere.replica.worker.relay_links import RelayConnector, relay_connector
+from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.logs import log_to_stderr
 
 FASTEST = 1000  # simulated seconds in a real one, by which relays limit a farm's messages

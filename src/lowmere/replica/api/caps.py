@@ -16,8 +16,8 @@ from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.errors import UserError
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, Transaction, refuse_doubts
-from lowmere.replica.coordinator.clock_guard import is_in_the_future
-from lowmere.replica.coordinator.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
+from lowmere.replica.ownership.clock_guard import is_in_the_future
+from lowmere.replica.ownership.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, cap_id

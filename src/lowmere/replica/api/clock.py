@@ -15,10 +15,10 @@ from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.replicas import offered_list
 from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
-from lowmere.replica.coordinator.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
-from lowmere.replica.coordinator.heartbeat import WrongClock
-from lowmere.replica.coordinator.status_records.progress import ClockNote, FeederProgress
 from lowmere.replica.monitoring.each_feeder import by_feeder
+from lowmere.replica.owner.status_records.progress import ClockNote, FeederProgress
+from lowmere.replica.ownership.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
+from lowmere.replica.ownership.heartbeat import WrongClock
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind

@@ -26,7 +26,7 @@ from lowmere.replica.api.feeders import read_settings, read_sizes, register_of
 from lowmere.replica.api.login import shown_digest
 from lowmere.replica.api.replicas import offered_list
 from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
-from lowmere.replica.coordinator.clock_guard import is_in_the_future
+from lowmere.replica.ownership.clock_guard import is_in_the_future
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap, kept_orders

@@ -16,7 +16,7 @@ from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
 from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, refuse_doubts
-from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put

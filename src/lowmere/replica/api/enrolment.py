@@ -18,14 +18,14 @@ from lowmere.errors import UserError
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.api.feeders import home_of, named_feeders, put_roster, read_settings, register_of
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, update
-from lowmere.replica.coordinator.heartbeat import (
+from lowmere.replica.ownership.heartbeat import (
     DEAD_AFTER_BEATS,
     Heartbeat,
     WrongClock,
     may_be_slow_by_s,
     refuse_if_outvoted,
 )
-from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind

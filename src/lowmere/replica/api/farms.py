@@ -36,8 +36,8 @@ from lowmere.replica.api.routes import (
     refuse_doubts,
 )
 from lowmere.replica.api.tariff import unknown_tariff_doubts
-from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
-from lowmere.replica.coordinator.status_records.farm_reports import read_reports
+from lowmere.replica.owner.status_records.farm_reports import read_reports
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Delete, Put

@@ -19,8 +19,8 @@ from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.api.login import NOT_OURS, bearer_token, own_fingerprint
 from lowmere.replica.api.routes import Conflict, NoOwner, RequestContext, Routes
-from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.coordinator.heartbeat import (
+from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.ownership.heartbeat import (
     WrongClock,
     read_lead_look_s,
     read_leads_s,

@@ -14,7 +14,7 @@ from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, Meter
 from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
 from lowmere.replica.api.feeders import named_feeders, put_roster, register_of
 from lowmere.replica.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
-from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.runtime.pki.tokens import holder_of, new_token
 from lowmere.store.audit import AuditEvent, AuditKind

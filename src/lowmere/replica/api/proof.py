@@ -17,7 +17,7 @@ from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
 from lowmere.core.protocol.proof import SignedProof, sign_proof
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
-from lowmere.replica.coordinator.signing import read_credentials
+from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.tables.times import zone_named
 from lowmere.runtime.tables.writing import as_text_cell
 from lowmere.store.client import read_record

@@ -14,7 +14,7 @@ from lowmere.errors import UserError
 from lowmere.replica.api.feeders import named_feeders
 from lowmere.replica.api.routes import Conflict, Done, Failure, NotFound, RequestContext, Routes
 from lowmere.replica.api.status import get_status
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.diagnosis import CHARGING_HELD
 from lowmere.replica.monitoring.health import Health, ReplicaHealth
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_from_text

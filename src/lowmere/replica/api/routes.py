@@ -17,7 +17,7 @@ from lowmere.errors import UserError
 from lowmere.replica.api import turns
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.login import name_among
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change

@@ -38,11 +38,11 @@ from lowmere.replica.api.connections import LoginLimiter
 from lowmere.replica.api.login import SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
-from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.coordinator.heartbeat import WrongClock, check_clock
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
 from lowmere.replica.monitoring.notes import keep_notes
 from lowmere.replica.outside_copy import OutsideCopy
+from lowmere.replica.ownership.heartbeat import WrongClock, check_clock
 from lowmere.replica.start_gate import until_all_have_compared
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.pki.authority import load_key

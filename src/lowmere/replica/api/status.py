@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from lowmere.replica.api.login import ROLE
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
-from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.replica.monitoring.diagnosis import for_viewers
 from lowmere.replica.monitoring.health import FeederDetail, Health
 from lowmere.replica.monitoring.metrics import CONTENT_TYPE, exposition
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 
 routes = Routes()

@@ -42,9 +42,9 @@ from lowmere.replica.api.routes import (
     Routes,
     refuse_doubts,
 )
-from lowmere.replica.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.replica.monitoring.price_coverage import read_coverage
 from lowmere.replica.monitoring.tariffs import TariffCoverage
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout

@@ -9,8 +9,6 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.constraint import breach_alarm
 from lowmere.core.live.status import IMPORT
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.coordinator.clock_guard import is_in_the_future, would_skip_rounds
-from lowmere.replica.coordinator.status_records.progress import FeederProgress
 from lowmere.replica.monitoring.draw_records import export_alarm, means_only
 from lowmere.replica.monitoring.health import (
     FeederHealth,
@@ -19,6 +17,8 @@ from lowmere.replica.monitoring.health import (
 )
 from lowmere.replica.monitoring.openadr import openadr_alarms
 from lowmere.replica.monitoring.price_coverage import price_alarms
+from lowmere.replica.owner.status_records.progress import FeederProgress
+from lowmere.replica.ownership.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round

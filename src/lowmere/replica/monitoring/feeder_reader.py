@@ -12,12 +12,6 @@ from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Settings, cap_in_force_kw
-from lowmere.replica.coordinator.clock_guard import would_skip_rounds
-from lowmere.replica.coordinator.heartbeat import FailureDetector
-from lowmere.replica.coordinator.placement import WorkerId
-from lowmere.replica.coordinator.status_records.counts import ReportCounts
-from lowmere.replica.coordinator.status_records.farm_reports import read_reports
-from lowmere.replica.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.replica.monitoring.diagnosis import (
     clock_problem,
     excuse_those_without_farms,
@@ -33,6 +27,12 @@ from lowmere.replica.monitoring.health import (
 )
 from lowmere.replica.monitoring.last_decisions import LastDecision, LastDecisions, decision_age_s
 from lowmere.replica.monitoring.listings import Listings
+from lowmere.replica.owner.status_records.counts import ReportCounts
+from lowmere.replica.owner.status_records.farm_reports import read_reports
+from lowmere.replica.owner.status_records.progress import FeederProgress, MissingFarms
+from lowmere.replica.ownership.clock_guard import would_skip_rounds
+from lowmere.replica.ownership.heartbeat import FailureDetector
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, under, value_of

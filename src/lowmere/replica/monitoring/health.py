@@ -6,11 +6,11 @@
 from msgspec import Struct
 
 from lowmere.alarms import Alarm
-from lowmere.replica.coordinator.status_records.counts import ReportCounts, RoundProgress
 from lowmere.replica.monitoring.draw import LiveDraw, MeasuredMean
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.tariffs import TariffCoverage
+from lowmere.replica.owner.status_records.counts import ReportCounts, RoundProgress
 
 
 class ReplicaHealth(Struct, frozen=True):

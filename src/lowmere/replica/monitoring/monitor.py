@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.coordinator.config import ReplicaConfig
-from lowmere.replica.coordinator.heartbeat import FailureDetector, timings_for
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.diagnosis import (
     NO_QUORUM,
     RESTORING,
@@ -34,6 +33,7 @@ from lowmere.replica.monitoring.listings import Listings
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link
 from lowmere.replica.monitoring.price_coverage import priced_until_s
 from lowmere.replica.monitoring.signatures import VoteWatch
+from lowmere.replica.ownership.heartbeat import FailureDetector, timings_for
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable, revision_of, under, value_of

@@ -8,7 +8,7 @@ import logging
 from typing import NoReturn
 
 from lowmere.core.protocol.codec import encode
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.diagnosis import since_key
 from lowmere.replica.monitoring.health import Health
 from lowmere.replica.monitoring.monitor import Monitor

@@ -10,7 +10,7 @@ from lowmere.core.grid.plausibility import temporary_cap_doubts
 from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.replica.api.caps import NO_END
-from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.config import OpenAdrConfig
 from lowmere.runtime.clock import INTERVAL_S
 
 LEAST_CAP_KW = 1.0  # A cap of 0 is taken as this, since shares and signals are fractions of the cap.

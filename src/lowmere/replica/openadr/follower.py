@@ -24,10 +24,10 @@ from lowmere.errors import UserError
 from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked, lately_ended
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.api.routes import Transaction, update
-from lowmere.replica.coordinator.config import OpenAdrConfig, ReplicaConfig
-from lowmere.replica.coordinator.heartbeat import check_clock
+from lowmere.replica.config import OpenAdrConfig, ReplicaConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.events import EventList, ServerFailure, caps_of
+from lowmere.replica.ownership.heartbeat import check_clock
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, cap_id

@@ -16,7 +16,7 @@ from xml.sax.saxutils import escape
 import aiohttp
 from openleadr.messaging import create_message, validate_xml_schema
 
-from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, EventList, ServerFailure
 from lowmere.replica.openadr.events2 import elements_at, read_list, tag_of, text_at
 from lowmere.replica.openadr.times import end_after

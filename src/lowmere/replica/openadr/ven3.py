@@ -10,7 +10,7 @@ from urllib.parse import quote_plus
 
 import aiohttp
 
-from lowmere.replica.coordinator.config import OpenAdrConfig
+from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
 from lowmere.replica.openadr.events3 import read_event
 

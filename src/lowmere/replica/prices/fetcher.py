@@ -21,7 +21,7 @@ from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.price_book import DayAhead
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
-from lowmere.replica.coordinator.config import ReplicaConfig
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.prices.entsoe import DamagedAnswer, PricedPeriod, day_ahead_prices
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout

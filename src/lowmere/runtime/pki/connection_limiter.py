@@ -4,7 +4,7 @@
     anonymous    it has yet to show who it is      the address with the most makes way for others
     identified   by a certificate or a login       each identity keeps only its newest few
 
-The farms' port (`coordinator/admission.py`), the API's (`api/connections.py`) and the supervisor's
+The farms' port (`link/admission.py`), the API's (`api/connections.py`) and the supervisor's
 (`etcd/connections.py`) differ in their pace, and in when a connection counts as identified.
 """
 

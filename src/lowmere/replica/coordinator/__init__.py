@@ -1,1 +1,0 @@
-"""A replica's workers, which own feeders and run their rounds, and its signer."""

@@ -1,0 +1,148 @@
+"""What a worker and a relay say to each other. None of it is stored.
+
+A session is one farm's conversation with one owner, or one meter's with one worker. A link carries many, and
+keeps each in order. A session ends with its link, so nothing is ever sent again.
+"""
+
+import hashlib
+from bisect import bisect_left
+
+from lowmere.core.protocol.codec import Message
+from lowmere.core.protocol.messages import Rejected, SignedReplicaList
+from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
+from lowmere.replica.ownership.placement import WorkerId
+
+# From a worker.
+
+
+class Claims(Message, frozen=True):
+    """A worker's first message, which it sends again whenever it changes."""
+
+    worker: WorkerId
+    beat_s: float
+    fences: dict[str, int]  # of the feeders that it owns, and has loaded
+    has_quorum: bool = False
+    most_waiting: int = 0  # farms that a takeover may bring to its own relay
+    replica_list: SignedReplicaList | None = None
+    has_missed_a_beat: bool = False  # The store did not take its last heartbeat.
+
+
+class Registered(Message, frozen=True):
+    """The keys in the registers of a worker's feeders. A relay lets no other key crowd them out."""
+
+    digests: bytes  # `key_digest` of each, sorted and joined
+
+    def __contains__(self, digest: bytes) -> bool:
+        starts = range(0, len(self.digests), len(digest))
+        place = bisect_left(starts, digest, key=lambda start: self.digests[start : start + len(digest)])
+        return self.digests.startswith(digest, place * len(digest))
+
+
+class Write(Message, frozen=True):
+    """A WebSocket frame that the relay is to write, as it is, to each of these sessions' peers."""
+
+    sessions: list[int]
+    framed: bytes
+
+
+class Admit(Message, frozen=True):
+    """The register has accepted this session's key."""
+
+    session: int
+
+
+class HangUp(Message, frozen=True):
+    """Ends a session, and its peer's connection, after what has been written to it."""
+
+    session: int
+
+
+class ForRelay(Message, frozen=True):
+    """An owner's message about the shares that the relay holds for it."""
+
+    feeder_id: str
+    fence: int
+    message: ToRelay
+
+
+# From a relay.
+
+
+class Attach(Message, frozen=True):
+    """Begins a session. The relay has checked the peer's certificate, and the card in a farm's message."""
+
+    session: int
+    name: str
+    key: bytes  # the peer's TLS key, as DER
+    feeder_id: str
+    fence: int = 0  # of the owner that a `Hello` is for
+    first: bytes | Rejected | None = None  # a farm's `Hello` or `Renew`, or its refusal; None for a meter
+
+
+class Forward(Message, frozen=True):
+    """A peer's message, still encoded; or the rejection that it has earned by its size or its framing."""
+
+    session: int
+    data: bytes | Rejected
+
+
+class ForOwner(Message, frozen=True):
+    """What the relay has to say about those shares. By its counts, a simulation knows what is on its way."""
+
+    feeder_id: str
+    fence: int
+    messages: list[FromRelay]
+    sessions: list[int]  # one for each message of a farm that this stands for
+    answered: int  # how many `ForRelay` it stands for
+
+
+class Detach(Message, frozen=True):
+    """Ends a session."""
+
+    session: int
+
+
+class Lost(Message, frozen=True):
+    """The workers whose links to this relay have broken or fallen silent, and have not been made again."""
+
+    workers: frozenset[WorkerId]
+    silent: frozenset[int] = frozenset()  # this link's sessions whose farms answer no ping
+
+
+class SentAway(Message, frozen=True):
+    """To the relay's own worker: this farm was sent to another relay, since no owner is linked here."""
+
+    site_id: str
+    fingerprint: bytes
+
+
+class Misbehaved(Message, frozen=True):
+    """To the relay's own worker, which names each farm in the log only now and then."""
+
+    site_id: str
+    what: str
+
+
+class TooManyConnections(Message, frozen=True):
+    """To the relay's own worker, for the log. Only a worker can tell whether this key is the farm's."""
+
+    site_id: str
+    fingerprint: bytes
+
+
+class WrongFormat(Message, frozen=True):
+    """To every worker, since the farm's feeder is unknown: it was refused for its wire format."""
+
+    site_id: str
+    fingerprint: bytes
+    format: int
+
+
+Notice = SentAway | Misbehaved | TooManyConnections | WrongFormat
+_FromWorker = Claims | Registered | Write | Admit | HangUp | ForRelay
+LinkMessage = _FromWorker | Attach | Forward | ForOwner | Detach | Lost | Notice
+
+
+def key_digest(site_id: str, fingerprint: bytes) -> bytes:
+    """A short name for one farm's TLS key."""
+    return hashlib.sha256(fingerprint + site_id.encode()).digest()[:12]

@@ -1,0 +1,127 @@
+"""Sends a feeder's live signal to its farms (P8). The feeder's controller decides what it says.
+
+It sends only under a `Lease`: an owner's recent proof from the store that it still owns its feeder.
+What a round says is stored first, so the fence stops an old owner. The live signal is not stored, and needs
+this instead. It is no etcd lease: nothing waits for it to end, and a new owner may start while it runs.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Mapping
+from itertools import compress
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.core.live.checking_meters import Answer
+from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.live.ledger import OVERLAP_S
+from lowmere.core.protocol.signal import sign_signal, signal_of
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.core.secagg.live.values import Ranges, SumReading
+from lowmere.replica.link.gateway import frame
+from lowmere.replica.link.peer import Peer
+from lowmere.replica.ownership.clock_guard import ClockReading
+from lowmere.runtime.clock import Clock
+from lowmere.store.feeder_log import persist
+
+RENEW_S = 1.0
+LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
+
+
+class Lease:
+    """Proof of ownership, held for LEASE_S from the start of each read that found the fence unchanged."""
+
+    def __init__(
+        self, confirm_fence: Callable[[float], Awaitable[None]], read_clocks: Callable[[], ClockReading]
+    ) -> None:
+        """`confirm_fence` is given its deadline in seconds, and raises if it can't confirm."""
+        self._confirm_fence, self._read_clocks = confirm_fence, read_clocks
+        self._asked: ClockReading | None = None
+
+    def is_held(self) -> bool:
+        """Whether the last proof is fresh. The wall clock counts too, since only it shows a suspend."""
+        now, asked = self._read_clocks(), self._asked
+        return bool(asked and max(now.monotonic_s - asked.monotonic_s, now.wall_s - asked.wall_s) < LEASE_S)
+
+    async def keep_renewed(self, on_renewed: Callable[[], None]) -> None:
+        """Renew until cancelled. Raises Fenced once another owner has the feeder."""
+        while True:
+            await persist(self._renew)
+            on_renewed()
+            # At whole seconds, so that all of a worker's owners ask together. A timer may be a little early.
+            now_s = asyncio.get_running_loop().time()
+            await asyncio.sleep(RENEW_S * math.ceil(now_s / RENEW_S + 0.01) - now_s)
+
+    async def _renew(self, wait_s: float) -> None:
+        asked = self._read_clocks()
+        await self._confirm_fence(min(wait_s, LEASE_S))
+        self._asked = asked
+
+
+class SignalSender:
+    """Ticks the live loop as readings come, and sends its signal. It never waits for the round."""
+
+    def __init__(
+        self,
+        feeder_id: str,
+        fence: int,
+        key: Ed25519PrivateKey,
+        feedback: FeederLoop,
+        lease: Lease,
+        clock: Clock,
+        connections: Mapping[str, Peer],
+    ) -> None:
+        self._feeder_id, self._fence, self._key = feeder_id, fence, key
+        self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections
+        self.last: Signal | None = None  # that it sent
+        self._awaits_lease = False
+
+    @property
+    def has_lease(self) -> bool:
+        """Whether it may send a signal now."""
+        return self._lease.is_held()
+
+    def ranges(self) -> Ranges | None:
+        """Those of the live sum that the feeder needs; None until its roster is known."""
+        return self._feedback.ranges
+
+    async def run(self) -> None:
+        """Keep the lease until cancelled, or Fenced."""
+        self._feedback.begin(self._clock.now_s())
+        await self._lease.keep_renewed(self._send_missed_tick)
+
+    def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a meter's reading, and send a signal if one is due."""
+        now_s = self._clock.now_s()
+        self._feedback.read(now_s, meter_id, measured_s, kw)
+        if self._feedback.is_metered and self._feedback.is_due(now_s):
+            self.tick()
+
+    def read_sum(self, reading: SumReading) -> None:
+        """Take a live sum. One of draws is answered with a signal at once."""
+        self._feedback.read_sum(self._clock.now_s(), reading)
+        if not self._feedback.is_metered:
+            self.tick()
+
+    def read_excess(self, answer: Answer, meter_id: str) -> None:
+        """Take what a meter says of the last sum."""
+        self._feedback.read_excess(self._clock.now_s(), answer, meter_id)
+
+    def tick(self) -> None:
+        """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""
+        # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
+        uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._feedback.site_ids
+        self._awaits_lease = not self._lease.is_held()
+        if self._awaits_lease:
+            return
+        connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
+        for recipients, decision in self._feedback.decisions(now_s, connected):
+            self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
+            framed = frame(self.last)
+            for site_id in compress(site_ids, recipients.tolist()):
+                self._connections[site_id].write(framed)
+
+    def _send_missed_tick(self) -> None:
+        if self._awaits_lease:
+            self.tick()

@@ -1,0 +1,159 @@
+"""Which feeders a worker takes, leaves and hands over. It does no I/O, and reads no clock.
+
+The worker gives it each view of the cluster, and carries out the actions that come back. A wrong decision
+costs only time, since every change of owner is conditional on the feeder's fence.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from typing import NamedTuple
+
+from lowmere.replica.ownership import placement
+from lowmere.replica.ownership.heartbeat import DEAD_AFTER_BEATS, ClusterView
+from lowmere.replica.ownership.placement import WorkerId
+
+PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS  # with no answer from the store; long enough to sit out an election
+PATIENCE_S_PER_FARM = 0.0005  # or this, since every farm of a feeder that is left must be dealt to again
+WRITE_S = 1.0  # for a change of owner to be stored
+SLOW_WRITE_S = 10.0  # for that or a heartbeat, once the usual waits have proved too short
+MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which must not move feeders.
+# After a worker has come or gone, feeders stay put for this long, since each move costs a feeder a new deal.
+CALM_S_PER_FARM = 0.002
+RECOVERY_S = 60.0  # more, after one has gone: its relay's farms are still finding others
+OVERLOADED = 3  # times the mean load. Such a worker, as the first to start may be, hands over at once.
+
+
+class Holding(NamedTuple):
+    """The state of a feeder that this worker has taken."""
+
+    fence: int
+    is_idle: bool = False  # loaded, and between rounds
+    has_ended: bool = False
+    has_failed: bool = False  # It ended with an error, and the worker has resigned it.
+
+
+class Leave(NamedTuple):
+    """Stop running this feeder."""
+
+    feeder_id: str
+
+
+class Assign(NamedTuple):
+    """Store `worker` as the owner, if the fence is unchanged. Then run the feeder, or leave it."""
+
+    feeder_id: str
+    fence: int
+    worker: WorkerId
+
+
+def decide(
+    me: WorkerId, view: ClusterView, held: Mapping[str, Holding], calm_s: float = math.inf
+) -> list[Leave | Assign]:
+    """What this worker should do now, in order. `calm_s` is as `Calm.observe` returns it."""
+    left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
+    kept = held.keys() - left
+    actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
+    owners = {feeder_id: worker for feeder_id, worker in view.owners.items() if feeder_id not in view.vacant}
+    for feeder_id, worker in placement.place(view.sizes, owners, view.live, view.resigned).items():
+        if feeder_id not in kept and worker == me:
+            actions.append(Assign(feeder_id, view.fences.get(feeder_id, 0), me))
+    farms, ours = sum(view.sizes.values()), sum(view.sizes.get(feeder_id, 0) for feeder_id in kept)
+    may_move = calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms
+    if (
+        kept
+        and may_move
+        and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned))
+    ):
+        feeder_id, taker = move
+        if feeder_id in kept and held[feeder_id].is_idle:
+            actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
+    return actions
+
+
+def store_patience_s(view: ClusterView) -> float:
+    """How long a worker keeps its feeders with no answer from the store. Any quorum may take them sooner."""
+    return max(PATIENCE_BEATS * view.timings.beat_s, PATIENCE_S_PER_FARM * sum(view.sizes.values()))
+
+
+def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holding) -> bool:
+    if view.fences.get(feeder_id) != holding.fence or me not in view.live:
+        return True
+    # After a failure, only once the others can know of it, or we would take the feeder straight back.
+    return holding.has_ended and (feeder_id in view.vacant or not holding.has_failed)
+
+
+class Calm:
+    """Times how long the same workers have been live."""
+
+    def __init__(self) -> None:
+        self._live: frozenset[WorkerId] = frozenset()
+        self._since_s = -math.inf
+
+    def observe(self, now_s: float, live: frozenset[WorkerId]) -> float:
+        """Take the workers that are live. Returns the seconds of calm so far; negative during a recovery."""
+        if live != self._live:
+            self._since_s = max(self._since_s, now_s + RECOVERY_S * bool(self._live - live))
+            self._live = live
+        return now_s - self._since_s
+
+
+class LostWorkers:
+    """The workers that relays have lost. Relays know of a death at once, and the store only after seconds."""
+
+    def __init__(self, me: WorkerId) -> None:
+        self._me = me
+        self._views: dict[WorkerId, int] = {}  # that have come since each was lost
+
+    def report(self, by_relay: Iterable[tuple[str, frozenset[WorkerId]]], majority: int) -> bool:
+        """Take each relay's replica and the workers that it has lost. Returns whether any is newly lost.
+
+        It takes every relay of a majority of replicas, since fewer may be the ones that are cut off or busy.
+        """
+        by_replica: dict[str, frozenset[WorkerId]] = {}
+        for replica, workers in by_relay:
+            by_replica[replica] = by_replica.get(replica, workers) & workers
+        votes = Counter(worker for workers in by_replica.values() for worker in workers - {self._me})
+        before = self._views
+        self._views = {worker: before.get(worker, 0) for worker in votes if votes[worker] >= majority}
+        return bool(self._views.keys() - before.keys())
+
+    def leave_out(self, view: ClusterView) -> ClusterView:
+        """The view, in which a lost worker is live only if it has stored a heartbeat since it was lost."""
+        dead = {worker for worker, views in self._views.items() if view.missed.get(worker, 0) >= views}
+        self._views = {worker: views + 1 for worker, views in self._views.items()}
+        return replace(view, live=view.live - dead) if dead & view.live else view
+
+
+class StorePace:
+    """How long a worker waits for its store, judged by how long its heartbeats have taken."""
+
+    def __init__(self) -> None:
+        self._slow_beats = 0  # quick heartbeats that it takes to show that the store is no longer slow
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the store has lately answered, but late."""
+        return self._slow_beats > 0
+
+    @property
+    def write_s(self) -> float:
+        """The deadline for storing a change of owner."""
+        return SLOW_WRITE_S if self.is_slow else WRITE_S
+
+    def heartbeat_s(self, beat_s: float, has_quorum: bool) -> float:
+        """The deadline for a heartbeat: short, in case the store's leader dies with it, unless that fails."""
+        usual_s = _usual_wait_s(beat_s)
+        return usual_s if has_quorum and not self.is_slow else max(usual_s, SLOW_WRITE_S)
+
+    def answered(self, took_s: float, deadline_s: float, beat_s: float) -> None:
+        """Note a stored heartbeat. Time beyond its deadline was a pause of ours, and not the store's."""
+        if min(took_s, deadline_s) > _usual_wait_s(beat_s):
+            self._slow_beats = min(2 * self._slow_beats + 1, MOST_SLOW_BEATS)
+        else:
+            self._slow_beats = max(self._slow_beats - 1, 0)
+
+
+def _usual_wait_s(beat_s: float) -> float:
+    return max(2 * beat_s, 0.5)

@@ -1,0 +1,420 @@
+"""A relay: the process that holds farms' and meters' connections, so that they outlast any owner.
+
+    farm ── relay ── the worker that claims the farm's feeder with the highest fence, on any replica
+    meter ─ relay ── the relay's own worker
+
+It has no store, and signs nothing. The owner decides who is admitted. When a feeder's owner changes, its
+farms say `Hello` again on the connections that they have. Farms' masked shares stay here, to be added up.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NoReturn
+
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import (
+    MAX_FARM_MESSAGE_BYTES,
+    Hello,
+    OwnerChanged,
+    Ping,
+    Pong,
+    Rejected,
+    Renew,
+    TryAnother,
+)
+from lowmere.core.protocol.relay.messages import Held
+from lowmere.core.protocol.settings import Timings
+from lowmere.core.secagg.mask_keys import SignedMaskKey
+from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.link import gateway
+from lowmere.replica.link import messages as wire
+from lowmere.replica.link.batches import LEAST_BEAT_S, Link, Wire
+from lowmere.replica.link.gateway import PeerSocket, RateLimitedLog, frame
+from lowmere.replica.link.greeting import OtherFormat, read_greeting, read_message
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.relay.sums import RelaySums
+
+log = logging.getLogger(__name__)
+
+HELLO_S = 10.0
+SILENCE_LOOK_S = 1.0
+OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
+PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
+_OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
+
+
+@dataclass(eq=False)
+class _Worker:
+    """A worker that has a link to this relay."""
+
+    link: Link
+    key: bytes  # the fingerprint of its replica's
+    claims: wire.Claims | None = None
+    registered: wire.Registered = field(default_factory=lambda: wire.Registered(b""))
+    clients: dict[int, "_Client"] = field(default_factory=dict)  # by session
+    sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
+    silent: frozenset[int] = frozenset()  # sessions
+
+
+@dataclass(eq=False, slots=True)
+class _Client:
+    """A farm's or a meter's connection. A farm with no session and no `hello` has been asked for one."""
+
+    socket: PeerSocket
+    feeder: "_Feeder | None" = None  # of a farm that has said Hello
+    hello: bytes | None = None  # that waits for an owner
+    worker: _Worker | None = None  # with which it has a session
+    session: int = 0
+    sums: RelaySums | None = None  # once the owner has admitted it; until then it may be an impostor
+
+
+@dataclass(eq=False)
+class _Feeder:
+    """A feeder's farms on this relay, and its owner."""
+
+    feeder_id: str
+    farms: dict[_Client, None] = field(default_factory=dict)  # a set, in order of arrival
+    owner: tuple[_Worker, int] | None = None  # with its fence
+    ownerless_beats: int = 0
+
+
+class _WorkersLog(RateLimitedLog):
+    """Passes farms' faults to the relay's worker, so that there is one limit on how often each is named."""
+
+    def __init__(self, tell: Callable[[wire.Notice], None]) -> None:
+        super().__init__()
+        self._tell = tell
+
+    def add(self, site_id: str, what: str) -> None:
+        self._tell(wire.Misbehaved(site_id, what))
+
+
+class Relay:
+    """Serves one of a replica's ports for farms and meters. Create it inside a running event loop."""
+
+    def __init__(
+        self, config: ReplicaConfig, index: int, uptime_s: Callable[[], float] = time.monotonic
+    ) -> None:
+        """The limit on a peer's messages a second goes by `uptime_s`."""
+        self._config, self._place, self._uptime_s = config, (config.member.name, index), uptime_s
+        self._enrolment_key, self._kept = bytes.fromhex(config.enrolment_key), config.replica_list_cache()
+        self._workers: dict[tuple[str, int], _Worker] = {}  # by replica and index
+        self._lost: dict[tuple[str, int], WorkerId] = {}
+        self._feeders: dict[str, _Feeder] = {}
+        self._pong = frame(Pong())
+        self._sessions = itertools.count(1)
+        self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
+        self._kept.on_change.add(self._take_list)
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        config, (_, index) = self._config, self._place
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.keep_watch())
+            tasks.create_task(self.report_silent_farms())
+            await gateway.serve(
+                config.member.listen_host,
+                config.farm_port + index,
+                config.farm_tls.server(),
+                self.serve_farm,
+                lambda site_id, key: self._tell_own_worker(wire.TooManyConnections(site_id, key)),
+                self.serve_meter,
+                self._kept.headers,
+                lambda: self._most_waiting,
+                self._is_registered,
+                gateway.Workers(self._is_listed, self.serve_worker),
+                _WorkersLog(self._tell_own_worker),
+            )
+
+    async def keep_watch(self) -> NoReturn:
+        """Follow the replica list, and send away farms whose owner can't be reached from here."""
+        while True:
+            await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
+            self._kept.refresh()
+            farms = sum(len(feeder.farms) for feeder in self._feeders.values())
+            self._pong = frame(Pong(rest_s=farms // PINGS_PER_S))
+            has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
+            for feeder in self._feeders.values():
+                feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
+                for farm in list(feeder.farms) if self._is_abandoned(feeder) else ():
+                    self._send_away(farm)
+
+    async def report_silent_farms(self) -> NoReturn:
+        """Tell each worker which of its farms answer no ping. They stay, since a line may only be slow."""
+        while True:
+            await asyncio.sleep(SILENCE_LOOK_S)
+            for worker in self._workers.values():
+                farms = (each for each in worker.clients.values() if each.sums)
+                silent = frozenset(each.session for each in farms if each.socket.look_for_silence())
+                if silent != worker.silent:
+                    worker.silent = silent
+                    self._tell_of_lost([worker])
+
+    # Farms and meters.
+
+    async def serve_farm(self, socket: PeerSocket) -> None:
+        """Serve one farm until its connection ends."""
+        socket.count_rate_by(self._uptime_s)
+        farm = _Client(socket)
+        try:
+            if card := await self._take_first(farm):
+                await self._carry(farm, card)
+            elif farm.worker:
+                await self._forward_all(farm)
+        finally:
+            self._drop(farm)
+
+    async def serve_meter(self, feeder_id: str, socket: PeerSocket) -> None:
+        """Serve one meter until its connection ends."""
+        socket.count_rate_by(self._uptime_s)
+        if worker := self._workers.get(self._place):
+            self._attach(meter := _Client(socket), worker, feeder_id)
+            try:
+                await self._forward_all(meter)
+            finally:
+                self._drop(meter)
+
+    async def _take_first(self, farm: _Client) -> SignedMaskKey | None:
+        """Act on a farm's first message. Returns the card of a sound `Hello`."""
+        socket, data = farm.socket, None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HELLO_S):
+                data = await socket.receive_bytes()
+        if not isinstance(data, bytes):
+            if data:
+                socket.reject(data)
+            return None
+        match first := read_greeting(data, socket.site_id, self._enrolment_key):
+            case Hello():
+                farm.feeder = feeder = self._feeder(first.card.feeder_id)
+                feeder.farms[farm] = None
+                self._introduce(farm, feeder, data)
+                return first.card
+            case Renew() if worker := self._workers.get(self._place):
+                self._attach(farm, worker, first.card.feeder_id, first=data)
+            case Renew():
+                socket.write(_TRY_ANOTHER)
+            case OtherFormat():
+                socket.reject(first.rejection())
+                for linked in self._workers.values():
+                    linked.link.send(wire.WrongFormat(socket.site_id, socket.fingerprint, first.format))
+            case Rejected() if worker := self._workers.get(
+                self._place
+            ):  # It logs the farm, and then answers.
+                self._attach(farm, worker, "", first=first)
+            case Rejected():
+                socket.reject(first)
+        return None
+
+    async def _carry(self, farm: _Client, card: SignedMaskKey) -> None:
+        backlog_bytes = 0  # that it has added to a crowded link
+        while (data := await farm.socket.receive_bytes()) is not None and (feeder := farm.feeder):
+            self._take(farm, feeder, card, data)
+            link = farm.worker.link if farm.worker else None
+            backlog_bytes = backlog_bytes + _size(data) if link and link.is_crowded else 0
+            del data  # or a share would be kept until the next message
+            if link and backlog_bytes > MAX_FARM_MESSAGE_BYTES:
+                await link.wait_for_room()
+
+    async def _forward_all(self, client: _Client) -> None:
+        while (data := await client.socket.receive_bytes()) is not None and (worker := client.worker):
+            worker.link.send(wire.Forward(client.session, data), _size(data))
+            await worker.link.wait_for_room()
+
+    def _take(self, farm: _Client, feeder: _Feeder, card: SignedMaskKey, data: bytes | Rejected) -> None:
+        """Between sessions a message is dropped, as on a broken connection. The next owner asks again."""
+        message = read_message(data)
+        # We answer for the connection, or an owner's failure would send its farms away from sound relays.
+        if isinstance(message, Ping) and message.uptime_s is None:
+            farm.socket.write(self._pong)
+            if message.wall_s is None:
+                return
+        if farm.sums and isinstance(message, Held):
+            farm.sums.from_farm(farm.session, farm.socket.site_id, message)
+        elif farm.worker:
+            farm.worker.link.send(wire.Forward(farm.session, data), _size(data))
+        elif isinstance(message, Hello) and isinstance(data, bytes):
+            if message.card == card:
+                self._introduce(farm, feeder, data)
+            else:  # Only the first card was verified, and new keys need a new connection.
+                self._hang_up(farm)
+
+    def _feeder(self, feeder_id: str) -> _Feeder:
+        if feeder_id not in self._feeders:
+            self._route(self._feeders.setdefault(feeder_id, _Feeder(feeder_id)))
+        return self._feeders[feeder_id]
+
+    def _introduce(self, farm: _Client, feeder: _Feeder, hello: bytes) -> None:
+        """Begin a session with the feeder's owner, or keep the `Hello` until there is one."""
+        farm.hello = None if feeder.owner else hello
+        if feeder.owner:
+            self._attach(farm, feeder.owner[0], feeder.feeder_id, feeder.owner[1], hello)
+        elif self._is_abandoned(feeder):
+            self._send_away(farm)
+
+    def _attach(
+        self,
+        client: _Client,
+        worker: _Worker,
+        feeder_id: str,
+        fence: int = 0,
+        first: bytes | Rejected | None = None,
+    ) -> None:
+        client.worker, client.session, socket = worker, next(self._sessions), client.socket
+        worker.clients[client.session] = client
+        attach = wire.Attach(client.session, socket.site_id, socket.key_der, feeder_id, fence, first)
+        worker.link.send(attach, len(socket.key_der) + _size(first))
+
+    def _detach(self, client: _Client) -> None:
+        if worker := client.worker:
+            if client.sums:  # The owner must hear of a farm's last message before it hears that it has left.
+                client.sums.flush()
+            client.worker = client.sums = None
+            del worker.clients[client.session]
+            worker.link.send(wire.Detach(client.session))
+
+    def _drop(self, client: _Client) -> None:
+        self._detach(client)
+        if client.feeder:
+            del client.feeder.farms[client]
+            client.feeder = None
+
+    def _hang_up(self, client: _Client) -> None:
+        self._drop(client)
+        client.socket.finish()
+
+    def _send_away(self, farm: _Client) -> None:
+        self._tell_own_worker(wire.SentAway(farm.socket.site_id, farm.socket.fingerprint))
+        farm.socket.write(_TRY_ANOTHER)
+        self._hang_up(farm)
+
+    def _is_abandoned(self, feeder: _Feeder) -> bool:
+        """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too.
+
+        If most replicas have no quorum, none has. Farms then stay, or all would shake hands for nothing.
+        """
+        claims = [worker.claims for worker in self._workers.values() if worker.claims]
+        is_in_minority = len({claim.worker.replica for claim in claims}) < self._kept.replicas.majority
+        if feeder.owner:
+            return is_in_minority and all(claim.has_missed_a_beat for claim in claims)
+        return is_in_minority or feeder.ownerless_beats > OWNERLESS_BEATS
+
+    # Workers.
+
+    async def serve_worker(self, key: bytes, stream: Wire) -> None:
+        """Serve one worker's link until it ends. `key` is the fingerprint of its listed replica's."""
+        worker = _Worker(Link(stream, self._beat_s), key)
+        try:
+            await worker.link.run(partial(self._hear, worker))
+        except Malformed as error:
+            log.error("dropping a link from replica %s: %s", self._kept.name_of(key), error)
+        finally:
+            self._lose(worker)
+
+    def _is_listed(self, key: bytes) -> bool:
+        self._kept.refresh()
+        return self._kept.name_of(key) is not None
+
+    def _is_registered(self, site_id: str, key: bytes) -> bool:
+        digest = wire.key_digest(site_id, key)
+        return bool(self._kept.name_of(key)) or any(digest in w.registered for w in self._workers.values())
+
+    def _tell_own_worker(self, notice: wire.Notice) -> None:
+        if worker := self._workers.get(self._place):
+            worker.link.send(notice)
+
+    def _hear(self, worker: _Worker, message: wire.LinkMessage) -> None:
+        match message:
+            case wire.Write():
+                for session in message.sessions:
+                    if client := worker.clients.get(session):
+                        client.socket.write(message.framed)
+            case wire.Admit() if client := worker.clients.get(message.session):
+                client.socket.admit()
+                if (feeder := client.feeder) and feeder.owner:
+                    client.sums = worker.sums[feeder.feeder_id, feeder.owner[1]]
+            case wire.ForRelay() if sums := worker.sums.get((message.feeder_id, message.fence)):
+                sums.from_owner(message.message)
+            case wire.HangUp() if client := worker.clients.get(message.session):
+                self._hang_up(client)
+            case wire.Registered():
+                worker.registered = message
+            case wire.Claims():
+                self._take_claims(worker, message)
+
+    def _take_claims(self, worker: _Worker, claims: wire.Claims) -> None:
+        if claims.replica_list:  # Its farms must hear the list before any outcome that rests on it.
+            self._kept.offer(claims.replica_list)
+        if self._kept.name_of(worker.key) != claims.worker.replica:
+            worker.link.close()
+            return
+        place, is_first = (claims.worker.replica, claims.worker.index), not worker.claims
+        worker.claims, worker.link.beat_s = claims, claims.beat_s
+        worker.sums = {
+            claim: worker.sums.get(claim) or RelaySums(worker.link, *claim) for claim in claims.fences.items()
+        }
+        worker.link.is_local = claims.worker.replica == self._place[0]
+        if place == self._place:  # Another's word would outlast its revocation.
+            self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting or self._most_waiting
+        if is_first:
+            if earlier := self._workers.pop(place, None):
+                self._lose(earlier)
+            self._workers[place] = worker
+            if is_back := self._lost.get(place) == claims.worker:
+                del self._lost[place]
+            self._tell_of_lost(self._workers.values() if is_back else [worker])
+        for feeder in self._feeders.values():
+            self._route(feeder)
+
+    def _lose(self, worker: _Worker) -> None:
+        worker.link.close()
+        if worker.claims:
+            place = worker.claims.worker.replica, worker.claims.worker.index
+            if self._workers.get(place) is worker:
+                del self._workers[place]
+                self._lost[place] = worker.claims.worker
+                self._tell_of_lost(self._workers.values())
+        for feeder in self._feeders.values():
+            self._route(feeder)
+        for client in list(worker.clients.values()):
+            self._hang_up(client)
+
+    def _tell_of_lost(self, workers: Iterable[_Worker]) -> None:
+        for worker in workers:
+            worker.link.send(wire.Lost(frozenset(self._lost.values()), worker.silent))
+
+    def _route(self, feeder: _Feeder) -> None:
+        """Move a feeder's farms to the highest claim. An old owner may not know yet that it is one."""
+        claims = [
+            (worker, fence)
+            for worker in self._workers.values()
+            if worker.claims and (fence := worker.claims.fences.get(feeder.feeder_id))
+        ]
+        owner = max(claims, key=lambda claim: claim[1], default=None)
+        if owner == feeder.owner:
+            return
+        feeder.owner, feeder.ownerless_beats = owner, 0
+        for farm in list(feeder.farms):
+            if farm.worker:  # Its last Hello won't do: its share, its clock and its stocks may have changed.
+                self._detach(farm)
+                farm.socket.write(_OWNER_CHANGED)
+            elif farm.hello:
+                self._introduce(farm, feeder, farm.hello)
+
+    def _take_list(self) -> None:
+        """Cut off revoked replicas. Farms hear the list as they connect again."""
+        for farm in [farm for feeder in self._feeders.values() for farm in feeder.farms]:
+            self._hang_up(farm)
+        for worker in list(self._workers.values()):
+            if not self._kept.name_of(worker.key):
+                self._lose(worker)
+
+
+def _size(data: bytes | Rejected | None) -> int:
+    return len(data) if isinstance(data, bytes) else 0

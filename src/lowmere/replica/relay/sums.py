@@ -1,0 +1,42 @@
+"""A relay's part in one owner's secure sums: a `RelayMachine`, joined to the link to that owner."""
+
+import asyncio
+
+from lowmere.core.protocol.relay.machine import RelayMachine
+from lowmere.core.protocol.relay.messages import Held, ToRelay
+from lowmere.replica.link.batches import Link
+from lowmere.replica.link.messages import ForOwner
+
+BYTES_PER_FARM = 600  # in a batch, roughly: a share without its masked words
+
+
+class RelaySums:
+    """Keeps farms' shares, and tells the owner of them once in each turn of the event loop."""
+
+    def __init__(self, link: Link, feeder_id: str, fence: int) -> None:
+        self._link, self._feeder_id, self._fence = link, feeder_id, fence
+        self._machine = RelayMachine()
+        self._sessions: list[int] = []  # of the farms' messages that the owner has yet to hear of
+        self._answered = 0
+
+    def from_farm(self, session: int, site_id: str, message: Held) -> None:
+        """Take the message of a farm that the owner has admitted."""
+        self._machine.from_farm(site_id, message)
+        if not self._sessions:
+            asyncio.get_running_loop().call_soon(self.flush)
+        self._sessions.append(session)
+
+    def from_owner(self, message: ToRelay) -> None:
+        """Take the owner's message, and answer at once."""
+        self._machine.from_owner(message)
+        self._answered += 1
+        self.flush()
+
+    def flush(self) -> None:
+        """Send the owner all that it has yet to hear."""
+        if self._sessions or self._answered:
+            batch = ForOwner(
+                self._feeder_id, self._fence, self._machine.outbox(), self._sessions, self._answered
+            )
+            self._sessions, self._answered = [], 0
+            self._link.send(batch, BYTES_PER_FARM * len(batch.sessions))

@@ -1,0 +1,1 @@
+"""The signer's process, which checks each feeder's outcomes and signs them for its replica."""

@@ -1,0 +1,339 @@
+"""A replica's signing of every feeder's outcomes: it reads each from the store, and stores its vote."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import zlib
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, NoReturn, Protocol
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, encode_json
+from lowmere.core.protocol.messages import SignedReplicaList
+from lowmere.core.protocol.outcome import Outcome, signers
+from lowmere.core.protocol.records import Evidence, Head
+from lowmere.core.protocol.replica_list import Credentials, verify_list
+from lowmere.core.protocol.signer import (
+    NOTHING_TO_SIGN,
+    Digest,
+    DigestRead,
+    LastSigned,
+    Position,
+    Vote,
+    signed_by,
+    vote_on,
+)
+from lowmere.replica.config import ReplicaConfig
+from lowmere.runtime.clock import Clock
+from lowmere.runtime.files import write_atomically
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store import layout
+from lowmere.store.client import (
+    Client,
+    Condition,
+    Delete,
+    Get,
+    Item,
+    NoneNewer,
+    Put,
+    StoreUnavailable,
+    unchanged,
+    under,
+    value_of,
+)
+from lowmere.store.copy_notes import COPY_S, until_held
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.feeder_log import evidence_in
+from lowmere.store.votes import has_a_majority, votes_in
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
+QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at only one look in SELDOM
+SELDOM = 20
+RETRY_S = 0.05
+DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
+AT_ONCE = 8  # the most feeders that are voted on at one time
+
+
+class SigningRecord(Struct, frozen=True):
+    """What a replica has signed."""
+
+    is_complete: bool = False  # It goes back to the cluster's bootstrap.
+    feeders: dict[str, LastSigned] = {}
+
+
+class ComingVote(NamedTuple):
+    """A vote that will complete a majority, stored where only the outside copies read it."""
+
+    signature: bytes
+    revision: int
+    signers: set[bytes]  # the keys of that majority
+    round_s: float  # It is not held for longer.
+
+
+class RecordStore(Protocol):
+    """Where a signer keeps its `SigningRecord`."""
+
+    def load(self) -> SigningRecord:
+        """The record as it was last saved."""
+
+    async def save(self, record: SigningRecord) -> None:
+        """Return once the record is on the disk."""
+
+
+class RecordFile:
+    """The record, in the replica's data folder."""
+
+    def __init__(self, data_dir: str) -> None:
+        self._path = Path(data_dir) / "signed.json"
+
+    def load(self) -> SigningRecord:
+        """The saved record. A damaged file counts as an empty disk."""
+        try:
+            return decode_json(self._path.read_bytes(), SigningRecord)
+        except FileNotFoundError:
+            return SigningRecord()
+        except (OSError, Malformed) as error:
+            log.error("ignoring %s: %s", self._path, error)
+            return SigningRecord()
+
+    def write(self, record: SigningRecord) -> None:
+        """Replace the file atomically, and wait for the disk."""
+        write_atomically(self._path, encode_json(record))
+
+    async def save(self, record: SigningRecord) -> None:
+        """As `write`, in a thread."""
+        await asyncio.to_thread(self.write, record)
+
+
+def read_credentials(config: ReplicaConfig) -> Credentials:
+    """A replica's signing key, and the replica list in its folder."""
+    key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
+    replica_list = decode(Path(config.replica_list).read_bytes(), SignedReplicaList)
+    return Credentials(key, bytes.fromhex(config.cluster_key), replica_list)
+
+
+def with_newest_list(own: Credentials, kept: ReplicaListCache) -> Credentials:
+    """The credentials with the highest replica list that has been seen; `own` itself if it has that."""
+    if kept.refresh().number > own.replicas.number and kept.signed:
+        return dataclasses.replace(own, replica_list=kept.signed)
+    return own
+
+
+async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
+    """A replica's signer, until it is cancelled. It goes by the highest list in the replica's folder."""
+    member, own, kept = config.member, read_credentials(config), config.replica_list_cache()
+
+    def credentials() -> Credentials:
+        nonlocal own
+        return (own := with_newest_list(own, kept))
+
+    client = Client(member.local_client_url, member.tls.client(), None, kept)
+    try:
+        disk, record = MemberDisk(member), RecordFile(member.data_dir)
+        await Signer(
+            client,
+            clock,
+            record,
+            credentials,
+            disk.recovery_epoch,
+            disk.has_always_been_current,
+            has_copy=bool(config.outside_copy),
+        ).run()
+    finally:
+        await client.close()
+
+
+class Signer:
+    """Votes on each write of each feeder's digest. A replica runs one, in a process of its own."""
+
+    def __init__(
+        self,
+        client: Client,
+        clock: Clock,
+        disk: RecordStore,
+        credentials: Callable[[], Credentials],
+        recovery_epoch: Callable[[], int],
+        has_always_been_current: Callable[[], bool] = lambda: True,
+        has_copy: bool = False,
+    ) -> None:
+        """A disk that may once have been rolled back can't say that a feeder was never signed for."""
+        self._has_always_been_current, self._has_copy = has_always_been_current, has_copy
+        self._client, self._clock, self._disk = client, clock, disk
+        self._credentials, self._recovery_epoch = credentials, recovery_epoch
+        self._record = self._saved = disk.load()
+        self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
+        self._polling = asyncio.Lock()
+        self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, list, digest's and vote's revision
+        self._deadline_s = DEADLINE_S
+        self._wakeup = asyncio.Event()
+        self._trouble = ""
+        self._quiet_looks, self._looked_under = 0, (0, 0)  # and the recovery epoch and list of the last
+
+    async def run(self) -> NoReturn:
+        """Vote on each new outcome, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch())
+            while True:
+                is_done = self._may_rest() or await self._look()
+                self._quiet_looks *= is_done
+                self._deadline_s = DEADLINE_S if is_done else min(1.5 * self._deadline_s, 10.0)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LOOK_S if is_done else RETRY_S):
+                        await self._wakeup.wait()
+
+    def _may_rest(self) -> bool:
+        """Whether this look can be left out. The watch reports new outcomes, and lists are on our disk."""
+        self._quiet_looks = 0 if self._wakeup.is_set() else self._quiet_looks + 1
+        self._wakeup.clear()
+        if self._quiet_looks <= QUIET_LOOKS or self._quiet_looks % SELDOM == 0:
+            return False
+        return self._looked_under == (self._recovery_epoch(), self._credentials().replicas.number)
+
+    async def _watch(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(StoreUnavailable):
+                await self._client.watch(under(layout.DIGESTS), self._wakeup.set)
+            self._quiet_looks = 0
+            await asyncio.sleep(LOOK_S)
+
+    async def _look(self) -> bool:
+        """Votes wherever that is due, and returns whether the store answered."""
+        try:
+            revisions = await self._client.revisions(
+                [under(layout.DIGESTS), under(layout.VOTES)], self._deadline_s
+            )
+        except StoreUnavailable:
+            return False
+        recovery_epoch, own, due = self._recovery_epoch(), self._credentials(), []
+        for feeder_id in (layout.feeder_of(each) for each in revisions if each.startswith(layout.DIGESTS)):
+            keys = layout.FeederKeys(feeder_id)
+            written = revisions.get(keys.digest), revisions.get(keys.vote(own.public_key))
+            if self._settled.get(feeder_id) != (recovery_epoch, own.replicas.number, *written):
+                due.append(feeder_id)
+        self._quiet_looks *= not due
+        self._looked_under = recovery_epoch, own.replicas.number
+        return all(await asyncio.gather(*map(self._try_to_vote, due)))
+
+    async def _try_to_vote(self, feeder_id: str) -> bool:
+        try:
+            copied = b""
+            while True:
+                async with self._vote_slots:
+                    if not (coming := await self._vote(feeder_id, copied)):
+                        break
+                # It holds no slot meanwhile, so one write of each copy serves every feeder.
+                if not await self._may_publish(coming):
+                    return False
+                copied = coming.signature
+        except StoreUnavailable:
+            return False
+        except (Malformed, OSError) as error:
+            if str(error) != self._trouble:
+                log.error("can't sign for feeder %s: %s", feeder_id, error, extra={"feeder": feeder_id})
+            self._trouble = str(error)
+        return True
+
+    async def _may_publish(self, coming: ComingVote) -> bool:
+        """Waits for the copies. A lone replica can't go on without, since no other disk has its store."""
+        own = self._credentials()
+        names = {each.signing_key: each.name for each in own.replicas.replicas}
+        majority = {names[key] for key in names.keys() & coming.signers}
+        try:
+            async with asyncio.timeout(min(COPY_S, coming.round_s)), self._polling:
+                await until_held(self._client, coming.revision, majority, names.get(own.public_key, ""))
+        except TimeoutError:
+            return len(names) > 1
+        return True
+
+    async def _vote(self, feeder_id: str, copied: bytes) -> ComingVote | None:
+        """Stores our vote. One that completes a majority is only coming, until its signature is `copied`."""
+        keys, own = layout.FeederKeys(feeder_id), self._credentials()
+        recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
+        last = self._record.feeders.get(feeder_id)
+        expected = keys.evidence(last.round + 1 if last else 1)
+        gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(expected)]
+        digests, heads, items, early = (await self._client.txn((), gets, (), self._deadline_s)).items
+        if not digests or recovery_epoch != self._recovery_epoch():
+            return None
+        (digest,), after_s = digests, self._clock.now_s()
+        position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
+        named, head = decode(digest.value, Digest), value_of(heads, Head, None)
+        evidence = await self._evidence_of(head, keys, early) if head else None
+        seen = DigestRead(
+            position, named, head, votes_in(items), before_s, after_s, digest.revision, evidence
+        )
+        is_first = not last and self._record.is_complete and self._has_always_been_current()
+        vote, signed = vote_on(seen, own, last, is_first)
+        if signed:
+            await self._remember(feeder_id, signed)
+        ours = [each for each in items if each.key == keys.vote(own.public_key)]
+        stored = [  # A signature keeps the list under which it was first made.
+            replace(each, replica_list=own.replica_list) if each.signature else each
+            for each in votes_in(ours)
+        ]
+        if stored == [vote]:
+            revision = ours[0].revision
+        else:
+            key = keys.vote(own.public_key)
+            conditions: list[Condition] = [unchanged(key, ours)]
+            coming = Put(layout.COMING_VOTES + key, encode(vote))
+            outcome = decode(head.outcome.body, Outcome) if head and vote.signature else None
+            if self._has_copy and head and outcome and vote.signature != copied:
+                verified = partial(verify_list, cluster_key=own.cluster_key)
+                others = [each for each in seen.votes if each.key != vote.key]
+                if not has_a_majority([*others, vote], head, verified):
+                    # Another that came first would make this the vote that completes it.
+                    newest = max((each.revision for each in items), default=0)
+                    conditions.append(NoneNewer(keys.votes, under(keys.votes).end, newest))
+                elif not has_a_majority(seen.votes, head, verified):
+                    majority = signers(signed_by([*others, vote], head.outcome.body), own.replicas)
+                    return ComingVote(
+                        vote.signature, await self._announce(coming), majority, outcome.length_s
+                    )
+            writes = Put(key, coming.value), Delete(coming.key)
+            result = await self._client.txn(conditions, writes, (), self._deadline_s)
+            if not result.succeeded:
+                self._wakeup.set()
+                return None
+            revision = result.revision
+            if vote.refusal not in ("", NOTHING_TO_SIGN):
+                message = "not signing the last outcome of feeder %s: %s"
+                log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
+        if vote.signature or vote.refusal:
+            self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
+        return None
+
+    async def _announce(self, coming: Put) -> int:
+        """Stores a coming vote, and returns its revision. It is stored once, so a slow copy can catch up."""
+        (stored,) = (await self._client.txn((), [Get(coming.key)], (), self._deadline_s)).items
+        if any(each.signature == decode(coming.value, Vote).signature for each in votes_in(stored)):
+            return stored[0].revision
+        result = await self._client.txn([unchanged(coming.key, stored)], [coming], (), self._deadline_s)
+        if not result.succeeded:
+            raise StoreUnavailable("an earlier try came first")
+        return result.revision
+
+    async def _evidence_of(self, head: Head, keys: layout.FeederKeys, read: list[Item]) -> Evidence | None:
+        """The evidence of the head's round, if it can be decoded. It is usually among what was `read`."""
+        key = keys.evidence(decode(head.outcome.body, Outcome).round)
+        if not read or read[0].key != key:
+            (read,) = (await self._client.txn((), [Get(key)], (), self._deadline_s)).items
+        with contextlib.suppress(Malformed, zlib.error):
+            return evidence_in(read[0].value) if read else None
+        return None
+
+    async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
+        """Save what has been signed, and wait for the disk. Feeders that wait together share one write."""
+        self._record = replace(self._record, feeders=self._record.feeders | {feeder_id: signed})
+        async with self._saving:
+            if self._saved.feeders.get(feeder_id) != signed:
+                await self._disk.save(record := self._record)
+                self._saved = record

@@ -1,0 +1,387 @@
+"""A worker process: it sends heartbeats, and runs the feeders that fall to it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from functools import partial
+from pathlib import Path
+
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.live_sum.deal_window import DealWindow
+from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
+from lowmere.core.protocol.replica_list import ReplicaList
+from lowmere.core.protocol.settings import Timings
+from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.link import messages as wire
+from lowmere.replica.link.gateway import frame
+from lowmere.replica.owner.feeder_owner import Owner, read_clocks
+from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.owner.roster_sync import key_refusal, refusal
+from lowmere.replica.owner.round_driver import FaultHook
+from lowmere.replica.owner.status_records.live_draw import record_draws
+from lowmere.replica.owner.status_records.progress import record_progress
+from lowmere.replica.ownership import placement
+from lowmere.replica.ownership.clock_guard import ClockGuard
+from lowmere.replica.ownership.clock_judge import AFRESH_BEATS, ClockJudge
+from lowmere.replica.ownership.heartbeat import (
+    DEAD_AFTER_BEATS,
+    ClusterView,
+    HeartbeatSender,
+    assign,
+    forget_former_workers,
+)
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.ownership.plan import (
+    Assign,
+    Calm,
+    Holding,
+    Leave,
+    LostWorkers,
+    StorePace,
+    decide,
+    store_patience_s,
+)
+from lowmere.replica.ownership.reach import Stray
+from lowmere.replica.signer.signing import read_credentials, with_newest_list
+from lowmere.replica.worker.meters import MeterServer
+from lowmere.replica.worker.reception import (
+    CertificateDesk,
+    RegisteredKeys,
+    answer_hello,
+    note_other_format,
+)
+from lowmere.replica.worker.relay_links import RelayConnector, RelayLinks, relay_connector
+from lowmere.replica.worker.relayed_session import RelayedSession
+from lowmere.replica.worker.resignations import Resignations
+from lowmere.replica.worker.witness_check import WitnessCheck
+from lowmere.runtime.clock import Clock
+from lowmere.store.catalogue import Bootstrap, exchange_replica_list, found
+from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.feeder_log import Fenced
+from lowmere.store.recovery_marker import mark_recovery
+
+log = logging.getLogger(__name__)
+
+GATHER_S = 0.02  # after news of a lost worker, for that of its siblings
+
+
+class Worker:
+    """Joins the decisions of `ownership.py` to the store, the relays, and an `Owner` for each feeder.
+
+    Create it inside a running event loop.
+    """
+
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        index: int,
+        clock: Clock,
+        fault_hook: FaultHook | None = None,
+        connect: RelayConnector | None = None,
+    ) -> None:
+        self._config, self._clock, self._fault_hook = config, clock, fault_hook
+        self._port = config.farm_port + index
+        self._id = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
+        self._own, self._kept = read_credentials(config), config.replica_list_cache()
+        self._list_revision = -1  # of the stored list, when it was last compared with ours
+        self._enrolment_key = bytes.fromhex(config.enrolment_key)
+        self._client = Client(config.member.local_client_url, config.member.tls.client(), None, self._kept)
+        self._heartbeats = HeartbeatSender(self._client, self._id)
+        self._fences = FenceReader(self._client)
+        self._deals = DealWindow()
+        self._witness_check = WitnessCheck(self._client)
+        self._disk, self._marked_epoch = MemberDisk(config.member), 0
+        self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
+        self._view: ClusterView | None = None
+        self._turns = self._view_turn = 0  # heartbeats that were begun, and the one that brought the view
+        self._view_got_s, self._has_missed_a_beat = 0.0, False
+        self._pace, self._calm = StorePace(), Calm()
+        self._certificates = CertificateDesk(config, self._client)
+        self._timings = Timings(beat_s=0.25)  # until the store has been read
+        self._news = asyncio.Event()
+        self._meters = MeterServer(config, self._client, clock, self._owner_of)
+        self._clock_judge = ClockJudge(self._id.replica, read_clocks(clock))
+        self._resignations = Resignations(clock)
+        self._lost, self._has_lost_a_worker = LostWorkers(self._id), asyncio.Event()
+        self._hastened_turn = -DEAD_AFTER_BEATS
+        self._registered = RegisteredKeys()
+        connect = connect or relay_connector(config, index, self._kept)
+        self.relays = RelayLinks(
+            self._claims(), connect, self._begin_session, self._take_notice, self._owner_of
+        )
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.relays.run())
+                tasks.create_task(self._meters.run())
+                tasks.create_task(self._witness_check.run())
+                tasks.create_task(record_progress(self._client, self.owners))
+                tasks.create_task(record_draws(self._client, self._clock, self.owners))
+                while True:
+                    await self._turn(tasks)
+                    await self._until_next_turn()
+        finally:
+            await self._client.close()
+
+    def owners(self) -> list[Owner]:
+        """Its ownership of each feeder that it has taken and not left."""
+        return [owner for owner, _ in self._ownerships.values()]
+
+    async def _until_next_turn(self) -> None:
+        """A lost worker brings it forward, but seldom, since others are judged by how many turns pass."""
+        if self._turns < self._hastened_turn + DEAD_AFTER_BEATS:
+            await asyncio.sleep(self._timings.beat_s)
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._timings.beat_s):
+                await self._has_lost_a_worker.wait()
+                await asyncio.sleep(GATHER_S)
+                self._hastened_turn = self._turns
+
+    async def _turn(self, tasks: asyncio.TaskGroup) -> None:
+        """Send one heartbeat, and act on the state of the cluster that comes back with it."""
+        asked_s, self._turns = _now_s(), self._turns + 1
+        has_given_up = self._view is None and self._view_turn > 0
+        try:
+            deadline_s = self._pace.heartbeat_s(self._timings.beat_s, has_quorum=bool(self._view))
+            news = self._resignations.standing, self._resignations.take_strays()
+            view = await self._heartbeats.beat(
+                deadline_s,
+                *news,
+                has_given_up=has_given_up,
+                is_slow=self._pace.is_slow,
+                gives_way=self._clock_judge.gives_way,
+                lacks_witness=self._witness_check.is_failing,
+            )
+            self._witness_check.count_beat()
+            self._pace.answered(_now_s() - asked_s, deadline_s, self._timings.beat_s)
+            if view is None:
+                # Every founder's copy of the rosters stays in etcd's memory. A later epoch awaits a restore.
+                if self._id.index == 0 and self._config.founding and not self._disk.recovery_epoch():
+                    await found(self._client, decode(Path(self._config.founding).read_bytes(), Bootstrap))
+                return
+            await self._follow_list(view)
+            if self._view and view.notice != self._view.notice:
+                for owner in self.owners():
+                    owner.notice()
+            self._has_lost_a_worker.clear()
+            view = self._lost.leave_out(view)
+            self._view, self._timings = view, view.timings
+            self._view_turn, self._view_got_s = self._turns, _now_s()
+            listed = {replica.name for replica in self._own.replicas.replicas}
+            self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
+            for owner in self.owners():
+                _inform(owner, view, self._own.replicas)
+            verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
+            self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
+            self._resignations.review(view, self.owners())
+            await self._take_and_leave(view, tasks)
+            await forget_former_workers(self._client, view, self._id.replica, self._config.workers)
+        except StoreUnavailable as error:
+            if self._view and _now_s() - self._view_got_s > store_patience_s(self._view):
+                log.warning("no quorum here, so sending the farms elsewhere: %s", error)
+                self._view = None
+                for feeder_id in list(self._ownerships):
+                    self._leave(feeder_id)
+        finally:
+            self._has_missed_a_beat = self._view_turn < self._turns
+            self._claim()
+            self._meters.follow(self._view)
+            self._news.set()
+            self._news = asyncio.Event()
+
+    async def _follow_list(self, view: ClusterView) -> None:
+        """Takes up a newer replica list, from our folder or the store. Farms hear it as they reconnect."""
+        if view.list_revision != self._list_revision:
+            ours = self._own.replica_list, self._own.cluster_key
+            self._kept.offer(await exchange_replica_list(self._client, *ours, self._pace.write_s))
+            self._list_revision = view.list_revision
+        if (newest := with_newest_list(self._own, self._kept)) is not self._own:
+            self._own, self._list_revision = newest, -1
+            log.info("now going by replica list %d", self._own.replicas.number)
+            for feeder_id in list(self._ownerships):
+                self._leave(feeder_id)
+
+    async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
+        held = {feeder_id: _holding(*ownership) for feeder_id, ownership in self._ownerships.items()}
+        actions = decide(self._id, view, held, self._calm.observe(_now_s(), view.live))
+        for action in actions:
+            if isinstance(action, Leave):
+                self._leave(action.feeder_id)
+        # Read after the heartbeat, so it is that of the store that answered. It takes a clock that is sound.
+        if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
+            if not view.clocks_are_split:
+                await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
+                self._marked_epoch = recovery_epoch
+            return
+        for action in actions:
+            if isinstance(action, Assign) and action.worker == self._id:
+                await self._take(action, view, tasks)
+            elif isinstance(action, Assign):
+                await self._hand_over(action)
+
+    async def _take(self, action: Assign, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
+        feeder_id = action.feeder_id
+        if not (fence := await assign(self._client, *action, self._pace.write_s)):
+            return
+        log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
+        owner = Owner(
+            feeder_id,
+            fence,
+            self._client,
+            self._own,
+            self._clock,
+            self._fault_hook,
+            compare_clocks=self._compare_clocks,
+            guard=ClockGuard(self._clock_judge.jumps, self._is_clock_disputed),
+            fences=self._fences,
+            deals=self._deals,
+            tell_meters=partial(self._meters.tell, feeder_id),
+            on_change=self._claim,
+        )
+        running = self._resignations.run_owner(owner, view.settings)
+        self._ownerships[feeder_id] = owner, tasks.create_task(running)
+        _inform(owner, view, self._own.replicas)
+
+    def _is_clock_disputed(self) -> bool:
+        return self._clock_judge.is_disputed(read_clocks(self._clock))
+
+    async def _compare_clocks(self) -> None:
+        """Wait until every live worker has been seen afresh. One with a wrong clock then owns nothing."""
+        for _ in range(AFRESH_BEATS):
+            seen = self._view_turn
+            while self._view_turn == seen:
+                await self._news.wait()
+
+    async def _hand_over(self, action: Assign) -> None:
+        owner = self._owner_of(action.feeder_id)
+        if owner and owner.machine and owner.machine.idle:  # A round may have opened since the decision.
+            log.info("handing feeder %s to %s", action.feeder_id, action.worker.address, extra=owner.fields)
+            await assign(self._client, *action, self._pace.write_s)
+            self._leave(action.feeder_id)
+
+    def _leave(self, feeder_id: str) -> None:
+        self._ownerships.pop(feeder_id)[1].cancel()
+        self._claim()
+
+    def _owner_of(self, feeder_id: str) -> Owner | None:
+        return self._ownerships[feeder_id][0] if feeder_id in self._ownerships else None
+
+    def _claim(self) -> None:
+        self.relays.claim(self._claims(), self._registered.of(self.owners()))
+
+    def _claims(self) -> wire.Claims:
+        view, fences = self._view, {owner.feeder_id: owner.fence for owner in self.owners() if owner.machine}
+        waiting = _most_waiting(view) if view else 0
+        return wire.Claims(
+            self._id,
+            self._timings.beat_s,
+            fences,
+            bool(view),
+            waiting,
+            self._own.replica_list,
+            self._has_missed_a_beat,
+        )
+
+    def _take_notice(self, notice: wire.Notice | wire.Lost) -> None:
+        match notice:
+            case wire.Lost():
+                if self._lost.report(self.relays.lost_by_relay(), self._own.replicas.majority):
+                    self._has_lost_a_worker.set()
+            case wire.SentAway(site_id, fingerprint):
+                self._resignations.sent_away(Stray(site_id, fingerprint))
+            case wire.Misbehaved(site_id, what):
+                self.relays.bad_peers.add(site_id, what)
+            case wire.TooManyConnections(site_id, fingerprint):
+                self.relays.bad_peers.add_excess(
+                    site_id, fingerprint, self._key_refusal(site_id, fingerprint)
+                )
+            case wire.WrongFormat(site_id, fingerprint, format):
+                for owner in self.owners():
+                    note_other_format(owner, site_id, fingerprint, format)
+
+    def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
+        """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
+        for owner in self.owners():
+            if (register := owner.roster_sync.register) and site_id in register.sites:
+                return key_refusal(register, site_id, fingerprint)
+        return None
+
+    async def _begin_session(self, session: RelayedSession, first: bytes | Rejected | None) -> None:
+        """Serve a meter or a renewal to its end, or give a farm to its owner."""
+        try:
+            match from_farm(first) if isinstance(first, bytes) else first:
+                case Rejected() as rejection:
+                    session.reject(rejection)
+                case None:
+                    await self._meters.converse(session.feeder_id, session)
+                case Renew() as renew:
+                    await self._certificates.renew(session, session.key, renew)
+                case Hello() as hello if await self._admit(session, hello):
+                    return
+        except StoreUnavailable:
+            session.write(frame(TryAnother()))
+        session.close()
+
+    async def _admit(self, session: RelayedSession, hello: Hello) -> bool:
+        owner, turn = self._owner_of(session.feeder_id), self._turns
+
+        def is_ours() -> bool:
+            return bool(owner and owner.machine and owner is self._owner_of(session.feeder_id))
+
+        # A rebooted farm can't tell an old version from the newest, so first prove that we still own.
+        needs_beat = hello.rebooted and not (owner and await self._confirm_for_check(owner, session.site_id))
+        while needs_beat and self._view_turn <= turn and is_ours() and not session.has_ended:
+            await self._news.wait()
+        if not owner or not is_ours():
+            return False
+        await owner.roster_sync.catch_up(session, hello)
+        if (
+            session.has_ended or not is_ours()
+        ):  # The farm may have a newer session, which must not be replaced.
+            return False
+        if not refusal(owner.roster_sync.register, session):
+            self._resignations.arrived(owner, session.site_id)
+        if is_welcome := answer_hello(owner, session, hello, session.relay):
+            session.admit()
+            session.listen(owner)
+        return is_welcome
+
+    async def _confirm_for_check(self, owner: Owner, site_id: str) -> bool:
+        """Whether a read shows that we still own. One is made only if a check is waiting for this farm."""
+        check = owner.machine.session if owner.machine else None
+        if check and not check.closed and site_id in check.missing:
+            with contextlib.suppress(Fenced, StoreUnavailable):
+                await self._fences.confirm(owner.feeder_id, owner.fence, self._timings.beat_s)
+                return True
+        return False
+
+
+def _now_s() -> float:
+    """The event loop's time, which a simulation can replace."""
+    return asyncio.get_running_loop().time()
+
+
+def _inform(owner: Owner, view: ClusterView, listed: ReplicaList) -> None:
+    timings, names = view.timings, {replica.name for replica in listed.replicas}
+    workers = (each for each in view.missed if each.replica in names)  # A removed one's heartbeats stay.
+    owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(workers)))
+    owner.feedback.doubt_clock(max(view.clock_error_s, owner.clock_check.error_s()))
+    if machine := owner.machine:
+        machine.deadline_delay_s = placement.deadline_delay_s(
+            view.sizes, owner.feeder_id, timings.upload_window_s
+        )
+
+
+def _most_waiting(view: ClusterView) -> int:
+    """How many farms a failure may bring to one relay: the largest feeder's, or its share of all."""
+    return max([*view.sizes.values(), sum(view.sizes.values()) // max(len(view.live), 1)])
+
+
+def _holding(owner: Owner, task: asyncio.Task[bool]) -> Holding:
+    is_idle = bool(owner.machine and owner.machine.idle)
+    return Holding(owner.fence, is_idle, has_ended=task.done(), has_failed=task.done() and task.result())

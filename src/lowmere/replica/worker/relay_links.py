@@ -1,0 +1,219 @@
+"""A worker's links to every relay in the cluster, and the farms' and meters' sessions that they carry."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import ssl
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
+
+from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.messages import Rejected
+from lowmere.core.protocol.relay.messages import ToRelay
+from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.link import messages as wire
+from lowmere.replica.link.batches import MAX_BATCH_BYTES, Link, Wire
+from lowmere.replica.link.gateway import WORKERS_PATH, RateLimitedLog
+from lowmere.replica.link.peer import ShareHolder
+from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.worker.relayed_session import RelayedSession
+from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
+
+log = logging.getLogger(__name__)
+
+CONNECT_S = 5.0  # A relay lets addresses take turns, so few farms are ahead of us.
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.05, 0.5
+
+# Opens a link to the relay at an address, or raises OSError. A simulation can give its own.
+RelayConnector = Callable[[str], contextlib.AbstractAsyncContextManager[Wire]]
+
+
+def relay_connector(config: ReplicaConfig, index: int, kept: ReplicaListCache) -> RelayConnector:
+    """Connects to the farms' port. Each end knows the other by its key, which must be in the replica list."""
+
+    @lru_cache(maxsize=1)
+    def tls(hour: int) -> ssl.SSLContext:
+        """A new certificate for each hour, so that neither age nor a clock that was set makes it invalid."""
+        context = config.tls_for_farm_port(f"{config.member.name}/{index}")
+        context.check_hostname = False
+        return context
+
+    @contextlib.asynccontextmanager
+    async def connect(address: str) -> AsyncIterator[Wire]:
+        context = tls(int(time.time() // 3600))
+        async with open_websocket(address, context, MAX_BATCH_BYTES, kept, WORKERS_PATH) as websocket:
+            yield Wire(websocket.send_bytes, partial(receive_bytes, websocket))
+
+    return connect
+
+
+@dataclass(eq=False)
+class _LinkedRelay:
+    replica: str
+    name: str  # as in `ShareHolder`
+    link: Link
+    sessions: dict[int, RelayedSession] = field(default_factory=dict)
+    silent: frozenset[int] = frozenset()  # sessions
+    lost: frozenset[WorkerId] = frozenset()
+    unanswered: int = 0  # of our `ForRelay`
+
+
+class RelayLinks:
+    """Keeps one worker linked to the relays. Keep `run` going."""
+
+    def __init__(
+        self,
+        claims: wire.Claims,
+        connect: RelayConnector,
+        begin: Callable[[RelayedSession, bytes | Rejected | None], Awaitable[None]],
+        on_notice: Callable[[wire.Notice | wire.Lost], None],
+        owner_of: Callable[[str], Owner | None],
+    ) -> None:
+        """`begin` is given each new session with a farm's first message, or None for a meter."""
+        self.bad_peers = RateLimitedLog()
+        self._claims, self._registered = claims, wire.Registered(b"")
+        self._connect, self._begin, self._on_notice = connect, begin, on_notice
+        self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
+        self._owner_of, self._numbers = owner_of, itertools.count()
+        self._has_news, self._has_answer = asyncio.Event(), asyncio.Event()
+        self._relays: list[_LinkedRelay] = []
+        self._beginning: set[asyncio.Task[None]] = set()
+
+    def follow(self, relays: Mapping[str, str]) -> None:
+        """Stay linked to these relays: each one's replica, by its address."""
+        if relays != self._wanted:
+            self._wanted = relays
+            self._has_news.set()
+
+    def claim(self, claims: wire.Claims, registered: wire.Registered) -> None:
+        """Tell every relay, now and later, what we own. It moves the farms of a feeder that we have left."""
+        if registered != self._registered:
+            self._registered = registered
+            for relay in self._relays:
+                relay.link.send(registered, len(registered.digests))
+        if claims == self._claims:
+            return
+        has_left_any, self._claims = not self._claims.fences.items() <= claims.fences.items(), claims
+        for relay in self._relays:
+            relay.link.beat_s = claims.beat_s
+            relay.link.send(claims)
+            for number, session in list(relay.sessions.items()) if has_left_any else ():
+                if self._is_outdated(session):
+                    relay.sessions.pop(number).end()
+
+    def lost_by_relay(self) -> list[tuple[str, frozenset[WorkerId]]]:
+        """For each linked relay: its replica, and the workers that it has lost."""
+        return [(relay.replica, relay.lost) for relay in self._relays]
+
+    async def until_answered(self) -> None:
+        """Return once no owner's question is on its way to a relay, or back. A simulation waits for that."""
+        while any(relay.unanswered for relay in self._relays):
+            self._has_answer.clear()
+            await self._has_answer.wait()
+
+    async def run(self) -> None:
+        """Keep the links, until cancelled."""
+        dialling: dict[tuple[str, str], asyncio.Task[None]] = {}
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    self._has_news.clear()
+                    for relay in sorted(self._wanted.items() - dialling.keys()):
+                        dialling[relay] = tasks.create_task(self._keep_linked(*relay))
+                    for relay in dialling.keys() - self._wanted.items():
+                        dialling.pop(relay).cancel()
+                    await self._has_news.wait()
+        finally:
+            for task in self._beginning:
+                task.cancel()
+
+    async def _keep_linked(self, address: str, replica: str) -> None:
+        retry_s, loop = FIRST_RETRY_S, asyncio.get_running_loop()
+        while True:
+            dialled_s = loop.time()
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(CONNECT_S) as deadline, self._connect(address) as stream:
+                    deadline.reschedule(None)
+                    await self._serve(
+                        _LinkedRelay(
+                            replica, f"{replica}/{next(self._numbers)}", Link(stream, self._claims.beat_s)
+                        )
+                    )
+                    log.info("lost the link to the relay at %s", address)
+            if loop.time() > dialled_s + LONGEST_RETRY_S:
+                retry_s = FIRST_RETRY_S
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+
+    async def _serve(self, relay: _LinkedRelay) -> None:
+        relay.link.is_local = relay.replica == self._claims.worker.replica
+        relay.link.send(self._registered, len(self._registered.digests))
+        relay.link.send(self._claims)
+        self._relays.append(relay)
+        try:
+            await relay.link.run(partial(self._hear, relay))
+        except Malformed as error:
+            log.error("dropping a link to replica %s: %s", relay.replica, error)
+        finally:
+            self._relays.remove(relay)
+            for session in relay.sessions.values():
+                session.end()
+            for owner in filter(None, map(self._owner_of, self._claims.fences)):
+                owner.relay_lost(relay.name)
+            self._has_answer.set()
+
+    def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
+        match message:
+            case wire.Forward() if session := relay.sessions.get(message.session):
+                session.deliver(message.data)
+            case wire.ForOwner():
+                self._take_sums(relay, message)
+            case wire.Attach() if not self._is_outdated(message):
+                holder = ShareHolder(relay.name, partial(self._ask, relay))
+                relay.sessions[message.session] = begun = RelayedSession(
+                    relay.link, message, self.bad_peers, holder
+                )
+                self._beginning.add(task := asyncio.create_task(self._begin_safely(begun, message.first)))
+                task.add_done_callback(self._beginning.discard)
+            case wire.Detach() if session := relay.sessions.pop(message.session, None):
+                session.end()
+            case wire.Lost():
+                for number in (message.silent ^ relay.silent) & relay.sessions.keys():
+                    relay.sessions[number].set_silent(number in message.silent)
+                relay.lost, relay.silent = message.workers, message.silent
+                self._on_notice(message)
+            case wire.SentAway() | wire.Misbehaved() | wire.TooManyConnections() | wire.WrongFormat():
+                self._on_notice(message)
+
+    def _ask(self, relay: _LinkedRelay, feeder_id: str, fence: int, message: ToRelay) -> None:
+        if self._claims.fences.get(feeder_id) == fence:
+            relay.unanswered += 1
+            relay.link.send(wire.ForRelay(feeder_id, fence, message))
+
+    def _take_sums(self, relay: _LinkedRelay, batch: wire.ForOwner) -> None:
+        relay.unanswered -= batch.answered
+        self._has_answer.set()
+        for session in filter(None, map(relay.sessions.get, batch.sessions)):
+            session.count_held()
+        if self._is_outdated(batch) or not (owner := self._owner_of(batch.feeder_id)):
+            return
+        for message in batch.messages:
+            try:
+                owner.from_relay(relay.name, message)
+            except Exception:  # The link carries other feeders too.
+                log.exception("passing over a message from relay %s", relay.name, extra=owner.fields)
+
+    def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner) -> bool:
+        return bool(session.fence) and self._claims.fences.get(session.feeder_id) != session.fence
+
+    async def _begin_safely(self, session: RelayedSession, first: bytes | Rejected | None) -> None:
+        try:
+            await self._begin(session, first)
+        except Exception:
+            log.exception("dropping the connection of %s", session.site_id)
+            session.close()
