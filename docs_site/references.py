@@ -208,12 +208,6 @@ def api() -> str:
     return "\n\n".join(parts)
 
 
-def known_issues() -> str:
-    """The README's list, with its links as seen from docs/."""
-    readme = (Path(__file__).parents[1] / "README.md").read_text()
-    return readme.partition("## Known issues\n")[2].replace("](", "](../").replace("### ", "## ")
-
-
 def _schema(schema: dict) -> str:
     if "$ref" in schema:
         name = schema["$ref"].rpartition("/")[2]
