@@ -48,9 +48,10 @@ lint: setup
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+	$(BIN)/python scripts/journal.py check
 
 # Cluster tests have real deadlines and fail when starved. They use 0.7 of a core on average, so each gets 1.6,
-# and nothing else runs beside them. They come last, when numba's cache is warm. See journal/quick-checks.md.
+# and nothing else runs beside them. They come last, when numba's cache is warm. See journal/fixes/live-loop/quick-checks.md.
 CORES ?= $(shell scripts/count-cores)
 WORKERS ?= $(shell echo $$(( $(CORES) < 32 ? $(CORES) : 32 )))
 CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 5 / 8 )))

@@ -225,7 +225,7 @@ def parse() -> argparse.Namespace:
     )
     # On, a fault also forces an election: a killed replica took 2.5 to 3.3 s to replace while it led the
     # store, and otherwise 1.6 to 2.7 s. Off by default, since an owner need not lead it. Use it for the worst
-    # case. See journal/performance-before-the-closed-loop.md.
+    # case. See journal/measurements/performance-before-the-closed-loop.md.
     parser.add_argument(
         "--as-leader", action="store_true", help="first make the owner's replica lead the store"
     )

@@ -28,11 +28,11 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--farms-per-process", type=int, help="one process a core")
     # These three widen what is tested, and are off by default so that the plain soak tests the co-op's own
     # case. Use --metered after a change to the meters' code, with --spiky, since ordinary fleets seldom need
-    # the signal. Such a run found P3 broken once: journal/checking-the-live-signal.md.
+    # the signal. Such a run found P3 broken once: journal/fixes/live-loop/checking-the-live-signal.md.
     parser.add_argument("--metered", action="store_true", help="steer by two meters, which also fail")
     parser.add_argument("--spiky", action="store_true", help="loads that switch, and follow the weather")
     # Use --hostile after a change to the secure sum. Its two recorded runs broke no claim:
-    # journal/checking-the-proved-sum.md.
+    # journal/fixes/tests/checking-the-proved-sum.md.
     parser.add_argument("--hostile", action="store_true", help="farms also spoil their sums, and lie")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
     return parser.parse_args()

@@ -35,7 +35,7 @@ def site_path(path: str) -> str:
 
 def on_files(files, config):
     """Adds the journal, the top-level documents, and every source file or folder that a page links to."""
-    outside = [*ROOT.glob("journal/*"), *ROOT.glob("C*.md")]
+    outside = [*ROOT.glob("journal/**/*.md"), *ROOT.glob("C*.md")]
     for path in outside:
         files.append(File.generated(config, path.relative_to(ROOT).as_posix(), abs_src_path=str(path)))
     linked = {

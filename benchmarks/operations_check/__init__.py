@@ -1,1 +1,1 @@
-"""An independent black-box check of operating a co-op: see journal/operations-check.md."""
+"""An independent black-box check of operating a co-op: see journal/measurements/operations-check.md."""

@@ -92,7 +92,7 @@ def test_drift_grows_the_load_and_the_market_goes_negative():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_spiky_fleet_is_as_hard_to_forecast_as_measured_meters(seed):
-    """The lower bounds are a little under the measured figures in journal/spiky-fleet.md."""
+    """The lower bounds are a little under the measured figures in journal/fixes/live-loop/spiky-fleet.md."""
     fleet = generate(sites=269, seed=seed, spiky=True)
     demand = np.nan_to_num(fleet.demand_kw) / fleet.feeders[0].cap_kw
     assert 5.5 < np.median(demand.max(axis=1) / demand.mean(axis=1)) < 8

@@ -14,10 +14,10 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     # These two are off by default, since each replaces the plain schedules. Use --live after a change to the
-    # live loop: it found two bugs in its first 300 (journal/checking-the-closed-loop.md).
+    # live loop: it found two bugs in its first 300 (journal/decisions/checking-the-closed-loop.md).
     parser.add_argument("--live", action="store_true", help="schedules of the live sum, signal and grants")
     # Use --hostile after a change to the secure sum: it found one bug in its first 300
-    # (journal/checking-the-proved-sum.md).
+    # (journal/fixes/tests/checking-the-proved-sum.md).
     parser.add_argument("--hostile", action="store_true", help="with a hostile farm, and prying questions")
     parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
     options = parser.parse_args()

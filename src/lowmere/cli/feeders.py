@@ -244,7 +244,7 @@ def add_meter(
     meter_id: MeterId,
     # On, a control system can be the meter, with no `lowmere meter` at the substation; no gain was measured.
     # Off by default, since its readings are then dated by its own clock. Use it where such a system has the
-    # reading already. See journal/feeder-meter.md.
+    # reading already. See journal/fixes/live-loop/feeder-meter.md.
     posts_to_api: Annotated[
         bool, typer.Option("--api", help="For a control system: print a token that can only post readings.")
     ] = False,

@@ -41,16 +41,17 @@ def generate(
     seed: Annotated[int, typer.Option(min=0, max=2**63 - 1, help="The same seed gives the same fleet.")] = 0,
     # These four are off by default, so that the plain fleet is the simplest: dairy farms, a cheap window and
     # no meter. Each gives a study another case. --market tries a rule on prices that change daily, 5 to 12%
-    # of them negative. Use it for a co-op on such a tariff. See journal/synthetic-fleet.md.
+    # of them negative. Use it for a co-op on such a tariff. See journal/fixes/inputs/synthetic-fleet.md.
     market: Annotated[bool, typer.Option("--market", help="Day-ahead prices, not a cheap window.")] = False,
     # With --drift, load grows 25%, and milking moves 2 hours. Use it to see whether learning and the check
-    # keep up. See journal/synthetic-fleet.md.
+    # keep up. See journal/fixes/inputs/synthetic-fleet.md.
     drift: Annotated[bool, typer.Option("--drift", help="Load grows and moves later in the day.")] = False,
     # --spiky shows a loss that dairy load hides: with no meter, 0.42 to 0.60 of the optimum against about
-    # 0.90, under an earlier check. Use it for load like that of homes. See journal/spiky-fleet.md.
+    # 0.90, under an earlier check. Use it for load like that of homes. See
+    # journal/fixes/live-loop/spiky-fleet.md.
     spiky: Annotated[bool, typer.Option("--spiky", help="Load switches, and follows the weather.")] = False,
     # --meter runs the live loop: 0.896 of the optimum against 0.738, on 200 farms with a cheap window. Use it
-    # if the real feeder will have meters. See journal/what-the-fixes-cost.md.
+    # if the real feeder will have meters. See journal/measurements/what-the-fixes-cost.md.
     meter: Annotated[bool, typer.Option("--meter", help="Give every feeder two meters.")] = False,
     start_hour: Annotated[int, typer.Option(min=0, max=23, help="Of the first round, UTC.")] = 0,
     force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,

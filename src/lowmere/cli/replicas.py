@@ -28,7 +28,8 @@ GROWTH_TRIES = 20  # A round that ends while a cluster of one is growing makes i
 Workers = Annotated[int, typer.Option(min=1, max=64, help="On this replica.")]
 # On, farms don't charge under what a thief stored: without that hold, nine drew 630 kW under a true cap of
 # 360. Off by default, since every routine replacement would stop charging until up to 64 minutes after the
-# confirmation. Give it if someone else may have the replica's keys. See journal/hold-after-a-theft.md.
+# confirmation. Give it if someone else may have the replica's keys. See
+# journal/fixes/keys/hold-after-a-theft.md.
 Stolen = Annotated[
     bool,
     typer.Option(
@@ -89,7 +90,7 @@ def add(
     workers: Workers = 1,
     # On, a lone replica may get company; no gain was measured. Off by default, since an old copy of it that
     # can't reach the others runs alone, and what it confirms is lost. Give it only if no such copy will be
-    # started. See journal/changing-replicas.md.
+    # started. See journal/fixes/store/changing-replicas.md.
     no_old_images: Annotated[
         bool,
         typer.Option(

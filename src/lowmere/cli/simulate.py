@@ -22,8 +22,8 @@ OutOption = Annotated[
     Path, typer.Option(help="The run folder to write. When it ends, an earlier run there moves to previous/.")
 ]
 # With a file, a run shows whether the promises hold under those faults; no gain was measured. Off by default,
-# since the faults must suit the fleet. Give one before trusting a result. journal/random-faults.md has what
-# such runs found.
+# since the faults must suit the fleet. Give one before trusting a result.
+# journal/measurements/random-faults.md has what such runs found.
 FaultsFile = Annotated[Path | None, typer.Option(help="A faults file.")]
 RoundsOption = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
 RuleOption = Annotated[str, typer.Option(help="The merge rule.")]

@@ -266,8 +266,8 @@ class Setpoint(Struct, frozen=True, forbid_unknown_fields=True):
     payload: str = '{"power": $power, "hold_s": $hold_s, "expires_s": $expires_s}'
     # On, a battery that takes only a bare number can be used; no gain was measured. Off by default, since
     # Lowmere can't check it, and a battery that goes on after its controller has died is outside every
-    # allowance. Turn it on only for a watchdog of 5 s at most, and test that. journal/drivers.md says
-    # why commands must expire; no entry covers this key.
+    # allowance. Turn it on only for a watchdog of 5 s at most, and test that.
+    # journal/fixes/drivers/drivers.md says why commands must expire; no entry covers this key.
     has_watchdog: bool = False  # The installer's word that the battery stops when commands stop coming.
 
     def __post_init__(self) -> None:

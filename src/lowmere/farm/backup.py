@@ -3,7 +3,7 @@
 The control step stops discharging at the backup, but only as far as the charge gauge can tell. The inverter
 knows the true charge, so its reserve holds whatever reaches the controller. With no known reserve, the
 battery does not discharge. One that is not read back may have been lowered since the check, so a margin is
-then kept, and the charge is counted too. See journal/a-reserve-that-was-only-read-back.md.
+then kept, and the charge is counted too. See journal/decisions/a-reserve-that-was-only-read-back.md.
 """
 
 import asyncio

@@ -3,7 +3,7 @@
 The count starts at the gauge's first figure, and then follows the energy, whatever the gauge goes on to show.
 That figure may be dead already, so only a trial of it may be spent until the gauge falls. A count that is too
 low mends itself: by a gauge that follows the energy, or by a full battery that takes no more.
-See journal/a-reserve-that-was-lowered-unseen.md.
+See journal/fixes/farm/a-reserve-that-was-lowered-unseen.md.
 """
 
 import math

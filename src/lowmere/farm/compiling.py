@@ -2,7 +2,8 @@
 
 What `lowmere farm compile` left beside the source is copied. Anything else is compiled now. The compiler
 never gives memory back, so it runs in a series of short processes, each of which finds the work of those
-before it in the cache. See journal/a-farms-start.md and journal/compiling-at-install.md.
+before it in the cache. See journal/fixes/live-loop/a-farms-start.md and
+journal/decisions/compiling-at-install.md.
 """
 
 import contextlib

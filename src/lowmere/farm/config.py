@@ -76,12 +76,12 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see devices/batteries/
     # Given, the farmer has a page for a phone. Off by default, since it is the only port that a farm opens.
-    # Turn it on with `lowmere farm page`. See journal/the-farmers-page.md.
+    # Turn it on with `lowmere farm page`. See journal/decisions/the-farmers-page.md.
     page: PageConfig | None = None
     home_assistant: Server | None = None  # where to show the page's figures too
     # Given, plans use a forecast of the sun, which added up to 0.012 of the optimum in a model. Off by
     # default, since it tells an outside service roughly where the farm is. Turn it on at a farm with much
-    # solar. See journal/a-better-planner.md.
+    # solar. See journal/decisions/a-better-planner.md.
     weather: WeatherConfig | None = None
 
     @property

@@ -1,7 +1,7 @@
 """What a farm has yet to write to its logbook, kept on the disk so that a power cut loses none of it.
 
 A write here is one page, in place. One of the logbook is several, twice over, which every few seconds would
-wear out an SD card. See journal/sent-messages-in-a-power-cut.md.
+wear out an SD card. See journal/fixes/farm/sent-messages-in-a-power-cut.md.
 """
 
 import contextlib

@@ -13,7 +13,8 @@ from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.training import spsa_update
 from lowmere.learning.update import LocalUpdate
 
-# Of its demand. Farms with more solar lost by carrying leftover value: see journal/a-better-planner.md.
+# Of its demand. Farms with more solar lost by carrying leftover value: see
+# journal/decisions/a-better-planner.md.
 SUNNY = 0.2
 MOST_PACE = 4.0  # times the usual room that a plan counts on, when the parameter `pace` is 1
 
@@ -22,7 +23,8 @@ MOST_PACE = 4.0  # times the usual room that a plan counts on, when the paramete
 class ScenarioPlanner(Model):
     """The planner of `core/control`, with the six PARAMETERS trained by SPSA.
 
-    The fields are its ingredients at neutral parameters. journal/a-better-planner.md says what each gains.
+    The fields are its ingredients at neutral parameters. journal/decisions/a-better-planner.md says what each
+    gains.
     """
 
     leftover: bool = True  # value leftover energy as earlier plans did

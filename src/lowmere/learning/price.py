@@ -4,7 +4,7 @@
 
 There is one for each slot, as a part of the mean import price. Nobody pays it. Plans add it to the cost of
 charging from the grid, and training uses it as the penalty on charging beyond a farm's own part of the room.
-journal/learning-the-price.md has the trials.
+journal/decisions/learning-the-price.md has the trials.
 """
 
 from lowmere.core.grid.arrays import Floats

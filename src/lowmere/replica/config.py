@@ -25,7 +25,7 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
     port: Annotated[int, Meta(ge=1, le=65535)]
     # With `key`, the API uses TLS, and may serve other machines; no gain was measured. Off by default for
     # simulations, which stay on loopback. A real replica needs it, and its folder is written with both. No
-    # journal entry covers the default; journal/tls-at-the-api.md has the TLS version.
+    # journal entry covers the default; journal/fixes/keys/tls-at-the-api.md has the TLS version.
     certificate: str | None = None
     key: str | None = None
 
@@ -61,7 +61,7 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     key: str | None = None  # path of that certificate's key
     trusted: str | None = None  # path of the server's authority; the system's authorities if left out
     # Signs each message too. Off, since TLS already names the client; turn it on if the server demands it.
-    # See journal/openadr.md.
+    # See journal/decisions/openadr.md.
     xml_signatures: bool = False
     resources: dict[str, str] = {}  # the feeder behind each resourceID that is not a feeder's own name
     simple_levels: tuple[Fraction, Fraction, Fraction] | None = None  # of the cap, at levels 1, 2 and 3
@@ -115,7 +115,8 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # A backup file on storage that outlives this machine's disk. With it, a change that this replica confirms
     # survives the loss or rollback of every replica's disk. Left out, the copy is in the user's state folder,
     # which outlives only the replica's folder. Only the operator knows a better place, so set it on every
-    # real replica. A lone one can't start without it, except on loopback. See journal/an-outside-copy.md.
+    # real replica. A lone one can't start without it, except on loopback. See
+    # journal/decisions/an-outside-copy.md.
     outside_copy: str | None = None
     openadr: OpenAdrConfig | None = None  # only if the network operator sends caps that way
 

@@ -45,7 +45,7 @@ HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
 RELAY_NICENESS = 3  # In a storm of handshakes, etcd and the workers go first.
 # A full collection walks every connection and stops the event loop, so collections are made rare. Few objects
-# here are in cycles. See journal/relays-that-add.md.
+# here are in cycles. See journal/decisions/relays-that-add.md.
 COLLECTOR_THRESHOLDS = 20_000, 10, 10
 
 # The bodies of a worker's or a relay's process, and of the API's or the signer's. They must be picklable.

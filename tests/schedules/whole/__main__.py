@@ -36,7 +36,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
     # Off by default, since no quarter-hour's mean is then judged. Use it to hunt for races: a seed takes a
-    # third of the time (journal/whole-nodes.md).
+    # third of the time (journal/decisions/whole-nodes.md).
     parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
     parser.add_argument("--harsh", action="store_true", help="overloads, poor devices and every cap")
     options = parser.parse_args()

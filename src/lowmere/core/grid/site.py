@@ -56,7 +56,7 @@ class Site(msgspec.Struct, frozen=True):
     export_kw: Amount = UNSTATED_KW  # the most that it may export
     # Above 0, the farm has that much stored when the grid fails; that gain was not measured. Off by default,
     # since only the farmer knows the need, and energy that is kept earns nothing. Set it where the battery
-    # backs the farm up. See journal/connection-and-backup.md.
+    # backs the farm up. See journal/fixes/farm/connection-and-backup.md.
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
     installed: bool = True  # False: it draws from the feeder, but has no controller yet
     tariff_id: str = MAIN_TARIFF
@@ -114,8 +114,8 @@ class Branch(msgspec.Struct, frozen=True):
     branch_id: str
     cap_kw: float
     firm_cap_kw: Amount | None = None  # as a feeder's
-    # Two free most of its guard: journal/branch-meters.md has the gain. None by default, since they must be
-    # fitted. Adding or revoking one sets this.
+    # Two free most of its guard: journal/decisions/branch-meters.md has the gain. None by default, since they
+    # must be fitted. Adding or revoking one sets this.
     meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
 
 
@@ -128,13 +128,14 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     cap_kw: float
     sites: tuple[Site, ...]  # sorted by site_id
     # With two meters the live loop needs no guard and no other reserve: `reserve.room_taken` says what that
-    # frees. See journal/the-guard.md. Off by default, since it needs meters at the feeder's head. Adding the
-    # first turns it on.
+    # frees. See journal/decisions/the-guard.md. Off by default, since it needs meters at the feeder's head.
+    # Adding the first turns it on.
     metered: bool = False  # A meter at its head reports its draw.
     # The least time that the live loop allows for batteries to answer a signal. Farms may report more.
     response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
     # Above 0, sums keep enough noise for farms to answer after the cap is lowered; that gain was not
-    # measured. It is 0 until a farm is invited, and the invitation sets it. See journal/cheating-replicas.md.
+    # measured. It is 0 until a farm is invited, and the invitation sets it. See
+    # journal/decisions/cheating-replicas.md.
     least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
     # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.
     overruled: tuple[str, ...] = ()
@@ -147,18 +148,18 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     design_shift_h: DesignShift = 1.0
     # Stated, it lets farms charge from the grid with no signal. Unstated by default, and then 0, since a farm
     # that is cut off can't hear of a cut. State it once the network operator has given its word.
-    # journal/an-assumed-firm-cap.md has the gain.
+    # journal/fixes/cap-check/an-assumed-firm-cap.md has the gain.
     firm_cap_kw: Amount | None = None  # the network operator's word that no temporary cap is lower
     # Stated, it is reserved in place of those sites' connections, which leave no room to charge until most
     # are installed. Unstated by default, since only the operator has the records, and too low a figure
-    # breaches the cap. State it during a roll-out. See journal/uninstalled-sites.md.
+    # breaches the cap. State it during a roll-out. See journal/fixes/live-loop/uninstalled-sites.md.
     uninstalled_peak_kw: Amount | None = None  # the highest summed load of the sites that are not installed
     # With no meter: line losses and other load that no farm measures, as a part of the farms' summed draw.
     losses: Losses = ASSUMED_LOSSES
     # With no meter: "connection" reserves for the most that one farm can hide. "declared" trusts farms'
     # declared peaks, so it covers a failed meter but not a planned lie. It gained 0.02 of the optimum on one
     # small fleet, and lost 0.07 on another. Choose it where a large connection is mostly unused, and its
-    # owner is trusted. See journal/the-guard.md.
+    # owner is trusted. See journal/decisions/the-guard.md.
     guard: Guard = "connection"
     branches: tuple[Branch, ...] = ()  # sorted by branch_id
     export_cap_kw: Amount | None = None  # the most that it may export; None for no limit

@@ -9,7 +9,7 @@ its planner asks for, each is cut to a ceiling that falls as the price rises, wh
 `headroom` is the last outcome's room for each kWh of battery, and `usual` is the farm's mean load at that
 time. The secure sum adds the week's mean of load + room. The round clears at a step that may lie between two,
 and a farm's award is that mix of their rooms. So the draw is the same mix of two checked sums. After the last
-step comes NO_SALE, at which nothing is charged. See docs/concepts/bids.md and journal/bids.md.
+step comes NO_SALE, at which nothing is charged. See docs/concepts/bids.md and journal/decisions/bids.md.
 """
 
 import numpy as np
@@ -28,7 +28,7 @@ STEPS = NO_SALE = len(PRICES)
 # clears where the ceilings are lowest, and they share its room instead of the bids.
 LIFTS = np.linspace(0, 1, STEPS).clip(max=0.5)
 # The most that a farm may bid at each price but the first, in even shares of the headroom. They bound what
-# a farm gains by overbidding: see journal/a-fair-share-of-the-room.md.
+# a farm gains by overbidding: see journal/decisions/a-fair-share-of-the-room.md.
 CEILINGS = 4.0, 2.4, 1.8, 1.55, 1.4, 1.3, 1.2, 1.0, 0.8
 YIELDS = 0.09  # of its day's saving: the most that a farm gives up in an hour, by bidding under a ceiling
 ABSORBS = 0.75  # the part of a rise in the farm's load that comes off its award, on an ordinary day

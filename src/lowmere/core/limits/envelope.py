@@ -26,7 +26,7 @@ from lowmere.core.limits.bids import ABSORBS, NO_SALE, Bids
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBACK_LIFE
 
 # On measured homes in a real cold spell, batteries that are never full passed a firm cap in 4 intervals at
-# 0.03 a day, and in none at 0.05. See journal/a-weeks-fallback.md.
+# 0.03 a day, and in none at 0.05. See journal/decisions/a-weeks-fallback.md.
 FALLBACK_GROWTH = 0.05
 PLANNED_SHARES = 1.2  # A plan counts on being awarded this many even shares of the headroom.
 PLANNED_PRICE = 0.75  # With no learned price, it counts on this part of past sales' price.

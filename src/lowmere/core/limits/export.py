@@ -14,8 +14,8 @@ order, evenly within each step:
     5. to all farms
 
 Where the shares fall short of 1 and 2, the import cap wins: at those times of day, a farm with no lease may
-export its part of what is needed, and an alarm says so. journal/export-shares-and-branches.md has the other
-rules that were tried.
+export its part of what is needed, and an alarm says so. journal/decisions/export-shares-and-branches.md has
+the other rules that were tried.
 """
 
 from collections.abc import Iterator, Mapping

@@ -1,7 +1,7 @@
 """The cap check's last inequality, repeated from a round's stored evidence by each replica that signs it.
 
 It shows that the limits agree with the evidence, and not that the evidence is true. See
-journal/signers-repeat-the-inequality.md.
+journal/decisions/signers-repeat-the-inequality.md.
 """
 
 import numpy as np

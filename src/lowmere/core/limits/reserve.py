@@ -7,7 +7,8 @@
     the guard              the most that one farm can hide from the live sum
     losses                 a part of the farms' summed draw, and of each of the above
 
-A reserve stops charging, and never asks for discharge. journal/the-guard.md has how the guard is sized.
+A reserve stops charging, and never asks for discharge. journal/decisions/the-guard.md has how the guard is
+sized.
 """
 
 from collections.abc import Collection
@@ -26,9 +27,9 @@ from lowmere.core.secagg.ranges import GridConnection
 
 # In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can lift the sum over the
 # cap, which asks for discharge and raises an alarm.
-# Chosen: see journal/a-change-of-ranges-showed-a-large-farm.md.
+# Chosen: see journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md.
 FLOOR_COST = 0.2
-METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/the-guard.md.
+METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/decisions/the-guard.md.
 
 
 class FarmBounds(NamedTuple):

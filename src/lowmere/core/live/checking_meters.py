@@ -6,7 +6,8 @@ whether it reads over a cap, which a sum can miss while the load is in its reser
 part of the reserves counts as load for a while. If two deny it, a sum that may be lifted raises no alarm.
 
 Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
-objects, no farm is hiding load, and most of the guard is freed. journal/branch-meters.md has the trials.
+objects, no farm is hiding load, and most of the guard is freed. journal/decisions/branch-meters.md has the
+trials.
 """
 
 import math

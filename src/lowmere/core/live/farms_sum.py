@@ -3,7 +3,7 @@
 A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
 under its floor lifts the sum. Whatever told that from load would show the farm's draw, so ranges never change
 with the load, and the owner acts on the sum as it is.
-journal/a-change-of-ranges-showed-a-large-farm.md has the trials.
+journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md has the trials.
 """
 
 import numpy as np

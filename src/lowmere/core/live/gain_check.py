@@ -10,7 +10,8 @@ charging and lets it return, at a moment of its own choosing:
 Three probes show a gross error, and a few dozen a small one. One farm can deepen the sum's dip by its
 battery's kW, so the part of an error that this could explain never costs more room than one connection (P7).
 
-It can't see an offset, such as load that bypasses both meters. journal/gain-check.md has the trials.
+It can't see an offset, such as load that bypasses both meters. journal/decisions/gain-check.md has the
+trials.
 """
 
 import math

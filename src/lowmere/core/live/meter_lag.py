@@ -1,7 +1,8 @@
 """Finds a delay that a feeder's meters share and don't state, as behind a gateway that dates old values anew.
 
 Each change in the batteries' summed charging shows in the meters once that delay has passed. So every delay
-is scored by the changes that the two have in common at that distance. journal/gain-check.md has the trials.
+is scored by the changes that the two have in common at that distance. journal/decisions/gain-check.md has the
+trials.
 
 Sound meters are often ahead of the sum, since farms' figures are late. Probes repeat, so that also looks like
 a delay of one probe less the lead. Leads are therefore scored too, and a delay must clearly beat them all.

@@ -15,7 +15,7 @@ Beyond their first step, `k` and `m` apply only to the part of an excess that ou
 The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
 may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
 Two meters that deny an excess keep discharge from starting. They end none, since it may be why they deny it.
-journal/one-signal.md has the trials.
+journal/decisions/one-signal.md has the trials.
 """
 
 import math

@@ -5,7 +5,7 @@ at the round's mean price. It then gets the same masks, noise and range proof as
 move the total by no more than that many hours of its connection's range. A gain and a loss are sent apart,
 since a farm that can't export can send nothing negative; and the noise's mean cancels between the two.
 Only the day's first sum holds it, since the mean of many would have less noise to hide a farm in.
-See journal/the-fleets-money.md.
+See journal/fixes/pages/the-fleets-money.md.
 """
 
 import math

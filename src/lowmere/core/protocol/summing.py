@@ -40,7 +40,8 @@ def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:
 def noise_factor(attempt: int) -> float:
     """How many times the feeder's noise an attempt has. Those that only a second owner needs have twice it.
 
-    A round's sums together then leave over a third of the noise. See journal/replaced-tests-restored.md.
+    A round's sums together then leave over a third of the noise. See
+    journal/measurements/replaced-tests-restored.md.
     """
     return 1.0 if attempt <= MAX_ATTEMPTS else 2.0
 

@@ -61,7 +61,7 @@ class Setpoint(Struct, frozen=True, forbid_unknown_fields=True):
     unit: Literal["W", "kW"] | None = None
     # On, Home Assistant may run on the controller's own computer; no gain was measured. Off by default, since
     # one failure then ends both. Turn it on only if the battery has a timeout of its own.
-    # See journal/batteries-that-farms-own.md.
+    # See journal/decisions/batteries-that-farms-own.md.
     has_watchdog: bool = False
 
 

@@ -49,7 +49,7 @@ class MqttConfig(Broker, frozen=True):
     solar: Power | NoSolar | None = None  # Left out, it counts as a silent inverter.
     # Given, the inverter keeps the backup whatever its figures do, and the margin above it is freed: 3.7%
     # of a 200 kWh battery of 50 kW. Off by default, since not every inverter has such a topic. Give it
-    # wherever one does and the farm has a backup. See journal/the-inverter-keeps-the-backup.md.
+    # wherever one does and the farm has a backup. See journal/decisions/the-inverter-keeps-the-backup.md.
     reserve: Reserve | None = None
     solar_limit: SolarLimit | None = None  # for a feeder with an export cap
     home_assistant: bool = True

@@ -59,11 +59,11 @@ class SunSpecConfig(Struct, frozen=True, forbid_unknown_fields=True):
     control_model: Literal[704, 124] | None = None  # by default the first of these that it has
     # On, a model 124 whose registers don't show its timeout at work can be run; no gain was measured. Off by
     # default, since it would go on charging if that timeout failed. Turn it on only if `lowmere farm check`
-    # then passes. See journal/batteries-that-farms-own.md.
+    # then passes. See journal/decisions/batteries-that-farms-own.md.
     has_watchdog: bool = False
     # On, the farm can keep to an export cap. Off by default, since it overwrites any limit that the network
     # operator has set in the same registers. Turn it on if the co-op lists the farm as curtailing.
-    # See journal/batteries-that-farms-own.md.
+    # See journal/decisions/batteries-that-farms-own.md.
     curtail: bool = False
 
     def where(self, address: ModbusAddress) -> tuple[str, int, int]:

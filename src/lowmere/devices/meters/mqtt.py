@@ -35,7 +35,7 @@ class MqttMeterConfig(Broker, frozen=True, kw_only=True):
     time_path: str = ""  # to when it was measured: Unix seconds or milliseconds, or ISO 8601 with an offset
     # On, a meter whose payloads have no time can be used. Off by default, since a delay before the broker
     # then can't be seen: with two meters 60 s late, the draw swung up to 135% of the cap. Turn it on only
-    # for a meter that publishes each reading itself, at once. See journal/what-nothing-can-see.md.
+    # for a meter that publishes each reading itself, at once. See journal/fixes/farm/what-nothing-can-see.md.
     is_prompt: bool = False
     sign: Sign = 1
     scale: float = 1.0

@@ -1,1 +1,1 @@
-"""An independent check of a run's history against the promises: see journal/history-check.md."""
+"""An independent check of a run's history against the promises: see journal/decisions/history-check.md."""

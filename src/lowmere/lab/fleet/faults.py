@@ -218,15 +218,16 @@ class _Entry(Struct, forbid_unknown_fields=True):
     committed: bool | None = None
     mid_rejoin: MidRejoin | None = None
     # On, the rejoin needs a snapshot, which a short fault never does; no gain was measured. Off by default,
-    # since it takes over 10,000 writes. Turn it on to test a long absence. See journal/random-faults.md.
+    # since it takes over 10,000 writes. Turn it on to test a long absence. See
+    # journal/measurements/random-faults.md.
     by_snapshot: bool = False
     at_s: SecondOfHour | None = None
     for_s: Annotated[int, Meta(ge=1, lt=3600)] | None = None
     disk: FarmDisk | None = None
     how: Literal[MeterFailure, Spoil] | None = None
     # On, every meter of a feeder fails, and not just the first; no gain was measured. Off by default, since
-    # meters are meant to fail apart. Turn it on to test a fault that they share. journal/two-meters.md says
-    # why there are two; no entry covers this key.
+    # meters are meant to fail apart. Turn it on to test a fault that they share.
+    # journal/decisions/two-meters.md says why there are two; no entry covers this key.
     all: bool = False
 
 

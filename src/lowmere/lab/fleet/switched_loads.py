@@ -2,7 +2,7 @@
 
 Thermostats and occasional machines are each farm's own. The weather and the time switches are shared, so
 they move the whole feeder, by the day and within minutes. Arrays are farm x interval, starting at midnight.
-journal/spiky-fleet.md compares the result with measured meters.
+journal/fixes/live-loop/spiky-fleet.md compares the result with measured meters.
 """
 
 import numpy as np

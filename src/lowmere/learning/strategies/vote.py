@@ -19,7 +19,7 @@ def signed_gains(reward_changes: Floats, violation_changes: Floats) -> Floats:
     """Each step's gain over the lower tertile of the sizes that are not 0, cut to [-1, 1].
 
     Two thirds of the farms then have the full weight, and no claim earns more. With only half, a tenth of
-    liars could all but stop the rest: see journal/replaced-tests-restored.md.
+    liars could all but stop the rest: see journal/measurements/replaced-tests-restored.md.
     """
     rewards, violations = np.clip([reward_changes, violation_changes], -MAX_REPORT, MAX_REPORT)
     gains: Floats = rewards - ALPHA * violations

@@ -1,7 +1,7 @@
 """Makes a relay with many farms wake less often, as interrupt coalescing does for a network card.
 
 Farms' messages come one at a time. Waking for one costs several times as much as handling it, and so does the
-batch of one that is then sent to the owner. See journal/fewer-wake-ups.md.
+batch of one that is then sent to the owner. See journal/decisions/fewer-wake-ups.md.
 """
 
 import asyncio

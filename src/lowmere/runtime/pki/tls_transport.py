@@ -1,7 +1,7 @@
 """A server's TLS transport in which OpenSSL reads and writes the socket itself.
 
 asyncio's and uvloop's pass every byte through three buffers, which each connection keeps at their largest.
-A relay holds thousands of connections that are nearly always idle. See journal/a-relays-memory.md.
+A relay holds thousands of connections that are nearly always idle. See journal/decisions/a-relays-memory.md.
 """
 
 import asyncio

@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection, Container
 
 NEARLY_ALL = 0.9  # of the farms that were asked; or all but one
-LINGER_S = 0.75  # after that, at least. journal/the-last-farm.md has what other figures cost.
+LINGER_S = 0.75  # after that, at least. journal/decisions/the-last-farm.md has what other figures cost.
 TAIL = 0.25  # and at least this part of the time that they took, since a large feeder's answers queue up
 # Once only this part is missing, the wait is as long again as the others took, but no shorter than this.
 LAST_FEW, BRIEF_S = 0.02, 0.25

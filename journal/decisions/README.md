@@ -1,0 +1,89 @@
+# Decisions
+
+Newest first. `scripts/journal.py index` writes this list.
+
+- 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
+- 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)
+- 2027-01-09: [Light and heavy days, and what else two meters leave unused](light-and-heavy-days.md)
+- 2027-01-09: [Pacing the live sum's deals](pacing-the-deals.md)
+- 2027-01-09: [The hourly round's targets: roofline, profile and designs tried](the-rounds-rooflines.md)
+- 2027-01-08: [A battery that starts late](a-battery-that-starts-late.md)
+- 2027-01-08: [A better planner at each farm](a-better-planner.md)
+- 2027-01-08: [A fair share of the room](a-fair-share-of-the-room.md)
+- 2027-01-08: [100,000 farms again](a-hundred-thousand-farms-again.md)
+- 2027-01-08: [100,000 farms, steered live](a-hundred-thousand-farms-live.md)
+- 2027-01-08: [A replica's memory for each farm](a-relays-memory.md)
+- 2027-01-08: [A shorter manual](a-shorter-manual.md)
+- 2027-01-08: [A small check](a-small-check.md)
+- 2027-01-08: [A takeover in mid-rise](a-takeover-in-mid-rise.md)
+- 2027-01-08: [A token that only one replica takes](a-token-for-each-replica.md)
+- 2027-01-08: [What a round does after its deadline](after-the-deadline.md)
+- 2027-01-08: [An outside copy of the store](an-outside-copy.md)
+- 2027-01-08: [Awards that go unused](awards-that-go-unused.md)
+- 2027-01-08: [Batteries that farms own](batteries-that-farms-own.md)
+- 2027-01-08: [A branch's own meters](branch-meters.md)
+- 2027-01-08: [Branches and export caps](branches-and-export.md)
+- 2027-01-08: [Checking the closed loop](checking-the-closed-loop.md)
+- 2027-01-08: [Curtailing less with no meters](curtailing-less.md)
+- 2027-01-08: [Cuts that chased noise](cuts-that-chased-noise.md)
+- 2027-01-08: [Discharge as a lease](discharge-as-a-lease.md)
+- 2027-01-08: [Drivers that prove what they rely on](drivers-that-prove-what-they-rely-on.md)
+- 2027-01-08: [Export shares and branches](export-shares-and-branches.md)
+- 2027-01-08: [Exports in the live sum](exports-in-the-live-sum.md)
+- 2027-01-08: [The replicas' CPU: fewer wake-ups, and fewer requests to the store](fewer-wake-ups.md)
+- 2027-01-08: [Finding meters that read low together](gain-check.md)
+- 2027-01-08: [Learning the congestion price, and weights that follow a step's gain](learning-the-price.md)
+- 2027-01-08: [A lockstep that counts messages](lockstep-by-counting-messages.md)
+- 2027-01-08: [One farm's word refuses no round](one-farms-word.md)
+- 2027-01-08: [One reader for every CSV file](one-reader-for-tables.md)
+- 2027-01-08: [One signal of cuts and increments](one-signal.md)
+- 2027-01-08: [OpenADR 3, with no server of anyone else's to try it against](openadr-3.md)
+- 2027-01-08: [Partial sums at relays, and what is left of a round's time](partial-sums.md)
+- 2027-01-08: [Passing awards on](passing-awards-on.md)
+- 2027-01-08: [Pooling the meters' probes, and dating their readings](pooling-the-meters-probes.md)
+- 2027-01-08: [Reconnection storms, and a paused replica](reconnection-storms.md)
+- 2027-01-08: [Relays that hold connections, and add](relays-that-add.md)
+- 2027-01-08: [Tests changed when discharge became a lease](replaced-tests-backup-lease.md)
+- 2027-01-08: [Tests that changed with relays](replaced-tests-relays.md)
+- 2027-01-08: [Tests replaced with absences told by the owner, the early close, and partial sums](replaced-tests-rounds-and-sums.md)
+- 2027-01-08: [Tests replaced when farms got their own tariffs](replaced-tests-tariffs.md)
+- 2027-01-08: [Tests that changed when the price came to apply to all charging](replaced-tests-the-price.md)
+- 2027-01-08: [Tests that changed when weights came to follow a step's gain](replaced-tests-weights.md)
+- 2027-01-08: [Resuming on a disk that is proved current](resuming-on-a-proved-disk.md)
+- 2027-01-08: [Signers repeat the inequality](signers-repeat-the-inequality.md)
+- 2027-01-08: [Stored format 2: one version for each type, converted at read](stored-format-2.md)
+- 2027-01-08: [The farmer's page, and updates in waves](the-farmers-page.md)
+- 2027-01-08: [The guard](the-guard.md)
+- 2027-01-08: [The inverter keeps the backup](the-inverter-keeps-the-backup.md)
+- 2027-01-08: [How long a check waits for its last farm](the-last-farm.md)
+- 2027-01-08: [The live sum](the-live-sum.md)
+- 2027-01-08: [The month's proof](the-months-proof.md)
+- 2027-01-08: [Three ways to subtract one total from another](three-subtractions.md)
+- 2027-01-08: [What a cheating replica can still do, with relays](what-a-cheating-replica-keeps.md)
+- 2027-01-08: [What the learned price lacked, and what overbidding really gained](what-the-price-lacked.md)
+- 2027-01-08: [Whole nodes in the simulator](whole-nodes.md)
+- 2027-01-05: [A fallback that lasts a week](a-weeks-fallback.md)
+- 2027-01-05: [Bids in place of the bold line search](bids.md)
+- 2027-01-05: [Replicas that cheat](cheating-replicas.md)
+- 2027-01-05: [Majority signatures](majority-signatures.md)
+- 2027-01-05: [One battery controller for the real farm and both simulators](one-battery-controller.md)
+- 2027-01-05: [Caps by OpenADR: one poller, and no memory](openadr.md)
+- 2027-01-05: [Proving that each value in the sum fits its farm's connection](range-proofs.md)
+- 2027-01-05: [Revoking a replica's keys](revoking-replicas.md)
+- 2027-01-05: [Each farm's own tariff](tariffs.md)
+- 2027-01-05: [A trial on members' meter files, and a year's estimate](trial-on-meter-files.md)
+- 2027-01-05: [Two meters, in place of rules on sudden falls](two-meters.md)
+- 2027-01-04: [Damaged disks, and recovery with frozen replicas](damaged-disks.md)
+- 2027-01-04: [Failover within five seconds](failover.md)
+- 2027-01-04: [The history check](history-check.md)
+- 2027-01-04: [Lying farms](liars.md)
+- 2027-01-04: [Limits, control and learning as three packages](limits-control-learning.md)
+- 2027-01-04: [Merge rules](merge-rules.md)
+- 2027-01-04: [Beats instead of leases, and farms connect to their owner](ownership-and-connections.md)
+- 2027-01-04: [Attacking the private sum](privacy-attacks.md)
+- 2027-01-04: [The private sum](private-sum.md)
+- 2027-01-04: [A store that goes back in time, under farms that don't](restore.md)
+- 2027-01-04: [A round is a fenced log](round-log.md)
+- 2027-01-04: [Seeded schedules](schedules.md)
+- 2027-01-04: [The start gate](start-gate.md)
+- 2027-01-04: [When every replica's clock is wrong](wrong-clocks.md)

@@ -1,0 +1,52 @@
+# Measurements
+
+Newest first. `scripts/journal.py index` writes this list.
+
+- 2027-01-09: [Cluster tests that moved to the simulator, and tests made strict again](replaced-tests-simulator.md)
+- 2027-01-08: [A second independent reader](a-second-independent-reader.md)
+- 2027-01-08: [A stricter promise check](a-stricter-promise-check.md)
+- 2027-01-08: [An independent check of relays and branches](an-independent-check-of-relays-and-branches.md)
+- 2027-01-08: [An independent check of the closed loop](an-independent-check-of-the-closed-loop.md)
+- 2027-01-08: [An independent check of the roll-out](an-independent-check-of-the-roll-out.md)
+- 2027-01-08: [An independent check of the store and files](an-independent-check-of-the-store-and-files.md)
+- 2027-01-08: [Bugs found by testing the promises](bugs-fixed-up-to-0.4.1.md)
+- 2027-01-08: [Checking the Modbus profiles, and the charge's unit](checking-the-modbus-profiles.md)
+- 2027-01-08: [Checks of the promises, up to 0.4.1](checks-of-the-promises.md)
+- 2027-01-08: [Performance before the closed loop](performance-before-the-closed-loop.md)
+- 2027-01-08: [The round at 900 farms, with relays](performance-with-relays.md)
+- 2027-01-08: [Tests replaced when the inverter took over the backup](replaced-tests-battery.md)
+- 2027-01-08: [Tests that the small cap check replaced](replaced-tests-cap-check.md)
+- 2027-01-08: [Tests of the checkers that the closed loop replaced](replaced-tests-checkers.md)
+- 2027-01-08: [Tests changed when the live sum came to count exports](replaced-tests-exports.md)
+- 2027-01-08: [Tests replaced with the fixes to keys, clocks and shares](replaced-tests-keys-and-clocks.md)
+- 2027-01-08: [Tests replaced with the level](replaced-tests-live-signal.md)
+- 2027-01-08: [Tests changed with the meters' pooled probes](replaced-tests-meter-probes.md)
+- 2027-01-08: [Tests that were replaced with the operator's views and the stored format](replaced-tests-operator-views.md)
+- 2027-01-08: [Tests changed with the operator's page, and beside it](replaced-tests-page.md)
+- 2027-01-08: [Weakened tests, made strict again](replaced-tests-restored.md)
+- 2027-01-08: [Tests that became scenarios of the whole loop](replaced-tests-scenarios.md)
+- 2027-01-08: [Tests replaced when the live sum came](replaced-tests-secure-sums.md)
+- 2027-01-08: [Tests of `tests/cluster` that the closed loop changed](replaced-tests-simulation.md)
+- 2027-01-08: [The demo with no meter](the-demo-with-no-meter.md)
+- 2027-01-08: [The promise check after the closed loop](the-promise-check-after-the-closed-loop.md)
+- 2027-01-08: [The promise check, repeated after the last fixes](the-promise-check-repeated.md)
+- 2027-01-08: [The saving with the learned price](the-saving-with-the-learned-price.md)
+- 2027-01-08: [The saving with the new planner](the-saving-with-the-new-planner.md)
+- 2027-01-05: [An independent reader](an-independent-reader.md)
+- 2027-01-05: [An independent check of hostile farms and stolen keys](check-of-hostile-farms-and-keys.md)
+- 2027-01-05: [An independent check of the live loop](check-of-the-live-loop.md)
+- 2027-01-05: [What the range proofs cost, and what one farm can still do](cost-of-the-proofs.md)
+- 2027-01-05: [What the demo shows, and against which rival](demo.md)
+- 2027-01-05: [Are the tests of the proved sum as strict as those that they replaced?](replaced-tests.md)
+- 2027-01-05: [Making the code smaller](size.md)
+- 2027-01-05: [What the fixes since 2ad6c1b cost](what-the-fixes-cost.md)
+- 2027-01-04: [The baseline](baseline.md)
+- 2027-01-04: [An independent check of the fixes since fa4d0f9](check-of-known-bugs.md)
+- 2027-01-04: [The final check on separate machines](final-check-on-separate-machines.md)
+- 2027-01-04: [The final check, on one machine](final-check.md)
+- 2027-01-04: [Flower beside Lowmere, and what a farm and a fleet cost](flower.md)
+- 2027-01-04: [What grows in a year](long-life.md)
+- 2027-01-04: [An independent check of operating, enrolment and restores](operations-check.md)
+- 2027-01-04: [Random faults on the real cluster](random-faults.md)
+- 2027-01-04: [From 900 farms to 100,000](scale.md)
+- 2027-01-04: [On separate machines](separate-machines.md)
