@@ -29,16 +29,16 @@ def test_what_was_saved_is_loaded(tmp_path):
 
 def test_any_damaged_byte_makes_an_empty_disk_not_a_wrong_one(tmp_path):
     StateFile(tmp_path).save(SAVED)
-    good = (tmp_path / "saved").read_bytes()
+    good = StateFile(tmp_path).path.read_bytes()
     for at in range(len(good)):
         for damaged in (good[:at], good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]):
-            (tmp_path / "saved").write_bytes(damaged)
+            StateFile(tmp_path).path.write_bytes(damaged)
             assert StateFile(tmp_path).load() == Saved()
 
 
 @pytest.mark.parametrize("earlier", [1, 2, 3])
 def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
-    disk, path = StateFile(tmp_path), tmp_path / "saved"
+    disk, path = StateFile(tmp_path), StateFile(tmp_path).path
     for number in range(earlier):
         disk.save(Saved(keeper_answer=(number, 0, b"before")))
     old, before = path.read_bytes(), disk.load()
@@ -59,22 +59,22 @@ def test_a_save_that_could_not_be_synced_does_not_cost_the_last_safe_one(tmp_pat
 
     disk = StateFile(tmp_path)
     disk.save(SAVED)
-    safe = (tmp_path / "saved").read_bytes()
+    safe = StateFile(tmp_path).path.read_bytes()
     with monkeypatch.context() as patch, pytest.raises(OSError, match="the disk failed"):
         patch.setattr(os, "fdatasync", fail)
         disk.save(Saved(keeper_answer=(4, 1, b"unsynced")))
     assert StateFile(tmp_path).load() == SAVED
     StateFile(tmp_path).save(Saved(keeper_answer=(5, 1, b"next")))
-    assert (tmp_path / "saved").read_bytes().startswith(safe)
+    assert StateFile(tmp_path).path.read_bytes().startswith(safe)
 
 
 def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching_the_other(
     tmp_path, monkeypatch
 ):
     StateFile(tmp_path).save(SAVED)
-    slot, steps = (tmp_path / "saved").read_bytes(), []
+    slot, steps = StateFile(tmp_path).path.read_bytes(), []
     monkeypatch.setattr(os, "pwrite", lambda _, data, offset: steps.append((data, offset)))
-    monkeypatch.setattr(os, "fdatasync", lambda _: steps.append((tmp_path / "saved").stat().st_size))
+    monkeypatch.setattr(os, "fdatasync", lambda _: steps.append(StateFile(tmp_path).path.stat().st_size))
     StateFile(tmp_path).save(Saved())
     assert steps[:2] == [(slot, 0), len(slot)]
 
@@ -143,7 +143,7 @@ def test_a_rotation_that_the_disk_will_not_let_it_finish_is_tried_again(
 
 
 def test_states_too_large_for_a_slot_are_saved_too_and_no_save_touches_the_one_before(tmp_path):
-    disk, path = StateFile(tmp_path), tmp_path / "saved"
+    disk, path = StateFile(tmp_path), StateFile(tmp_path).path
     disk.save(before := SAVED)
     for number, size in enumerate([60_000, 60_000, 100_000, 10, 60_000, 10, 10, 60_000]):
         old = path.read_bytes()

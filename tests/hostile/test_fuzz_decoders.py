@@ -81,12 +81,12 @@ def test_a_damaged_saved_file_counts_as_an_empty_disk(tmp_path, record_property,
     world, disk = played(), StateFile(tmp_path)
     saved = world.disks[ONE]
     disk.save(saved)
-    intact = (tmp_path / "saved").read_bytes()
+    intact = disk.path.read_bytes()
     for rng in tries("saved", 500, record_property):
-        (tmp_path / "saved").write_bytes(bytes_mutant(rng, intact))
+        disk.path.write_bytes(bytes_mutant(rng, intact))
         assert disk.load() in (saved, Saved())
         data = bytes_mutant(rng, intact[32:])
-        (tmp_path / "saved").write_bytes(hashlib.sha256(data).digest() + data)
+        disk.path.write_bytes(hashlib.sha256(data).digest() + data)
         assert disk.load().outcome is None or isinstance(disk.load().outcome.body, bytes)
 
 

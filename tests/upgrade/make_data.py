@@ -96,7 +96,7 @@ def main(folder):
         keep("said.json", json.dumps(said).encode())
         keep("backup", (folder / "backup").read_bytes())
         keep("store.msgpack", msgspec.msgpack.encode(store))
-        keep("saved", (folder / "farm-0/data/saved").read_bytes())
+        keep("saved", max(folder.glob("farm-0/data/saved*")).read_bytes())
         shutil.copy(coop.replicas[0].disk / "signed.json", OUT)
 
 

@@ -1,6 +1,7 @@
 """What was stored in each format opens whole, and allows a farm no more than it was checked for."""
 
 import json
+import zlib
 
 import msgspec
 import pytest
@@ -16,7 +17,7 @@ from lowmere.core.limits.state import load_state
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.outcome import Outcome, policy_sha256, verify_earlier
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Accepted, Attempted, Entry, Head, Proposed
+from lowmere.core.protocol.records import Accepted, Attempted, Entry, FixedLadderEvidence, Head, Proposed
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -154,3 +155,11 @@ def test_later_formats_keep_the_checks_state_and_the_limits_as_they_were_stored(
     assert len(decode(old.store[KEYS.roster], Feeder).sites) == 9
     entries = [decode(each, Entry) for each in old.under(layout.ROOT + "log/").values()]
     assert any(isinstance(each, Accepted) and each.contributions for each in entries)
+
+
+@pytest.mark.parametrize("old", FOLDERS[1:], indirect=True)
+def test_a_rounds_format_goes_by_its_limits_and_not_by_a_farms_name(old):
+    for value in old.under(layout.EVIDENCE).values():
+        fields = msgspec.msgpack.decode(zlib.decompress(value)[1:]) | {"counted": ["learned_price"]}
+        evidence = evidence_in(zlib.compress(b"\x02" + msgspec.msgpack.encode(fields)))
+        assert isinstance(evidence, FixedLadderEvidence) == (old.folder == "format-2")

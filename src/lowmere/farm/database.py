@@ -254,7 +254,9 @@ class FarmDatabase:
             os.close(os.open(self.path, os.O_CREAT, 0o600))
         name = self.path if self.path.exists() else ":memory:"
         try:
-            with contextlib.closing(sqlite3.connect(name, LOCK_WAIT_S, isolation_level=None)) as database:
+            with contextlib.closing(
+                sqlite3.connect(name, timeout=LOCK_WAIT_S, isolation_level=None)
+            ) as database:
                 # By default the journal's removal is not synced, so a power cut could undo the last commit.
                 database.execute("PRAGMA synchronous = EXTRA")
                 (found,) = database.execute("PRAGMA user_version").fetchone()

@@ -8,15 +8,16 @@ from functools import partial
 from typing import TypeVar, cast
 
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
+from lowmere.core.formats.evidence import decode_evidence
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Decided, Entry, Evidence, FixedLadderEvidence, Head, Opened
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.core.protocol.replica_list import Credentials, highest_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -245,11 +246,7 @@ async def read_evidence(
 
 def evidence_in(value: bytes) -> Evidence:
     """A round's evidence, from its stored value."""
-    evidence = decode(data := zlib.decompress(value), Evidence)
-    # Formats 2 and 3 have the same first byte here. Only the limits of format 3 have this field.
-    if type(evidence) is Evidence and b"learned_price" not in data:
-        return FixedLadderEvidence(*astuple(evidence))
-    return evidence
+    return decode_evidence(zlib.decompress(value))
 
 
 async def count_evidence(client: Client, feeder_id: str, first_round: int, last_round: int) -> int:

@@ -2,14 +2,16 @@
 
 Each type has its own version: 1, unless the class sets `FORMAT`. Signatures and digests are taken over these
 bytes, so raising one type's version must leave the others' as they are. Any change to a stored type raises
-it, so that an earlier release refuses the value, and can't write it back without its new fields.
+it, so that an earlier release refuses the value, and can't write it back without its new fields. That goes
+for a change to any type inside it too. `tests/upgrade/test_stored_types.py` enforces the rule.
 
-Earlier bytes are read by the type's converter in `format1`, or as they are if it has only gained fields.
+Earlier bytes are read by a converter in `core/formats/`, or as they are if the type has only gained fields.
 What an operator may have to read is JSON instead, with the version in its field `format`.
 """
 
 from collections.abc import Callable
 from functools import cache
+from importlib import import_module
 from typing import Annotated, Any, TypeVar, get_args
 
 import msgspec
@@ -18,8 +20,10 @@ from msgspec import Meta, Struct
 from lowmere.errors import UserError
 
 JSON_FORMAT = 1
+CONVERTERS_PACKAGE = "lowmere.core.formats"  # loaded with the first earlier value, as most runs meet none
 
 T = TypeVar("T")
+Converter = TypeVar("Converter", bound=Callable[[bytes], Any])
 Number = Annotated[int, Meta(ge=0, lt=2**31)]
 
 
@@ -42,6 +46,19 @@ class _Versioned(Struct):
     format: int = 1  # Its first JSON did not say so.
 
 
+_converters: dict[tuple[Any, int], Callable[[bytes], Any]] = {}
+
+
+def converts(kind: Any, *formats: int) -> Callable[[Converter], Converter]:
+    """Register a function that reads these earlier formats of a type, from the bytes after the first."""
+
+    def register(convert: Converter) -> Converter:
+        _converters.update({(kind, format): convert for format in formats})
+        return convert
+
+    return register
+
+
 def encode(value: object) -> bytes:
     """The value's bytes, for the wire or the store."""
     return bytes([_format_of(value)]) + msgspec.msgpack.encode(value)
@@ -55,7 +72,7 @@ def decode(data: bytes, kind: type[T]) -> T:
         raise NewerFormat(data[0], known)
     body = memoryview(data)[1:]
     try:
-        if data[0] < known and (convert := _converter(kind)):  # type: ignore[arg-type]
+        if data[0] < known and (convert := _converter(kind, data[0])):  # type: ignore[arg-type]
             value: T = convert(bytes(body))
             return value
         value = _decoder(kind).decode(body)  # type: ignore[arg-type]
@@ -94,10 +111,9 @@ def _latest_format(kind: Any) -> int:
 
 
 @cache
-def _converter(kind: Any) -> Callable[[bytes], Any] | None:
-    from lowmere.core.protocol.format1 import CONVERTERS  # It builds types whose modules import this one.
-
-    return CONVERTERS.get(kind)
+def _converter(kind: Any, format: int) -> Callable[[bytes], Any] | None:
+    import_module(CONVERTERS_PACKAGE)
+    return _converters.get((kind, format))
 
 
 @cache

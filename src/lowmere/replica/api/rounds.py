@@ -10,12 +10,12 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
 from lowmere.alarms import Alarm, only_alarms, only_notices
+from lowmere.core.formats.evidence import was_given_up_unmarked
 from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.check import binding_branches
 from lowmere.core.protocol.breakdown import Breakdown, branch_evidence, breakdowns, checked_caps_kw
 from lowmere.core.protocol.codec import Number
-from lowmere.core.protocol.format1.evidence import was_given_up_unmarked
 from lowmere.core.protocol.records import Evidence
 from lowmere.learning.update import PARAMETERS
 from lowmere.replica.api.feeders import named_feeders

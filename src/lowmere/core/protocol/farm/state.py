@@ -37,11 +37,12 @@ class Identity:
 class Saved(Struct, frozen=True):
     """What a farm keeps on disk."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     outcome: SignedOutcome | None = None
     outlook: RoundInputs | None = None  # the prices and caps of the last round that it heard open
-    # `kept` and `drawn` stop a farm that restarts from answering twice, which could reveal readings.
+    # `keeper_answer` and `check_answer` stop a farm that restarts from answering twice, which could reveal
+    # readings.
     keeper_answer: tuple[int, int, bytes] = (
         0,
         0,

@@ -3,13 +3,14 @@
 import msgspec
 import numpy as np
 from msgspec import Raw, Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
+from lowmere.core.formats.outcomes import Limits, converted_policy, with_fields
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.limits.inequality import TermWords
 from lowmere.core.protocol.breakdown import Breakdown, StoredCheck, Wording, breakdowns, broken_down
-from lowmere.core.protocol.format1.outcomes import Limits, converted_policy, with_fields
-from lowmere.core.protocol.records import Evidence
+from lowmere.core.protocol.codec import converts, decode
+from lowmere.core.protocol.records import Evidence, FixedLadderEvidence
 
 _BID_PRICES = 0.0, 0.0, 0.0, 0.0, 0.03, 0.1, 0.2, 0.35, 0.5, 0.7
 _TERMS = {
@@ -63,6 +64,7 @@ class EarlierEvidence(Evidence, frozen=True, kw_only=True):
     marks_unsigned: bool  # Its owner marked a version that it gave up. The first releases' did not.
 
 
+@converts(Evidence, 1)
 def converted_evidence(body: bytes | Raw) -> Evidence:
     """The same account of the round."""
     old = msgspec.msgpack.decode(body, type=_Evidence)
@@ -73,6 +75,28 @@ def converted_evidence(body: bytes | Raw) -> Evidence:
     return EarlierEvidence(
         **asdict(kept), bold=old.verdict, sale=old.limit, marks_unsigned=old.marks_unsigned
     )
+
+
+class _Format3Limits(Struct, frozen=True):
+    learned_price: Raw = Raw()  # This is its name in those bytes, whatever `SafetyLimits` calls it.
+
+
+class _Format2Or3(Struct, frozen=True):
+    limit: _Format3Limits
+
+
+def decode_evidence(data: bytes) -> Evidence:
+    """A round's evidence in any format. Raises Malformed.
+
+    Stored formats 2 and 3 both begin it with the byte 2. Only the limits of format 3 have a learned price.
+    """
+    evidence = decode(data, Evidence)
+    if (
+        data[0] == 2
+        and not msgspec.msgpack.decode(memoryview(data)[1:], type=_Format2Or3).limit.learned_price
+    ):
+        return FixedLadderEvidence(*astuple(evidence))
+    return evidence
 
 
 def was_given_up_unmarked(evidence: Evidence, after: Evidence | None) -> bool:

@@ -7,6 +7,7 @@ from lowmere.alarms import Alarm
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.live.record import DrawRecord, Handover
 from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
+from lowmere.core.protocol.codec import converts
 
 
 class _Interval(Struct, array_like=True):
@@ -32,6 +33,7 @@ class _DrawRecord(Struct):
     others: dict[str, dict[int, _Interval]] = {}
 
 
+@converts(DrawRecord, 1, 2, 3)
 def converted_draw_record(body: bytes) -> DrawRecord:
     """The record with its figures, breaches and alarms. No reading of the moment counts as certain."""
     old = msgpack.decode(body, type=_DrawRecord)

@@ -6,10 +6,11 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
+from lowmere.core.formats.evidence import converted_evidence
+from lowmere.core.formats.outcomes import converted_policy, with_fields
 from lowmere.core.limits.state import CheckState, dump_state
+from lowmere.core.protocol.codec import converts
 from lowmere.core.protocol.farm.state import Saved
-from lowmere.core.protocol.format1.evidence import converted_evidence
-from lowmere.core.protocol.format1.outcomes import converted_policy, with_fields
 from lowmere.core.protocol.overrides import GoBack, Overrides
 from lowmere.core.protocol.records import Accepted, Decided, Entry, Head
 
@@ -44,6 +45,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     second: Raw = Raw()
 
 
+@converts(Head, 1)
 def converted_head(body: bytes | Raw) -> Head:
     """The check keeps farms' usual peaks, and the batteries and fallback allowances that they may hold.
 
@@ -61,6 +63,7 @@ def converted_head(body: bytes | Raw) -> Head:
     return replace(head, merge_state=dump_state(state))
 
 
+@converts(Entry, 1)
 def converted_entry(body: bytes) -> Entry:
     """A round that was under way keeps its updates and its attempts' numbers, and is merged afresh."""
     old = msgspec.msgpack.decode(body, type=_Entry)
@@ -75,6 +78,7 @@ def converted_entry(body: bytes) -> Entry:
     return entry
 
 
+@converts(Overrides, 1)
 def converted_orders(body: bytes) -> Overrides:
     """The same orders."""
     old = msgspec.msgpack.decode(body, type=_Overrides).go_back
@@ -82,6 +86,7 @@ def converted_orders(body: bytes) -> Overrides:
     return msgspec.msgpack.decode(with_fields(body, go_back=back), type=Overrides)
 
 
+@converts(Saved, 1)
 def converted_saved(body: bytes) -> Saved:
     """A farm's disk, without its bids for a sale that no longer counts."""
     return msgspec.msgpack.decode(with_fields(body, bids={}), type=Saved)

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from lowmere.core.limits.envelope import SafetyLimits
-from lowmere.core.protocol.codec import Number
+from lowmere.core.protocol.codec import Number, converts
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 
@@ -45,12 +45,14 @@ class _Outcome(Struct, frozen=True, array_like=True):
     lost_before: Number = 0
 
 
+@converts(Policy, 1)
 def converted_policy(body: bytes | Raw) -> Policy:
     """The same parameters and digest. Like version 0, it leaves the allowance to each outcome's limits."""
     parameters = msgspec.msgpack.decode(body, type=_Policy).parameters
     return Policy(parameters, STARTING_POLICY.allowance, format_1=b"\x01" + bytes(body))
 
 
+@converts(Outcome, 1)
 def converted_outcome(body: bytes) -> Outcome:
     """The same round and version, under which no farm charges."""
     old = msgspec.msgpack.decode(body, type=_Outcome)
