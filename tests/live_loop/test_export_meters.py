@@ -1,14 +1,16 @@
 """The export cap, where meters contradict each other or the live sum."""
 
 import dataclasses
-import itertools
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Branch
-from lowmere.core.live.export_meters import LoneExport, SheddingTrials, SignDispute
+from lowmere.core.limits.state import CheckState
+from lowmere.core.live.export import ExportController
+from lowmere.core.live.export_meters import SignDispute
 from lowmere.core.live.meters import MeterReading
 from lowmere.core.protocol.meter_messages import Compare, Excess, answer_to
 from lowmere.lab.fleet.folder import CapChange
@@ -16,7 +18,6 @@ from lowmere.lab.plant.feeder_meter import SimulatedMeters
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.study.live_feeder import LiveFeeder
-from tests.open_bugs import still_open
 from tests.sim.test_constraints import EXPORT_KW, from_round_2, study
 from tests.sim.test_small_export_caps import sunny_under
 
@@ -46,32 +47,55 @@ def test_a_meter_with_no_sign_does_not_free_the_export_under_a_lower_import_cap(
     assert 0.9 < from_round_2(study(dataclasses.replace(fleet, caps=(cut,)), tmp_path), "export") < 1
 
 
-@pytest.mark.slow
-def test_the_trials_of_a_reversed_checking_meter_take_under_two_minutes_an_hour(tmp_path, monkeypatch):
-    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
-    (fleet := on_one_branch(2, 100.0)).solar_kw[:] /= 10
-    curtailed_kw = read_run(study(fleet, tmp_path).path, fleet).powers.curtailed_kw
-    assert curtailed_kw.mean() < fleet.solar_kw.mean() * 2 / 60
-
-
-@pytest.mark.slow
-def test_one_reversed_meter_on_a_feeder_that_imports_sheds_no_solar(tmp_path, monkeypatch):
-    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
-    fleet = sunny_under(100.0, metered=True)
+def with_little_solar(fleet):
     fleet.solar_kw[:] /= 10
-    assert not any(row["curtailed_kw"] > 0.5 for row in study(fleet, tmp_path).rows("dispatch"))
+    return fleet
+
+
+def with_pumps(times):
+    """Four farms have solar, and their neighbours use all of it."""
+    fleet = sunny_under(100.0, metered=True)
+    fleet.solar_kw[4:], fleet.demand_kw[4:] = 0.0, times * fleet.demand_kw[4:]
+    return fleet
+
+
+IMPORTING = {
+    "checking meters": lambda: with_little_solar(on_one_branch(2, 100.0)),
+    "steering meters": lambda: with_little_solar(sunny_under(100.0, metered=True)),
+    "neighbours use the solar": lambda: with_pumps(2.0),
+    "curtailment fills the import cap": lambda: with_pumps(3.5),
+}
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("pumps", [2.0, 3.5])  # With more, curtailment fills the import cap.
-def test_one_reversed_meter_leaves_leases_to_farms_whose_neighbours_use_their_solar(
-    tmp_path, monkeypatch, pumps
+@pytest.mark.parametrize("kind", IMPORTING)
+def test_a_reversed_meter_sheds_solar_under_an_alarm_and_within_the_import_cap_until_it_is_mended(
+    tmp_path, monkeypatch, kind
 ):
-    with_readings(monkeypatch, lambda meter, kw: -kw if meter else kw)
-    fleet = sunny_under(100.0, metered=True)
-    fleet.solar_kw[4:], fleet.demand_kw[4:] = 0.0, pumps * fleet.demand_kw[4:]
-    curtailed_kw = read_run(study(fleet, tmp_path).path, fleet).powers.curtailed_kw
-    assert curtailed_kw[:, 4:].mean() < fleet.solar_kw.mean() / 10  # Their shares are a 25th of it.
+    fleet, intervals = IMPORTING[kind](), []
+
+    def run_interval(live, interval, rows, run=LiveFeeder.run_interval):
+        intervals.append(interval)
+        return run(live, interval, rows)
+
+    def shed(run):
+        return read_run(run.path, fleet).powers.curtailed_kw.mean(0) / fleet.solar_kw.mean()
+
+    (tmp_path / "sound").mkdir()
+    sound = shed(study(fleet, tmp_path / "sound"))
+    monkeypatch.setattr(LiveFeeder, "run_interval", run_interval)
+    with_readings(monkeypatch, lambda meter, kw: -kw if meter and len(intervals) <= 8 else kw)
+    faulty = shed(run := study(fleet, tmp_path))
+    assert faulty[4:8].mean() > 0.5 and faulty[-4:].mean() < sound[-4:].mean() + 0.02
+    assert "so one of them is wrong" in str(run.rows("rounds")[2]["alarms"])
+    assert from_round_2(run, "import") < 1
+
+
+def test_a_meter_that_seems_frozen_near_the_export_cap_leaves_no_room_for_more_export():
+    export = ExportController()
+    export.follow(sunny_under(EXPORT_KW, metered=True).feeders[0], CheckState())
+    reading = MeterReading(0.0, 0.0, -100.0, 0.0, 1, -690.0, -100.0, Bounded(-690.0, -100.0))
+    assert export.by_meters(0.0, reading, 1.0, 5.0).draw_kw >= 0.98 * EXPORT_KW
 
 
 @pytest.mark.slow
@@ -106,92 +130,6 @@ def test_solar_is_not_shed_in_silence_on_one_of_two_checking_meters_word(
     with_readings(monkeypatch, lambda meter, kw: (kw - unlisted_kw) * gain**meter)
     alarms = str([row["alarms"] for row in study(on_one_branch(meters=2), tmp_path).rows("rounds")])
     assert ("more export than another meter" in alarms) == (gain > 1)
-
-
-def believed_through(exports_kw):
-    """Whether a meter is believed at each signal, if solar is shed whenever it is."""
-    trials, believed = SheddingTrials(), []
-    for signal, kw in enumerate(exports_kw):
-        trials.note_reading(now_s := 10.0 * signal, LoneExport("m", kw), (1000, 100), 10)
-        believed.append(not trials.is_set_aside(now_s, "m", kw))
-        if believed[-1] and not trials.is_releasing:
-            trials.note_shedding(now_s)
-    return believed
-
-
-def test_a_burst_of_sun_in_every_other_trial_sets_no_meter_aside():
-    assert all(believed_through([300, 500, 500, 90] * 9))
-
-
-@pytest.mark.parametrize("exports_kw", [[300] * 99, [300, 400, 400, 500] + [560] * 99])
-def test_a_meter_is_believed_if_there_is_nothing_to_shed_or_a_release_undoes_no_growth(exports_kw):
-    assert all(believed_through(exports_kw))
-
-
-def test_a_neighbours_sun_that_rises_steeply_and_falls_back_sets_no_meter_aside():
-    assert all(believed_through([300, 500, 500, 700] + [400] * 9))
-
-
-@pytest.mark.parametrize("is_opposed", [False, True])
-@pytest.mark.parametrize("lag_s", [10, 20, 40])
-@pytest.mark.parametrize("rise_kw", [20, 60, 100, 140, 300])  # in each signal, where shedding takes 100
-def test_no_single_peak_of_a_neighbours_sun_sets_a_sound_meter_aside(is_opposed, lag_s, rise_kw):
-    for top, falling in itertools.product(range(1, 30), [1, 2, 5, 20]):
-        trials, sheds = SheddingTrials(), [False] * (lag_s // 10)
-        for signal, sun_kw in enumerate(np.interp(range(90), [0, top, top + falling], [0, top * rise_kw, 0])):
-            now_s, kw = 10.0 * signal, 250 + sun_kw - 100 * sheds.pop(0)
-            trials.note_reading(now_s, LoneExport("m", kw, is_opposed), (1000, 100), lag_s)
-            assert not trials.is_set_aside(now_s, "m", 250)
-            sheds.append(not trials.is_releasing)
-            if sheds[-1]:
-                trials.note_shedding(now_s)
-
-
-@still_open("a reversed meter gives the very same readings")
-def test_sun_that_rises_and_falls_twice_in_step_with_the_trials_sets_no_meter_aside():
-    assert all(believed_through([300, 500] * 2 + [300] * 9))
-
-
-@still_open("a rise that outlasts a release looks like inverters that are slow")
-def test_the_trials_of_a_sound_meter_under_a_rising_sun_release_solar_for_one_signal_each():
-    trials, releases = SheddingTrials(), 0
-    for now_s in range(0, 200, 10):
-        trials.note_reading(now_s, LoneExport("m", 300 + 20 * now_s), (1000, 100), 10)
-        trials.note_shedding(now_s)
-        releases += trials.is_releasing
-    assert releases <= 2
-
-
-TOO_SLOW = still_open("a release that hardly shows in a minute is no evidence")
-
-
-@pytest.mark.parametrize(
-    ("late_signals", "climb_kw"),  # in each signal
-    [*itertools.product([0, 1], [20, 50, 200]), (2, 200), pytest.param(2, 20, marks=TOO_SLOW)],
-)
-def test_a_reversed_meter_is_set_aside_behind_inverters_that_are_late_or_start_softly(late_signals, climb_kw):
-    trials, solar_kw, sheds = SheddingTrials(), 200.0, [False] * late_signals
-    for now_s in range(0, 300, 10):
-        trials.note_reading(now_s, LoneExport("m", kw := 400 - solar_kw), (1000, 100), 10)
-        sheds.append(not trials.is_releasing and not trials.is_set_aside(now_s, "m", kw))
-        if sheds[-1]:
-            trials.note_shedding(now_s)
-        solar_kw = max(solar_kw - 100, 0) if sheds.pop(0) else min(solar_kw + climb_kw, 200)
-    assert trials.is_set_aside(300, "m", 200) and solar_kw == 200
-
-
-def test_a_meter_that_shedding_hardly_moved_is_believed_once_that_little_could_hold_the_cap():
-    trials = SheddingTrials()
-    for now_s in range(0, 130, 10):
-        trials.note_reading(now_s, LoneExport("m", 300, is_opposed=True), (1000, 100), 10)
-        trials.note_shedding(now_s)
-    assert trials.is_set_aside(130, "m", 300) and not trials.is_set_aside(130, "m", 125)
-
-
-def test_a_meter_that_was_set_aside_is_tried_again_after_five_minutes_or_once_it_shows_more():
-    believed = believed_through([300, 500] * 2 + [300] * 30)
-    assert not any(believed[4:-1]) and believed[-1]
-    assert believed_through([300, 500] * 2 + [300, 650])[-1]
 
 
 @pytest.mark.slow

@@ -53,14 +53,6 @@ class Answer(NamedTuple):
     cap_kw: float = 0.0  # that cap, when it was asked
     is_about_a_sum: bool = True  # or else there was none, and only `over_cap` counts
     under_sum_kw: float = 0.0  # as `over_sum_kw`, towards export
-    sum_kw: float = 0.0  # that it reads under
-
-
-class Shortfall(NamedTuple):
-    """What a meter tells while it reads under the sum's least. Otherwise both are 0."""
-
-    under_sum_kw: float  # the most lately
-    export_kw: float  # by its last answer
 
 
 class CheckingMeters:
@@ -150,7 +142,7 @@ class CheckingMeters:
 
     def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
         """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
-        if under_kw := max((each.under_sum_kw for each in self.shortfalls(now_s).values()), default=0.0):
+        if under_kw := max(self.shortfalls_kw(now_s).values(), default=0.0):
             read_kw, (least_kw, most_kw) = summed.kw - side * under_kw, summed.bounds
             summed = summed._replace(bounds=Bounded(min(least_kw, read_kw), max(most_kw, read_kw)))
         if not (meters := self.over_cap(now_s, cap_kw, side)):
@@ -200,14 +192,11 @@ class CheckingMeters:
             self._missed, self.confirmed = 0, (now_s, kw)
         return min(kw, seen.unsure_kw + seen.reserve_kw)
 
-    def shortfalls(self, now_s: float) -> dict[str, Shortfall]:
-        """By each meter with a fresh answer."""
+    def shortfalls_kw(self, now_s: float) -> dict[str, float]:
+        """For each meter with a fresh answer: the most export that it has lately read beyond the sum."""
         return {
-            meter_id: Shortfall(
-                max((kw for _, kw in self._shortfalls.get(meter_id, ())), default=0.0),
-                last.under_sum_kw - last.sum_kw,
-            )
-            for meter_id, (at_s, last) in self._answers.items()
+            meter_id: max((kw for _, kw in self._shortfalls.get(meter_id, ())), default=0.0)
+            for meter_id, (at_s, _) in self._answers.items()
             if abs(now_s - at_s) <= ANSWER_LIFE_S
         }
 

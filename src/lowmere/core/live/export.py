@@ -21,19 +21,17 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_shares
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.live.checking_meters import Shortfall
 from lowmere.core.live.constraint import slot_at
-from lowmere.core.live.export_meters import LoneExport, SheddingTrials, SignDispute, UnlistedExport
+from lowmere.core.live.export_meters import SignDispute, UnlistedExport
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
-from lowmere.core.live.meters import MeterReading
+from lowmere.core.live.meters import FROZEN_DRAW, MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, aim_kw
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
 SPARED = 0.05  # of an import cap: what curtailment leaves free, for the noise in its reading
 PACE = 0.25  # of an import cap's room, or lack of it: what one signal moves, since readings show it late
-ANSWER_LAG_S = 2 * PERIOD_S  # A checking meter answers the last sum, by the readings before that.
 GROSS = 2.0  # times the cap: the export that a first cut is sized for, since neighbours use some of it
 
 
@@ -54,9 +52,8 @@ class ExportController:
         self._ledger: Ledger | None = None
         self._granted_kw = np.zeros(0)  # by farm: the most charging that the signals so far allow
         self._used = 1.0  # the part of that which batteries were last measured to take
-        self._charging_kw = 0.0  # from the grid, if a sum has shown that since the last signal
         self._ended: list[tuple[float, float]] = []  # when charging was ended, and the most kW of it
-        self.dispute, self.trials = SignDispute(), SheddingTrials()
+        self.dispute = SignDispute()
         self._unlisted: dict[str, UnlistedExport] = {}  # by checking meter
         self._sheds_in = -1  # the last interval in which the shares failed to hold the cap
 
@@ -83,40 +80,25 @@ class ExportController:
         """The export by the meters that are usable. Their own error, and any low `gain`, are reserved for."""
         counted_s = response_s + rounding_s(now_s, reading.oldest_s)
         unseen_kw = self._ledger_at(now_s).unseen_kw(reading.oldest_s, counted_s)
-        export_kw, error_kw = -reading.lowest_kw, METER_ERROR * self.cap_kw
-        shown = LoneExport(reading.lowest_id, export_kw, self._charging_kw > export_kw / 2)
-        alone, self._charging_kw = shown if min(reading.kw, export_kw) > 0 else None, 0.0
-        lag_s = now_s - reading.oldest_s + response_s
-        self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
-        if alone and self.trials.is_set_aside(now_s, *alone[:2]) and not self.dispute.is_export(now_s):
-            export_kw = -reading.kw
+        # As for import, a meter that seems frozen may be the sound one, on a steady flow.
+        export_kw = max(-reading.lowest_kw, min(-reading.span.least, FROZEN_DRAW * self.cap_kw))
+        error_kw = METER_ERROR * self.cap_kw
         reserve_kw = error_kw + max(export_kw / max(gain, METER_ERROR) - export_kw, 0.0)
         return Measurement(
             reading.oldest_s, export_kw, 0.0, reserve_kw, error_kw, unseen_kw, self._steered_kw.sum()
         )
 
     def with_meters(
-        self,
-        now_s: float,
-        seen: Measurement,
-        told: Mapping[str, Shortfall],
-        over_cap: Sequence[str],
-        response_s: float,
+        self, seen: Measurement, shortfalls_kw: Mapping[str, float], over_cap: Sequence[str]
     ) -> Measurement:
-        """A sum's measurement, given what the checking meters tell, and which read over the cap."""
-        alone = None
-        if len(over_cap) == 1 and (own := told.get(over_cap[0])):
-            is_mirrored = math.isclose(own.export_kw, -seen.draw_kw, rel_tol=0.2, abs_tol=2 * seen.noise_kw)
-            alone = LoneExport(over_cap[0], own.export_kw, is_mirrored)
-        lag_s = now_s - seen.taken_s + response_s + ANSWER_LAG_S
-        self.trials.note_reading(now_s, alone, (self._rating_kw, self.cap_kw), lag_s)
+        """A sum's measurement, given the export that checking meters read beyond it, or over the cap."""
         blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
         is_shown, sure_kw, most_kw = seen.draw_kw > self.cap_kw + 2 * seen.noise_kw, 0.0, seen.reserve_kw
         clear_kw = METER_MISMATCH * self.cap_kw + METER_ERROR * self._rating_kw
-        for meter_id in told.keys() | self._unlisted.keys():
-            beyond_kw, export_kw = told.get(meter_id, (0.0, 0.0))
+        for meter_id in shortfalls_kw.keys() | self._unlisted.keys():
+            beyond_kw = shortfalls_kw.get(meter_id, 0.0)
             unlisted = self._unlisted.pop(meter_id, UnlistedExport(clear_kw))
-            if (meter_id in told or unlisted.kw) and not self.trials.is_set_aside(now_s, meter_id, export_kw):
+            if meter_id in shortfalls_kw or unlisted.kw:
                 unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw)
                 sure_kw, most_kw = max(sure_kw, unlisted.kw), max(most_kw, beyond_kw, unlisted.kw)
                 self._unlisted[meter_id] = unlisted
@@ -150,8 +132,7 @@ class ExportController:
 
     def note_charging(self, batteries: SumReading) -> None:
         """Take a sum of the charging from the grid, which is usually far less than was granted."""
-        self._charging_kw = max(batteries.total_kw, 0.0)
-        most_kw = self._charging_kw + self._granted_kw @ batteries.absent
+        most_kw = max(batteries.total_kw, 0.0) + self._granted_kw @ batteries.absent
         self._used = min(float(most_kw / max(self._granted_kw.sum(), 1.0)), 1.0)
 
     def note_grants(self, now_s: float, farms: Bools, cut: float, increment: float) -> None:
@@ -179,7 +160,6 @@ class ExportController:
         if shed > 0 and (is_expected or self._is_clearly_over(seen, intervals, interval)):
             self._sheds_in = interval
         shed = shed if self._sheds_in == interval else min(shed, 0.0)
-        shed = -1.0 if self.trials.is_releasing else shed
         return Lease(float(cut), float(increment), float(shed))
 
     def _is_clearly_over(self, seen: Measurement, intervals: Intervals, interval: int) -> bool:

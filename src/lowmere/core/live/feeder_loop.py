@@ -160,8 +160,6 @@ class FeederLoop(FeederController):
             import_kw = export.dispute.import_kw(now_s, read, (cap_kw, export.cap_kw), decision.response_s)
             draw_kw = import_kw if import_kw < read.kw else draw_kw
         lease = export.sparing(lease, reached, draw_kw, reserves_kw, cap_kw)
-        if lease.export_shed > 0:
-            export.trials.note_shedding(now_s, draw_kw / max(cap_kw, 1.0))
         if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
             self._meters.gain_check.give_up_test(now_s)
         signals = []
@@ -187,8 +185,8 @@ class FeederLoop(FeederController):
         reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
         if summed and not self.is_metered:
             seen, checking = export.by_sum(now_s, summed, decision.response_s), self._checking
-            told = checking.shortfalls(now_s), checking.over_cap(now_s, export.cap_kw, -1)
-            return export.with_meters(now_s, seen, *told, decision.response_s), reached & ~summed.absent
+            answers = checking.shortfalls_kw(now_s), checking.over_cap(now_s, export.cap_kw, -1)
+            return export.with_meters(seen, *answers), reached & ~summed.absent
         assert reading
         if summed:
             export.note_charging(summed)

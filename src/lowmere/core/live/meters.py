@@ -38,7 +38,10 @@ _FAULTS: dict[MeterFault, str] = {
     "impossible": f"reads over {IMPOSSIBLE} times the cap, and is not used",
     "frozen": "does not follow the changes that another meter shows, so one is wrong. It is not used",
     "higher": "read far more than both the cap and another meter, and is not used",
-    "lower": "reads less than another meter, so one of them is wrong. The signal goes by the higher",
+    "lower": (
+        "reads less than another meter, so one of them is wrong. "
+        "The signal goes by the higher, and under an export cap also by the one that shows more export"
+    ),
 }
 
 
@@ -53,7 +56,6 @@ class MeterReading(NamedTuple):
     frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
     lowest_kw: float  # the one that shows the most export
     span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
-    lowest_id: str = ""  # the meter of `lowest_kw`
 
 
 class MeterFindings(Struct, frozen=True, omit_defaults=True):
@@ -153,7 +155,7 @@ class FeederMeters:
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
         times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
-        unused_kw, used_ids = [], []
+        unused_kw = []
         for meter_id, monitor in self._monitors.items():
             if (fault := monitor.fault(now_s)) is None:
                 self._sound_s[meter_id] = now_s
@@ -165,7 +167,6 @@ class FeederMeters:
                 continue
             times_s.append(monitor.measured_s)
             figures_kw.append(monitor.kw)
-            used_ids.append(meter_id)
         self.reading = None
         if times_s:
             kw = max(figures_kw)
@@ -178,7 +179,6 @@ class FeederMeters:
                 frozen_kw,
                 min(figures_kw),
                 Bounded(min(figures_kw + unused_kw), max(figures_kw + unused_kw)),
-                used_ids[figures_kw.index(min(figures_kw))],
             )
         return self.reading
 

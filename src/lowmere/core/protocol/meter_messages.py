@@ -100,7 +100,7 @@ class Compare(Message, frozen=True):
         if not excess.steps_under or self.least_kw is None:
             return answer
         read_kw = self.least_kw - excess.steps_under * EXCESS_STEP * self.cap_kw
-        return answer._replace(under_sum_kw=float(sum_kw - read_kw), sum_kw=float(sum_kw))
+        return answer._replace(under_sum_kw=float(sum_kw - read_kw))
 
 
 class AskMean(Message, frozen=True):
