@@ -6,9 +6,8 @@ import math
 import pytest
 from pytest import approx
 
-from tests.devices.sunspec import CurtailedFarm, StorageFarm
+from tests.devices.sunspec import CurtailedFarm, StorageFarm, SunSpecFarm
 from tests.drivers.rig import opened, until
-from tests.open_bugs import still_open
 
 
 @pytest.mark.parametrize("own_kw", [-30.0, 25.0])
@@ -26,18 +25,26 @@ async def test_model_124_leaves_the_batterys_own_programme_one_power_until_its_t
         assert farm.battery_kw == 0
 
 
-@pytest.mark.parametrize(
-    "last_kw", [0, -15, pytest.param(50, marks=still_open("`ChaGriSet` has no timeout"))]
-)
+@pytest.mark.parametrize("last_kw", [0, -15])
 async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_the_last_command(last_kw):
     with StorageFarm() as farm:
         farm.solar_kw = 0.0
         async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
             await driver.command(70, 60)
-            await driver.command(last_kw, 5 if last_kw > 0 else 1)
+            await driver.command(last_kw, 1)
             await until(lambda: farm.battery_kw == farm.controls.StorCtl_Mod.value == 0)
             farm.own_kw = 25.0
             assert farm.battery_kw == 0
+
+
+@pytest.mark.parametrize(("kind", "has_own_programme"), [(StorageFarm, True), (SunSpecFarm, False)])
+async def test_model_124_counts_as_able_to_charge_alone_and_model_704_does_not(kind, has_own_programme):
+    """`ChaGriSet` has no timeout, so a crash in mid-charge leaves it on. The feeder reserves for that."""
+    with kind() as farm:
+        async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
+            assert driver.has_own_programme, "until the model is known"
+            await driver.stop_battery()
+            assert driver.has_own_programme == has_own_programme
 
 
 async def test_dying_after_any_write_to_model_124_would_leave_the_battery_idle_or_about_to_be():

@@ -64,8 +64,9 @@ class FarmApp:
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         backup = BackupGuard(driver, passed, Path(config.data_dir))
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
+        runs_alone = self._passed.has_own_programme
         self.loop = ControlLoop(
-            self.round_client, driver, self._writer, clock, config.shadow, backup, is_tried
+            self.round_client, driver, self._writer, clock, config.shadow, backup, is_tried, runs_alone
         )
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
         self.loop.battery.has_unproved_figure = bool(self._passed.untried_kw)  # until the logbook is read

@@ -42,6 +42,7 @@ class Findings(NamedTuple):
     idle: DeviceSample  # the readings with the battery idle
     is_reserve_read: bool  # by the driver
     is_solar_silent: bool  # throughout
+    has_own_programme: bool  # The battery ran by itself after a command had run out.
 
 
 async def check_installation(
@@ -70,7 +71,7 @@ async def check_installation(
     check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
-        return Findings(idle, bench.is_reserve_read, bench.is_solar_silent)
+        return Findings(idle, bench.is_reserve_read, bench.is_solar_silent, check.has_own_programme)
     finally:
         try:
             await driver.close()
@@ -84,6 +85,7 @@ class _Check:
     def __init__(self, bench: Bench, shown: Displays, ask: Callable[[str], bool] | None) -> None:
         self._bench, self._shown, self._ask = bench, shown, ask
         self._discharge_kw = 0.0  # at which that was tried; 0 for a battery that is all backup
+        self.has_own_programme = False
 
     async def readings(self) -> DeviceSample:
         """Read all the figures, and command nothing."""
@@ -292,6 +294,11 @@ class _Check:
             )
             if after.battery_kw < bench.tolerance_kw or is_spare:
                 bench.say("timeout    it had stopped by itself")
+                self.has_own_programme = abs(after.battery_kw) > bench.tolerance_kw
+                if self.has_own_programme or getattr(bench.driver, "has_own_programme", False):
+                    bench.say(
+                        "           it then runs its own programme, which must not charge from the grid"
+                    )
                 return
         rule = "have" if is_relayed else "end each command when told to, or have"
         raise Failed(

@@ -43,6 +43,7 @@ class ControlLoop:
         shadow: bool,
         backup: BackupGuard,
         is_battery_tried: bool,
+        was_seen_to_run_alone: bool,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -51,6 +52,7 @@ class ControlLoop:
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.backup = backup
+        self._was_seen_to_run_alone = was_seen_to_run_alone  # by the check, after a command had run out
         self._is_battery_tried = is_battery_tried  # by the check, which may have seen only a meter
         self._cross_check = CrossCheck()
         self._recorder = PartRecorder()
@@ -58,6 +60,7 @@ class ControlLoop:
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
         self._round_client, self._driver, self._writer = controller, driver, writer
+        self.battery.has_own_programme = self._has_own_programme
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
         self._interval = clock.now_s() // INTERVAL_S  # of the last turn
         self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
@@ -133,6 +136,7 @@ class ControlLoop:
             self._record(each, sample)
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
+        self.battery.has_own_programme = self._has_own_programme
         troubles |= self._cross_check.troubles(self._clock.uptime_s())
         if has_battery(self.battery.site) and not self._is_battery_tried:
             troubles["battery"] = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
@@ -172,6 +176,10 @@ class ControlLoop:
                 return setpoint_kw, 0  # The signal may only be late, and a lower setpoint ends the grant.
             setpoint_kw = min(setpoint_kw, firm_kw)
         return setpoint_kw, _hold_s(command, now_s)
+
+    @property
+    def _has_own_programme(self) -> bool:
+        return self._was_seen_to_run_alone or self._driver.has_own_programme
 
     @property
     def _is_commanding(self) -> bool:

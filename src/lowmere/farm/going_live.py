@@ -45,6 +45,7 @@ class Pass(Struct, frozen=True):
     interval: int = 0  # in which it ended
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
     has_panels: bool = False  # by the [driver] table's own word
+    has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
 
     def unproved(self, logbook: FarmDatabase) -> list[str]:
         """The untried figures that no mean has shown right since, so may hide demand. Raises OSError.
@@ -171,6 +172,7 @@ def fingerprint(config: Path) -> str:
 
         text = profile_path(settings.driver["profile"], config.resolve().parent).read_text("utf-8-sig")
         profile = tomllib.loads(text) | {"name": "", "tried_on_hardware": False}
+        profile.pop("idles_after_timeout", None)  # It changes no register, and the check has its own finding.
     battery = settings.site.battery
     tried = settings.driver, profile, battery.kwh * battery.kw > 0, settings.site.usable_kwh > 0
     return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest()

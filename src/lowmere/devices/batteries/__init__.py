@@ -47,6 +47,10 @@ class ReservingDriver(Driver, Protocol):
     def can_curtail(self) -> bool:
         """Whether it is set up for `limit_solar`."""
 
+    @property
+    def has_own_programme(self) -> bool:
+        """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
+
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
 

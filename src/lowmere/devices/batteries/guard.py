@@ -45,6 +45,11 @@ class GuardedDriver:
         self._ran_in_doubt = False  # whether the last reading, taken in doubt, failed to show it idle
         self._silent_until_s = -math.inf
 
+    @property
+    def has_own_programme(self) -> bool:
+        """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
+        return bool(getattr(self._driver, "has_own_programme", False))
+
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
         self._keep_silent()

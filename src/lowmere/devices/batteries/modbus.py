@@ -130,6 +130,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     word_order: WordOrder = "big"
     # After how long the device stops by itself, if that is fixed and no step writes `hold_s`.
     watchdog_s: Annotated[float, Meta(gt=0, le=60)] | None = None
+    # On, the feeder keeps no room for this battery's full power while its farm is absent. Off by default,
+    # since many devices return to their own programme. Turn it on if the device holds 0 kW after its timeout.
+    # See journal/decisions/batteries-with-their-own-programme.md.
+    idles_after_timeout: bool = False
 
     def __post_init__(self) -> None:
         values = [step.value for step in self.command]
@@ -174,6 +178,7 @@ class ModbusDriver:
         _check_range(config.profile, self._profile, farm.site)
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded, self.reads_solar = False, bool(config.solar or self._profile.solar)
+        self.has_own_programme = not self._profile.idles_after_timeout
         self._told_kw = 0.0, 0.0  # the last two setpoints
         self._stopping_modes = [
             step for step in self._profile.command if step.stops and step.value not in _POWERS

@@ -43,6 +43,11 @@ class ReloadingDriver:
         """Whether it is set up for `limit_solar`."""
         return getattr(self._driver, "can_curtail", False)
 
+    @property
+    def has_own_programme(self) -> bool:
+        """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
+        return getattr(self._driver, "has_own_programme", False)
+
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
         await self._driver.limit_solar(limit_kw, fallback_kw, hold_s)

@@ -100,6 +100,8 @@ class SunSpecDriver:
         ]
         self._controls = [each for each in controls if wanted in (None, each.NUMBER)]
         self.can_curtail, self._charging_kw = config.curtail, 0.0
+        # Model 124's switch for charging from the grid has no timeout. Assumed until model 704 is found.
+        self.has_own_programme = wanted != PowerSetpoint.NUMBER
         self._modbus_lock = asyncio.Lock()
         self._solar_silence = ""  # why the solar inverter gave no answer, until it gives one
         self._waking: asyncio.Task[None] | None = None  # a request to it meanwhile
@@ -229,7 +231,10 @@ class SunSpecDriver:
 
     async def _control(self) -> PowerSetpoint | RateLimits:
         """The first that the battery has; or else the first, whose use then says that it is missing."""
-        return next(iter([each for each in self._controls if await each.is_present()]), self._controls[0])
+        present = [each for each in self._controls if await each.is_present()]
+        if present:
+            self.has_own_programme = isinstance(present[0], RateLimits)
+        return (present or self._controls)[0]
 
     def _unit_at(self, address: ModbusAddress) -> tuple[ModbusClient, int]:
         host, port, unit = self._config.where(address)

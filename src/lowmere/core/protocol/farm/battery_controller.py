@@ -68,6 +68,7 @@ class BatteryController:
         self.knows_solar = True  # False if nobody has said whether it has panels, which would hide demand
         self.has_unproved_figure = False  # which may be too small, and so hide demand
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
+        self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
         self._interval = 0  # of the last plan or turn
         self.sample_life_s = SAMPLE_LIFE_S
@@ -93,11 +94,16 @@ class BatteryController:
 
     @property
     def shadow_kw(self) -> float:
-        """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded.
+        """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded."""
+        return self.unsteered_kw if self.control_state["is_shadow"] else 0.0
 
-        Lowering the listed power, or the installed one, doesn't slow a battery that is told nothing.
+    @property
+    def unsteered_kw(self) -> float:
+        """The most that its battery can charge with no grant: in shadow mode, or if its controller dies.
+
+        Lowering the listed power, or the installed one, doesn't slow a battery that gets no commands.
         """
-        if not self.control_state["is_shadow"]:
+        if not (self.control_state["is_shadow"] or self.has_own_programme):
             return 0.0
         batteries = self._trust.listed.battery, self._trust.installed.battery
         return float(max(each.kw if each.kwh else 0.0 for each in batteries))

@@ -105,6 +105,10 @@ class LocalFarm(Protocol):
     def shadow_kw(self) -> float:
         """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded."""
 
+    @property
+    def unsteered_kw(self) -> float:
+        """The most that its battery can charge with no grant: in shadow mode, or if its controller dies."""
+
 
 def _envelope(
     farm: LocalFarm,
@@ -145,7 +149,7 @@ def local_update(
     """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
-    declared = declaration(site, farm.history, now, farm.shadow_kw)
+    declared = declaration(site, farm.history, now, farm.unsteered_kw)
     if _counts_at_connection(farm):
         import_kw = site.connection_kw[0]
         declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
@@ -228,7 +232,7 @@ def check_vector(
     farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[float, float]] = ()
 ) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
-    return farms_values(farm.site, _checked_week(farm, now), now, bids, farm.shadow_kw, absences)
+    return farms_values(farm.site, _checked_week(farm, now), now, bids, farm.unsteered_kw, absences)
 
 
 def _counts_at_connection(farm: LocalFarm) -> bool:
@@ -355,6 +359,11 @@ class StandaloneFarm:
     planning: Planning = field(default_factory=Planning)
     knows_solar: bool = True
     may_hide_demand: bool = False
+
+    @property
+    def unsteered_kw(self) -> float:
+        """The most that its battery can charge with no grant."""
+        return self.shadow_kw
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
