@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from lowmere.core.grid.site import Feeder
+from tests.schedules.whole.plant import Flow
 from tests.schedules.whole.scenario import Fault
 
 
@@ -37,20 +38,6 @@ class Commissioning(NamedTuple):
     """Until the farm's program next starts, its installer may try the battery, within the farm's share."""
 
     site_id: str
-
-
-class Flow(NamedTuple):
-    """What truly happens at one farm."""
-
-    load_kw: float
-    battery_kw: float
-    commanded_kw: float
-    stored_kwh: float
-    idle_kw: float  # its draw with an idle battery and all its sun
-    best_kw: float  # and with all that the battery can give
-    dark_kw: float  # with an idle battery, and no sun that it can curtail
-    is_sound: bool  # whether its devices obey, and their figures are true
-    is_overloaded: bool  # whether its load is beyond the design rise
 
 
 class Flowed(NamedTuple):

@@ -5,6 +5,7 @@ import random
 from collections import deque
 from collections.abc import Callable
 from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +15,6 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site, stored_after
 from lowmere.core.grid.time import INTERVAL_S
 from tests.schedules import workload
-from tests.schedules.whole.events import Flow
 
 FIRST = workload.FIRST + DAY // 2  # the first whole interval of a run, at noon
 LEAD_S = 120  # from the start of a run until that interval
@@ -107,6 +107,20 @@ def week_kw(site: Site) -> Floats:
     """Its demand and its solar in the seven days before the run: each is day x slot."""
     week = np.array([usual_kw(site, interval) for interval in range(FIRST - 7 * DAY, FIRST)])
     return np.roll(week.T.reshape(2, 7, DAY), FIRST % DAY, axis=2)
+
+
+class Flow(NamedTuple):
+    """What truly happens at one farm."""
+
+    load_kw: float
+    battery_kw: float
+    commanded_kw: float
+    stored_kwh: float
+    idle_kw: float  # its draw with an idle battery and all its sun
+    best_kw: float  # and with all that the battery can give
+    dark_kw: float  # with an idle battery, and no sun that it can curtail
+    is_sound: bool  # whether its devices obey, and their figures are true
+    is_overloaded: bool  # whether its load is beyond the design rise
 
 
 class Yard:
