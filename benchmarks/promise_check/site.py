@@ -128,7 +128,7 @@ class Site:
         self._stored_kwh += was.command_kw * max(min(now_s, was.command_ends_s) - self._stored_s, 0) / 3600
         self._devices, self._stored_s = was._replace(**figures), now_s
         write_whole(self._folder / "devices.json", self._devices)
-        self._note("devices", state=self._devices)
+        self._note("devices", t=now_s, state=self._devices)
         return now_s
 
     def _tapped(self, dial: Connector) -> Connector:

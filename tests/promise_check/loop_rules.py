@@ -1,7 +1,6 @@
 """Rules for the live sum, signals and grants, and for the power that truly flowed."""
 
 import bisect
-import math
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
@@ -13,7 +12,7 @@ import numpy as np
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order, answers_when_cut_off
 from tests.promise_check.farm_rules import JITTER_KW
-from tests.promise_check.plant import CAP_KW_A_FARM, Devices
+from tests.promise_check.plant import CAP_KW_A_FARM, Devices, TrueDraw
 from tests.promise_check.timeline import Cases, Timeline, grouped, rule
 
 GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
@@ -23,19 +22,28 @@ STEPS_PER_S = 64  # of a signal's time
 
 
 @lru_cache(maxsize=1)
+def true_draws(run: Timeline) -> dict[str, TrueDraw]:
+    return {
+        farm: TrueDraw([(each.t, Devices(*each.state)) for each in changes])
+        for farm, changes in grouped(run["devices"], "farm").items()
+    }
+
+
 def true_draws_kw(run: Timeline) -> dict[str, np.ndarray]:
     """Each farm's draw at each of `run.seconds()`."""
-    draws, seconds = {}, list(run.seconds())
-    for farm, changes in grouped(run["devices"], "farm").items():
-        latest = np.searchsorted([each.t for each in changes], seconds).clip(1) - 1
-        states = (Devices(*changes[index].state) for index in latest)
-        draws[farm] = np.array([each.draw_kw(at) for each, at in zip(states, seconds, strict=True)])
-    return draws
+    seconds = np.array(list(run.seconds()))
+    return {farm: draw.at(seconds) for farm, draw in true_draws(run).items()}
 
 
-def loadings(run: Timeline) -> dict[str, np.ndarray]:
-    """The flow through each constraint at each second, as a part of its cap."""
-    draws, seconds = true_draws_kw(run), np.array(list(run.seconds()))
+def true_means_kw(run: Timeline) -> dict[str, np.ndarray]:
+    """Each farm's mean draw in the whole second that holds each of `run.seconds()`."""
+    edges_s = run.setup.t // 1 + np.arange(len(list(run.seconds())) + 1)
+    return {farm: draw.means(edges_s) for farm, draw in true_draws(run).items()}
+
+
+def loadings(run: Timeline, draws: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+    """The flow through each constraint in each second, as a part of its cap."""
+    seconds = np.array(list(run.seconds()))
     caps_kw = np.full(len(seconds), CAP_KW_A_FARM * len(run.setup.sites))
     for caps, start, end in Order(run).spans("caps north"):
         if caps:
@@ -49,7 +57,7 @@ def loadings(run: Timeline) -> dict[str, np.ndarray]:
 
 def _within_cap(run: Timeline, name: str) -> Cases:
     over_s = 0
-    for at, part in zip(run.seconds(), loadings(run).get(name, ()), strict=False):
+    for at, part in zip(run.seconds(), loadings(run, true_draws_kw(run)).get(name, ()), strict=False):
         over_s = over_s + 1 if part > 1 else 0
         yield over_s <= STEP_S, Event(t=at, of_the_cap=part, over_s=over_s)
 
@@ -57,7 +65,7 @@ def _within_cap(run: Timeline, name: str) -> Cases:
 def _means_within_cap(run: Timeline, name: str) -> Cases:
     """A part of a quarter-hour can show a breach, but only a whole one can show that there was none."""
     quarters = defaultdict(list)
-    for at, part in zip(run.seconds(), loadings(run).get(name, ()), strict=False):
+    for at, part in zip(run.seconds(), loadings(run, true_means_kw(run)).get(name, ()), strict=False):
         quarters[at // 900].append(part)
     for quarter, parts in quarters.items():
         if len(parts) == 900 or sum(parts) > 900:
@@ -248,14 +256,14 @@ def _watched(run: Timeline) -> Iterable[Event]:
 @rule("USR-1")
 def the_live_draw_is_true(run: Timeline) -> Cases:
     """The draw in `status` is what the farms drew, give or take the noise and the losses"""
-    draws_kw = np.array(list(true_draws_kw(run).values()))
+    draws = true_draws(run).values()
     for call in _watched(run):
         if (kw := call.live.get("draw_kw")) is None or call.live["absent_farms"]:
             continue
         if (first := int(call.start - call.live["age_s"] - GRANT_S - 5 - run.setup.t)) >= 0:
-            lately_kw = draws_kw[:, first : math.ceil(call.t - run.setup.t) + 1]
-            slack_kw = 5 * NOISE * CAP_KW_A_FARM * len(draws_kw) + 0.05 * abs(kw)
-            yield lately_kw.min(1).sum() - slack_kw < kw < lately_kw.max(1).sum() + slack_kw, call
+            least_kw, most_kw = np.sum([draw.extremes(run.setup.t + first, call.t) for draw in draws], axis=0)
+            slack_kw = 5 * NOISE * CAP_KW_A_FARM * len(draws) + 0.05 * abs(kw)
+            yield least_kw - slack_kw < kw < most_kw + slack_kw, call
 
 
 @rule("MON-2")
@@ -286,7 +294,7 @@ def a_shown_draw_was_lately_sent(run: Timeline) -> Cases:
 @rule("MON-7")
 def the_months_proof_is_true(run: Timeline) -> Cases:
     """The proof checks, has every quarter-hour, and calls within the cap only those of the run that were"""
-    quarters = np.array(list(run.seconds())) // 900
+    quarters, flow_kw = np.array(list(run.seconds())) // 900, sum(true_means_kw(run).values())
     for proof in run["proof"]:
         if not proof.rows:
             # It is due once a quarter-hour has ended that the run had a minute of, and has been recorded.
@@ -298,7 +306,7 @@ def the_months_proof_is_true(run: Timeline) -> Cases:
         yield is_whole and (np.diff(listed) == 1).all(), Event(t=proof.t, first=rows[0], last=rows[-1])
         for quarter, row in zip(listed, rows, strict=True):
             if row["over_cap"] == "no":
-                draws_kw = sum(true_draws_kw(run).values())[quarters == quarter]
+                draws_kw = flow_kw[quarters == quarter]
                 holds = quarter >= run.setup.first_interval and draws_kw.sum() / 900 <= float(row["cap_kw"])
                 yield from [(holds, row)] * (len(draws_kw) == 900 or not holds)  # A part can't clear it.
 
@@ -306,7 +314,7 @@ def the_months_proof_is_true(run: Timeline) -> Cases:
 @rule("MON-7")
 def the_proofs_bounds_hold_the_truth(run: Timeline) -> Cases:
     """In each whole quarter-hour, the true mean through each cap is within the proof's least and most"""
-    draws, quarters = true_draws_kw(run), np.array(list(run.seconds())) // 900
+    draws, quarters = true_means_kw(run), np.array(list(run.seconds())) // 900
     flows_kw = defaultdict(float, {"import": sum(draws.values()), "export": -sum(draws.values())})
     for farm, site in run.setup.sites.items():
         flows_kw[f"branch {site['branch_id']}"] += draws[farm]

@@ -282,3 +282,24 @@ def test_an_update_on_another_base_does_not_explain_a_rounds_count():
 def test_a_waiting_round_does_not_excuse_an_ended_one_that_has_gone(waiting):
     assert "OPS-5" in broken(call(40, "rounds", rounds=[], newest=0, waiting=[waiting]))
     assert not broken(call(40, "rounds", rounds=[ROUND], newest=1, waiting=[2]))
+
+
+def surge(start_s: float, for_s: float, kw: float) -> list[dict]:
+    return [at_farm("devices", start_s, state=Devices(command_kw=kw, command_ends_s=start_s + for_s))]
+
+
+@pytest.mark.parametrize(
+    ("surge_at_s", "shown_kw", "is_true"),
+    [(50.4, 85, True), (50.4, 100, False), (50.4, 15, False), (10.4, 85, False), (58.4, 85, False)],
+)
+def test_a_shown_draw_is_held_to_what_flowed_between_whole_seconds(surge_at_s, shown_kw, is_true):
+    """For 5 ms the farm draws 85 kW, as after a step in load, between its sample and its next command."""
+    events = *surge(surge_at_s, 0.005, 60), watched(58, draw_kw=shown_kw), status(99)
+    failures = judge(Timeline([*SOUND, *events]))["USR-1"].failures
+    assert any("what the farms drew" in words for words in failures) != is_true
+
+
+def test_surges_between_whole_seconds_count_in_a_quarter_hours_mean():
+    events = [event for second in range(900) for event in surge(second + 0.1, 0.8, 100)]
+    failures = judge(Timeline([*SOUND, *events, status(901)]))["RND-10"].failures
+    assert any("quarter-hour's mean" in words for words in failures)

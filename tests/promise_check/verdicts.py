@@ -77,5 +77,6 @@ def _totals(run: Timeline) -> Iterator[str]:
     yield f"Calls   {len(run['call'])}, with {len(changes)} changes, of which {confirmed} were confirmed"
     ticks, signals = len(grouped(run["TickAnswer"], "tick")), len(grouped(run["Signal"], "sha"))
     yield f"Loop    {ticks} live sums, {signals} signals"
-    peaks = (f"{name} {parts.max(initial=0):.0%}" for name, parts in loop_rules.loadings(run).items())
+    loadings = loop_rules.loadings(run, loop_rules.true_draws_kw(run))
+    peaks = (f"{name} {parts.max(initial=0):.0%}" for name, parts in loadings.items())
     yield f"Peaks   {', '.join(peaks)} of the cap"
