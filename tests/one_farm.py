@@ -9,6 +9,7 @@ from lowmere.core.control.step import step
 from lowmere.core.control.tracking import ControlSample, new_states
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
+from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.local import StandaloneFarm
@@ -65,4 +66,6 @@ def read_sum(values):
 
 def checked(farm, now, bids=None):
     """The farm's part of the sum, as the check reads it."""
-    return read_sum(farm.check_vector(now, bids))
+    return read_sum(local.check_vector(farm, now, bids)).with_unmeasured(
+        unmeasured_kw([local.gaps(farm, now)])
+    )

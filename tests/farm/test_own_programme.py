@@ -6,14 +6,13 @@ from pytest import approx
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.protocol.farm.local import check_vector
 from lowmere.devices.batteries.modbus import PROFILES, read_profile
 from lowmere.farm.commissioning import check_installation
 from lowmere.farm.going_live import Pass
 from tests.drivers.rig import blocks, driver_for
 from tests.farm import test_check
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
-from tests.one_farm import read_sum
+from tests.one_farm import checked
 
 
 @pytest.mark.parametrize("says_so", ["the driver", "the check", None])
@@ -26,7 +25,7 @@ async def test_it_is_reserved_for_at_its_full_power_and_still_charges(tmp_path, 
     update = rig.open(1).contribution
     rig.hear_outcome(1)
 
-    summed = read_sum(check_vector(rig.program.loop.battery, NOW))
+    summed = checked(rig.program.loop.battery, NOW)
     assert summed.days_kw == approx(most_kw, abs=0.1) and summed.load_kw == approx(USUAL_KW, abs=0.1)
     state = CheckState(peaks={SITE.site_id: update.peaks}, highest_kw={SITE.site_id: update.highest_kw})
     absent_kw = farm_bounds(

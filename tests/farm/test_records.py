@@ -15,7 +15,8 @@ from pytest import approx
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
-from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.limits.gaps import unmeasured_kw
+from lowmere.core.protocol.farm.local import check_vector, gaps
 from lowmere.core.protocol.messages import FallBack, HealthReport, Ping, SiteConfig
 from lowmere.devices.batteries.guard import GuardedDriver
 from lowmere.farm.buffered_writer import BufferedWriter
@@ -49,12 +50,13 @@ async def test_what_a_battery_charges_by_itself_in_shadow_mode_is_demand(tmp_pat
 
 
 @pytest.mark.parametrize(("shadow", "added_kw"), [(False, 0), (True, SITE.battery.kw)])
-async def test_a_battery_in_shadow_mode_is_in_the_sum_at_its_full_power(tmp_path, shadow, added_kw):
+async def test_a_battery_in_shadow_mode_is_reserved_for_at_its_full_power(tmp_path, shadow, added_kw):
     """Its history shows no programme, and it has yet to move."""
     rig = await booted(tmp_path, shadow)
     rig.publish()
     summed = read_sum(check_vector(rig.program.round_client.machine.battery, NOW))
-    assert summed.days_kw == approx(USUAL_KW + added_kw, abs=0.1)
+    stated_kw = unmeasured_kw([gaps(rig.program.round_client.machine.battery, NOW)])
+    assert summed.days_kw == approx(USUAL_KW, abs=0.1) and stated_kw == approx(added_kw)
     assert summed.load_kw == approx(USUAL_KW, abs=0.1)
 
 

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE, Bounds
 from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
-from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.limits.gaps import unmeasured_kw
+from lowmere.core.protocol.farm.local import gaps
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
-from tests.one_farm import read_sum
 from tests.open_bugs import still_open
 
 
@@ -144,9 +144,7 @@ async def test_a_farm_that_has_not_stated_its_solar_charges_nothing_and_counts_a
     rig.publish()
     await rig.run(9)
     assert rig.battery_kw == 0
-    assert read_sum(check_vector(rig.program.loop.battery, NOW)).days_kw == pytest.approx(
-        SITE.connection_kw[0]
-    )
+    assert unmeasured_kw([gaps(rig.program.loop.battery, NOW)]) == pytest.approx(SITE.connection_kw[0])
 
 
 async def test_solar_still_covers_the_farms_own_load_while_its_battery_is_silent(tmp_path):

@@ -11,7 +11,8 @@ from lowmere.cli.farm import farm
 from lowmere.core.control.tracking import Flows, IntervalMean
 from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import DAY, Battery
-from lowmere.core.protocol.farm.local import check_vector
+from lowmere.core.limits.gaps import unmeasured_kw
+from lowmere.core.protocol.farm.local import check_vector, declared_peaks, gaps
 from lowmere.core.protocol.messages import SiteConfig
 from lowmere.farm.database import SentMessage
 from lowmere.farm.going_live import DAWN, Pass, is_room_kept, read_pass
@@ -19,7 +20,6 @@ from lowmere.farm.measured import IntervalRecord
 from tests.farm.rig import NOW, SITE, Rig
 from tests.farm.test_check import Installation
 from tests.one_farm import read_sum
-from tests.open_bugs import still_open
 
 
 def row(interval, solar_kw=0.0, shadow=False):
@@ -148,12 +148,20 @@ async def test_until_its_solar_is_proved_a_farm_counts_at_its_connection_and_sti
     rig.publish()
     await rig.run(9)
     summed = read_sum(check_vector(rig.program.loop.battery, NOW))
-    assert (summed.days_kw == pytest.approx(SITE.connection_kw[0])) == is_at_worst
+    assert counts_at_its_connection(rig) == is_at_worst
     assert rig.battery_kw > 0 and summed.load_kw.max() < SITE.connection_kw[0] / 2
 
 
-async def summed_days_under_an_export_cap(folder, is_silent=False):
-    """Of a farm that has panels, and whose solar figure has read 0 since its check."""
+def counts_at_its_connection(rig):
+    """Both while it is in the sum, and while it is absent."""
+    battery, import_kw = rig.program.loop.battery, SITE.connection_kw[0]
+    is_stated = (unmeasured_kw([gaps(battery, NOW)]) == import_kw).all()
+    assert is_stated == (declared_peaks(battery, NOW).highest_kw == import_kw)
+    return is_stated
+
+
+async def unproved_under_an_export_cap(folder, is_silent):
+    """A farm that has panels, and whose solar figure has read 0 since its check."""
     rig = Rig(folder)
     rig.passed = Pass(
         "", untried_kw={"solar": 0.5}, interval=NOW - 1, has_panels=True, is_solar_silent=is_silent
@@ -163,16 +171,15 @@ async def summed_days_under_an_export_cap(folder, is_silent=False):
     client, hear = rig.program.round_client, rig.program.round_client.hear
     client.hear = lambda opened: hear(replace(opened, outlook=replace(opened.outlook, export_cap_kw=100.0)))
     rig.open(1)
-    return read_sum(check_vector(rig.program.loop.battery, NOW))
+    return rig
 
 
-@pytest.mark.parametrize(
-    "is_silent", [False, pytest.param(True, marks=still_open("its reserve counts as sun"))]
-)
+@pytest.mark.parametrize("is_silent", [False, True])
 async def test_an_unproved_farm_shows_no_sun_for_which_an_export_cap_would_yield(tmp_path, is_silent):
-    assert (await summed_days_under_an_export_cap(tmp_path, is_silent)).solar_kw().max() < 1
+    rig = await unproved_under_an_export_cap(tmp_path, is_silent)
+    assert read_sum(check_vector(rig.program.loop.battery, NOW)).solar_kw().max() < 1
 
 
-@still_open("a sum can't tell a reserve from sun that the feeder needs")
-async def test_under_an_export_cap_an_unproved_farm_counts_at_its_connection(tmp_path):
-    assert (await summed_days_under_an_export_cap(tmp_path)).days_kw == pytest.approx(SITE.connection_kw[0])
+@pytest.mark.parametrize("is_silent", [False, True])
+async def test_under_an_export_cap_an_unproved_farm_counts_at_its_connection(tmp_path, is_silent):
+    assert counts_at_its_connection(await unproved_under_an_export_cap(tmp_path, is_silent))

@@ -10,7 +10,9 @@ from lowmere.core.grid.history import KEPT, WEEK, MeterHistory
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.envelope import SafetyLimits, envelope_for
+from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.limits.scales import OPEN
+from lowmere.core.protocol.farm.local import gaps
 from lowmere.learning.update import flaw
 from tests.limits.coop import Coop
 from tests.one_farm import Farm, flat_policy, read_sum
@@ -45,7 +47,7 @@ def metered(demand_kw, solar_kw):
 
 
 def checked(farm):
-    return read_sum(farm.check_vector(NOW))
+    return read_sum(farm.check_vector(NOW)).with_unmeasured(unmeasured_kw([gaps(farm, NOW)]))
 
 
 def week(demand_kw, solar_kw):

@@ -8,7 +8,6 @@ from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.limits.envelope import binding_limits
 from lowmere.core.limits.inequality import Terms
-from lowmere.core.limits.peaks import declaration
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.policy import STARTING_POLICY
@@ -89,7 +88,7 @@ class Coop:
         return np.eye(self.feeder.section_count)[[sections[each] for each in ids]].T @ np.array(each_kw)
 
     def update(self, farm):
-        declared = declaration(farm.site, farm.history, self.now, farm.shadow_kw)
+        declared = local.declared_peaks(farm, self.now)
         curtails = farm.site.site_id not in self.not_curtailing
         return LocalUpdate(
             INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails, gap_end=declared.gap_end

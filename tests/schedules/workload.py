@@ -73,7 +73,7 @@ keyring = cache(Keyring)
 @cache
 def values_kw(site_id: str) -> Floats:
     """The farm's part of every hourly sum. It bids nothing."""
-    return farms_values(SITES[site_id], week(site_id), FIRST, None, 0.0, ())
+    return farms_values(SITES[site_id], week(site_id), FIRST, None, ())
 
 
 def contribution(rng: random.Random) -> LocalUpdate:

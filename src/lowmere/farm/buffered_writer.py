@@ -223,6 +223,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
     if isinstance(message, MaskedShare):
         gaps = fields.pop("gaps")
         fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}
+        fields["unmeasured_kw"] = list(gaps.unmeasured_kw)
     if isinstance(message, Stock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | Stock | StockSketch):

@@ -92,7 +92,12 @@ def beyond_connections(farms: FarmBounds) -> tuple[Alarm, ...]:
 
 
 def implausible_sum(
-    summed_kw: Floats, farms: FarmBounds, checked: Bools, outlook: RoundInputs, noise_kw: float
+    summed_kw: Floats,
+    unmeasured_kw: Floats,
+    farms: FarmBounds,
+    checked: Bools,
+    outlook: RoundInputs,
+    noise_kw: float,
 ) -> Alarm | None:
     """Why the `checked` farms can't have made this sum, even with one liar among them; None if they can."""
     if summed_kw.shape != (LAYOUT.length,) or not np.isfinite(summed_kw).all():
@@ -105,7 +110,7 @@ def implausible_sum(
         return _implausible("it falls as charging rises, or holds a negative amount")
     # A liar can overstate its own peak. It can't take the others' demand out of the sum.
     declared_kw = farms.usual_kw[checked & ~farms.is_unheard]
-    if days_kw.max() < 0.1 * (declared_kw.sum(0).max() - declared_kw.max(initial=0)):
+    if (days_kw + unmeasured_kw).max() < 0.1 * (declared_kw.sum(0).max() - declared_kw.max(initial=0)):
         return _implausible("the load is far below the peaks that the same farms declared")
     return None
 

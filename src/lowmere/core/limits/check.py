@@ -40,7 +40,7 @@ from lowmere.core.limits.export import (
     with_export_shares,
     with_issued_shares,
 )
-from lowmere.core.limits.gaps import Gaps
+from lowmere.core.limits.gaps import NO_GAPS, Gaps, unmeasured_kw
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
@@ -97,7 +97,8 @@ class _Part(NamedTuple):
     outlook: RoundInputs
     farms: FarmBounds
     inside: Bools  # the farms that are in its sum
-    summed: Summed
+    read: Summed  # that sum
+    summed: Summed  # the same, with the demand that its readings may not show
     unsummed: Unsummed
     check: ConstraintCheck
     last_sum: LastSum | None  # before this round
@@ -122,17 +123,21 @@ def check_round(
     """The check, given the `checked` farms' `gaps` and their sums by section, or None if there are none."""
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
-    inside = np.isin(farms.site_ids, checked)
+    inside, gaps = np.isin(farms.site_ids, checked), gaps or {}
+    stated_kw = unmeasured_kw([gaps.get(each, NO_GAPS) for each in farms.site_ids])
+    stated_kw = np.minimum(stated_kw, farms.import_kw[:, None])
     sums_kw, doubt = np.zeros((feeder.section_count, LAYOUT.length)), None
     if summed_kw is not None:
         given_kw = np.atleast_2d(summed_kw)
         total_kw = given_kw.sum(0) if len(given_kw) == len(sums_kw) else np.zeros(0)
-        doubt = alarms.implausible_sum(total_kw, farms, inside, outlook, len(sums_kw) * noise_kw)
+        doubt = alarms.implausible_sum(
+            total_kw, stated_kw[inside].sum(0), farms, inside, outlook, len(sums_kw) * noise_kw
+        )
         sums_kw = sums_kw if doubt or not inside.any() else given_kw
     inside &= summed_kw is not None and not doubt
 
     sections = Sections(feeder, state, farms, inside, outlook.now)
-    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, gaps or {}, sections)
+    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, stated_kw, gaps, sections)
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
     fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
@@ -163,7 +168,7 @@ def check_round(
             limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
     needed_kw = {
         # The export cap yields to load that was measured or stated, and not to connections.
-        each: part.check.needed_solar_kw(feeder.uninstalled_peak_kw is not None)
+        each: part.check.needed_solar_kw(part.read, feeder.uninstalled_peak_kw is not None)
         for each, part in zip(["", *ids], parts, strict=True)
         if part.inside.any() and feeder.export_cap_kw is not None
     }
@@ -210,23 +215,25 @@ def _parts(
     farms: FarmBounds,
     inside: Bools,
     sums_kw: Floats,
+    stated_kw: Floats,
     gaps: Mapping[str, Gaps],
     sections: Sections,
 ) -> list[_Part]:
-    """The whole feeder, and then each branch."""
+    """The whole feeder, and then each branch. `stated_kw` is the unmeasured demand, as farm x block."""
     held, lacking = state.held_allowance(), Lacking.of(farms.site_ids, inside, gaps, state, outlook.now)
 
     def part(
         own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
     ) -> _Part:
         members, last_sum = np.isin(sections.numbers, numbers), state.last_sums.get(name)
-        summed, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
+        read, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
+        summed = read.with_unmeasured(stated_kw[members & inside].sum(0))
         limit, overstated_kw = import_cap(own, caps, meters), sections.overstated_kw(members, bounds)
         unsummed = unsummed_load(bounds, lacking.among(members), summed, last_sum, limit.cap_kw)
         if not inside.any():  # No version can be published, and the live loop keeps room for that one farm.
             unsummed = unsummed._replace(heard_kw=unsummed.declared_kw)
         check = ConstraintCheck(limit, own, bounds, is_in, summed, held, unsummed, overstated_kw)
-        return _Part(own, caps, bounds, is_in, summed, unsummed, check, last_sum)
+        return _Part(own, caps, bounds, is_in, read, summed, unsummed, check, last_sum)
 
     parts = [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", *range(feeder.section_count))]
     for section, branch in enumerate(feeder.branches, 1):
@@ -275,7 +282,7 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, summed, unsummed, check, last_sum = part
+    feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # Only load that farms have measured can page anyone, or ask for discharge.

@@ -61,7 +61,7 @@ class ConstraintCheck:
             unheard_kw=np.full(DAY, farms.import_kw[self._missing & farms.is_unheard].sum()),
             uninstalled_kw=np.full(DAY, farms.uninstalled_kw),
         )
-        self._unheard_kw = unsummed.unheard_kw
+        self._unheard_kw, self._beside_days_kw = unsummed.unheard_kw, unsummed.heard_kw - unsummed.in_days_kw
         self.load_alone = Terms(
             summed.load_kw,
             unsummed.heard_kw,
@@ -146,19 +146,19 @@ class ConstraintCheck:
         )
         return no_sun, cut_off
 
-    def needed_solar_kw(self, counts_uninstalled: bool) -> Floats:
+    def needed_solar_kw(self, read: Summed, counts_uninstalled: bool) -> Floats:
         """How far the week's worst day is over the cap with no sun, as far as sun can make that up.
 
-        Absent farms are as usual.
+        It goes by what was `read`, since a reserve must not lift the export cap. Absent farms are as usual.
         """
-        feeder, summed = self._feeder, self._summed
         no_sun = self.load_alone._replace(
-            summed_kw=summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR)),
+            summed_kw=read.worst_day_kw(round(self._feeder.design_shift_h * INTERVALS_PER_HOUR)),
+            absent_load_kw=self._beside_days_kw,
             uninstalled_kw=self._unseen.uninstalled_kw * counts_uninstalled,
             absent_charging_kw=np.zeros(DAY),
         )
         over_kw = no_sun.with_losses(self._farms.losses).total_kw - self._limit.cap_kw
-        needed_kw: Floats = np.minimum(over_kw, CLEAR_DAY * summed.solar_kw()).clip(0)
+        needed_kw: Floats = np.minimum(over_kw, CLEAR_DAY * read.solar_kw()).clip(0)
         return needed_kw
 
     def _unsold(self) -> tuple[Terms, float]:

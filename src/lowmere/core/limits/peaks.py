@@ -27,8 +27,8 @@ class Declaration(NamedTuple):
     gap_end: int = 0  # the `last_gap_end` of the last seven days
 
 
-def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 0.0) -> Declaration:
-    """The farm's declaration in interval `now`. `shadow_kw` is the power of a battery that runs by itself."""
+def declaration(site: Site, history: MeterHistory, now: int, unmeasured_kw: float = 0.0) -> Declaration:
+    """The farm's declaration in interval `now`. Its demand may be `unmeasured_kw` above any reading."""
     latest, week = history.week_before(now), history.week_before(now - now % DAY)
     import_kw, _ = site.connection_kw
     load_kw = max(
@@ -40,7 +40,7 @@ def declaration(site: Site, history: MeterHistory, now: int, shadow_kw: float = 
     usual_kw = possible_demand_kw(site, week).mean(0)
     if week.known < DAY:
         week, usual_kw = latest, np.roll(possible_demand_kw(site, latest).mean(0), now % DAY)
-    highest_kw = rounded_up(possible_demand_kw(site, week).max() + shadow_kw, HIGHEST_GRAIN).clip(
+    highest_kw = rounded_up(possible_demand_kw(site, week).max() + unmeasured_kw, HIGHEST_GRAIN).clip(
         max=import_kw
     )
     if load_kw > import_kw:

@@ -3,8 +3,12 @@
 No value is one reading. A day's values are each farm's highest demand in 90 minutes: their sum bounds every
 quarter-hour, but is not the sum of any. The mean is such a sum, so the mean less the live sum would show a
 farm that the live sum lacked. A farm therefore withholds the time that it was away from its mean.
+
+Demand that no reading shows is not in the sum, where it would pass for sun that the feeder needs. A farm
+states it in its `Gaps`, and the check reserves for it.
 """
 
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,7 +18,7 @@ from lowmere.core.grid.arrays import Floats, slots_from, unpack
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.limits.bids import STEPS, Bids
-from lowmere.core.limits.gaps import Gaps
+from lowmere.core.limits.gaps import BLOCKS, Gaps
 from lowmere.core.limits.peaks import (
     last_gap_end,
     long_gaps,
@@ -22,12 +26,12 @@ from lowmere.core.limits.peaks import (
 )
 from lowmere.core.limits.scales import BID_SPAN, BLOCK
 from lowmere.core.secagg.layout import SumLayout
-from lowmere.core.secagg.ranges import ValueKind
+from lowmere.core.secagg.ranges import GridConnection, ValueKind
 
 LAYOUT = SumLayout(
     {"load_kw": ValueKind.NET_BOUND, "days_kw": ValueKind.BOUND, "bid_kw": ValueKind.NET_BOUND},
     load_kw=(DAY,),
-    days_kw=(WEEK_DAYS, DAY // BLOCK),
+    days_kw=(WEEK_DAYS, BLOCKS),
     bid_kw=(STEPS, BID_SPAN),
     planned_kw=(DAY,),
     saving_kw=(2,),
@@ -42,6 +46,10 @@ class Summed(NamedTuple):
     bid_kw: Floats  # step x interval: the week's mean draw, had the bids at that step been awarded
     planned_kw: Floats  # by slot: the charging that is planned. It moves the learned price, and no limit.
     saving_kw: Floats  # yesterday's gain and loss, which `protocol/savings.py` fills in. They move nothing.
+
+    def with_unmeasured(self, by_block_kw: Floats) -> "Summed":
+        """These values, with so much more demand on every day."""
+        return self._replace(days_kw=self.days_kw + by_block_kw)
 
     def worst_day_kw(self, shift: int) -> Floats:
         """By slot, the highest demand of any day, within `shift` slots either way."""
@@ -70,43 +78,45 @@ def farms_values(
     week: Week,
     now: int,
     bids: Bids | None,
-    shadow_kw: float,
     absences: Iterable[tuple[float, float]],
 ) -> Floats:
     """A farm's values in the order of LAYOUT, from its week before interval `now`.
 
-    `farms_gaps` says what its mean lacks. At a time of day with no sound reading, it is at its connection
-    on every day.
-    `shadow_kw` is the power of a battery that nothing commands, and that may charge at any time.
-    Each of its `absences` is a start and an end, in intervals and fractions of one.
+    `farms_gaps` says what they lack. Each absence is a start and an end, in intervals and fractions of one.
     """
     by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
     is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
     load_kw = is_metered * (demand_kw - week.solar_kw)
     load_kw = np.where(is_read, load_kw, (is_read * load_kw).sum(0) / is_read.sum(0).clip(1))
-    days_kw = np.where(is_metered, demand_kw, site.connection_kw[0])
     rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
     mean_kw = ((1 - _withheld(week, now, absences)) * load_kw).mean(0)
     return LAYOUT.pack(
         load_kw=mean_kw[by_slot],
-        days_kw=days_kw[:, by_slot].reshape(WEEK_DAYS, -1, BLOCK).max(2) + shadow_kw,
+        days_kw=(is_metered * demand_kw)[:, by_slot].reshape(WEEK_DAYS, BLOCKS, BLOCK).max(2),
         bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
         planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
         saving_kw=np.zeros(2),
     )
 
 
-def farms_gaps(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Gaps:
+def farms_gaps(
+    site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]], unmeasured_kw: float
+) -> Gaps:
     """What a farm says beside its values.
 
     It withholds the time that it was absent, and all of a slot with no sound reading, as after a lost disk.
+    In such a slot its demand may be its whole connection, and in others `unmeasured_kw` above a reading.
     """
     withheld, is_today = _withheld(week, now, absences), slots_from(now) < now % DAY
     figures = np.ceil(255 * withheld.mean(0)), long_gaps(week).sum(0), np.ceil(255 * withheld[-1] * is_today)
     left_out, unread, today = (
         bytes(each[slots_from(-now)].astype(np.uint8)).rstrip(b"\0") for each in figures
     )
-    return Gaps(left_out, unread, last_gap_end(week, now), today)
+    import_kw, _ = GridConnection.of(site)
+    is_metered = np.reshape(week.is_sound[:, slots_from(-now)].any(0), (BLOCKS, BLOCK)).all(1)
+    by_block_kw = np.where(is_metered, math.ceil(min(unmeasured_kw, import_kw)), import_kw)
+    stated_kw = tuple(by_block_kw.tolist()) if by_block_kw.any() else ()
+    return Gaps(left_out, unread, last_gap_end(week, now), today, stated_kw)
 
 
 def _withheld(week: Week, now: int, absences: Iterable[tuple[float, float]]) -> Floats:

@@ -15,8 +15,9 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.history import WEEK_DAYS
-from lowmere.core.limits.gaps import Gaps, by_slot
+from lowmere.core.limits.gaps import NO_GAPS, Gaps, by_slot, unmeasured_kw
 from lowmere.core.limits.reserve import FarmBounds
+from lowmere.core.limits.scales import BLOCK
 from lowmere.core.limits.state import CheckState, LastSum
 from lowmere.core.limits.summed import Summed
 
@@ -29,15 +30,14 @@ class Lacking(NamedTuple):
     today: Floats  # the part of the week that was withheld since midnight
     lost: Floats  # beyond what is withheld
     undeclared: Bools  # where an absent farm's last day is newer than its peaks
+    unmetered: Bools  # where the summed days lack it too
 
     @classmethod
     def of(
         cls, site_ids: Sequence[str], inside: Bools, gaps: Mapping[str, Gaps], state: CheckState, now: int
     ) -> "Lacking":
         """From what the farms that are `inside` the sum of interval `now` have told."""
-        told = [
-            gaps.get(each, Gaps()) if is_in else Gaps() for each, is_in in zip(site_ids, inside, strict=True)
-        ]
+        told = [gaps.get(i, NO_GAPS) if is_in else NO_GAPS for i, is_in in zip(site_ids, inside, strict=True)]
         until = [state.lost_until(each, own.gap_end, now) for each, own in zip(site_ids, told, strict=True)]
         withheld = by_slot(each.withheld for each in told) / 255
         unread = by_slot(each.unread for each in told).clip(max=WEEK_DAYS)
@@ -47,6 +47,7 @@ class Lacking(NamedTuple):
             np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
             np.greater(until, now)[:, None] * (unread / WEEK_DAYS - withheld).clip(0),
             ~inside[:, None] & state.undeclared(site_ids, now),
+            (withheld == 1) & (unmeasured_kw(told) > 0).repeat(BLOCK, 1),
         )
 
     def among(self, farms: Bools) -> "Lacking":
@@ -63,6 +64,7 @@ class Unsummed(NamedTuple):
     declared_kw: Floats  # for the others, as far as they have told
     heard_kw: Floats  # the same with a last day that was not declared, which is what must fit
     most_kw: Floats  # the same with every such day
+    in_days_kw: Floats  # the part of `heard_kw` that the summed days hold already
 
 
 def unsummed_load(
@@ -99,4 +101,5 @@ def unsummed_load(
         declared_kw,
         heard_kw,
         most_kw,
+        (possible * withheld_kw * ~lacking.unmetered)[is_heard].sum(0),
     )

@@ -240,6 +240,7 @@ class Check(Message, frozen=True):
     sum_format: Number
     keeper_nonces: tuple[KeeperNonce, ...] = ()  # each keeper's, in the order of `keepers`
     wants_saving: bool = True  # False once a sum has held yesterday's: more would average its noise away
+    reserves_unmeasured: bool = False  # for `Gaps.unmeasured_kw`. If not, a farm adds that to its values.
 
 
 class MaskedShare(Message, frozen=True):

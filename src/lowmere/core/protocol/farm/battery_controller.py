@@ -84,15 +84,6 @@ class BatteryController:
         return self._trust.site
 
     @property
-    def may_hide_demand(self) -> bool:
-        """Whether it counts at its connection, though it charges.
-
-        Not under an export cap: that reserve would pass for sun that the feeder needs, and lift the cap.
-        """
-        outlook = self._limits.outlook
-        return self.has_unproved_figure and not (outlook and outlook.export_limit_kw < math.inf)
-
-    @property
     def shadow_kw(self) -> float:
         """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded."""
         return self.unsteered_kw if self.control_state["is_shadow"] else 0.0

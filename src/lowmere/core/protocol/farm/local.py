@@ -42,8 +42,8 @@ from lowmere.core.limits.envelope import (
     planned_limit_kw,
 )
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.limits.peaks import Declaration, declaration, possible_demand_kw
-from lowmere.core.limits.scales import BID_SPAN, DAY_PARTS
+from lowmere.core.limits.peaks import Declaration, declaration
+from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import farms_gaps, farms_values
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
@@ -92,10 +92,7 @@ class LocalFarm(Protocol):
     model: Model
     planning: Planning
     knows_solar: bool
-
-    @property
-    def may_hide_demand(self) -> bool:
-        """Whether it counts at its connection, though it charges."""
+    has_unproved_figure: bool
 
     @property
     def site(self) -> Site:
@@ -149,10 +146,7 @@ def local_update(
     """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
-    declared = declaration(site, farm.history, now, farm.unsteered_kw)
-    if _counts_at_connection(farm):
-        import_kw = site.connection_kw[0]
-        declared = Declaration(pack(np.full(DAY_PARTS, import_kw)), max(import_kw, declared.highest_kw))
+    declared = declared_peaks(farm, now)
     tariff = prices(outlook, now - DAY, 2 * DAY)
     figures = declared._asdict() | {"gap_end": declared.gap_end or UNSET}
     no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
@@ -232,25 +226,27 @@ def check_vector(
     farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[float, float]] = ()
 ) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
-    return farms_values(farm.site, _checked_week(farm, now), now, bids, farm.unsteered_kw, absences)
-
-
-def _counts_at_connection(farm: LocalFarm) -> bool:
-    return farm.may_hide_demand or not farm.knows_solar
-
-
-def _checked_week(farm: LocalFarm, now: int) -> Week:
-    """The week before interval `now`. Unstated or unproved solar may hide demand up to the connection."""
-    week = farm.history.week_before(now)
-    if not _counts_at_connection(farm):
-        return week
-    hidden_kw = (farm.site.connection_kw[0] - possible_demand_kw(farm.site, week)).clip(0)
-    return week._replace(demand_kw=week.demand_kw + hidden_kw, solar_kw=week.solar_kw + hidden_kw)
+    return farms_values(farm.site, farm.history.week_before(now), now, bids, absences)
 
 
 def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
-    """Those of the mean in its `check_vector`."""
-    return farms_gaps(farm.history.week_before(now), now, absences)
+    """What its `check_vector` lacks."""
+    return farms_gaps(farm.site, farm.history.week_before(now), now, absences, _unmeasured_kw(farm))
+
+
+def declared_peaks(farm: LocalFarm, now: int) -> Declaration:
+    """What the farm declares in interval `now`. Solar that is not proved may be there, whatever it reads."""
+    declared = declaration(farm.site, farm.history, now, _unmeasured_kw(farm))
+    return declared if _is_proved(farm) else declared._replace(has_sun=True)
+
+
+def _is_proved(farm: LocalFarm) -> bool:
+    return farm.knows_solar and not farm.has_unproved_figure
+
+
+def _unmeasured_kw(farm: LocalFarm) -> float:
+    """How far its demand may be above its readings. Unstated or unproved solar may hide any amount."""
+    return farm.unsteered_kw if _is_proved(farm) else farm.site.connection_kw[0]
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
@@ -358,7 +354,7 @@ class StandaloneFarm:
     shadow_kw: float = 0.0
     planning: Planning = field(default_factory=Planning)
     knows_solar: bool = True
-    may_hide_demand: bool = False
+    has_unproved_figure: bool = False
 
     @property
     def unsteered_kw(self) -> float:
