@@ -17,6 +17,9 @@ from lowmere.replica.monitoring.metrics import exposition
 from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.store.recovery_marker import RecoveryMarker
+from tests.live_loop.feeder_model import BOTH
+from tests.live_loop.test_running_mean import hold
+from tests.live_loop.test_what_is_said import Overload
 
 CAP_KW, NOW = 1500.0, 100  # NOW is an interval
 STATUS = LiveStatus(
@@ -131,3 +134,18 @@ def test_status_shows_the_draw_from_a_replica_that_gives_no_verdicts():
     live = feeder().live
     line = next(_draw_lines(replace(live, now=replace(live.now, caps=())), False))
     assert line.startswith("draw: 1234 of 1500 kW, may be over the cap")
+
+
+def test_a_reading_under_the_cap_after_a_surge_is_not_shown_as_good_news():
+    case = Overload("import", BOTH)
+    hold(case, 5000, 60)
+    hold(case, 890, 120)
+    record = DrawRecord(1, 25, 0.0, case.now_s, case.loop.handover(case.now_s), ())
+    shown = replace(feeder(), live=live_draw(record, 1, 0.0, case.now_s, 1000.0))
+    words = "MAY BE OVER the cap in this quarter-hour's mean (2341 kW so far, heading for 1167 kW)"
+    assert words in next(_draw_lines(shown.live, False))
+    assert alarms_of(shown).keys() == {"over_cap"} and alarms_of(shown) == alarms_of(for_viewers(shown))
+    for each in shown, for_viewers(shown):
+        metrics = exposition(health_of(each)).decode()
+        assert 'lowmere_cap_is_under{cap="import",feeder="north"} 0.0' in metrics
+        assert ("lowmere_cap_projected_mean_watts{" in metrics) == (each is shown)

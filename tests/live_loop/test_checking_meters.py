@@ -232,22 +232,23 @@ def test_a_sudden_cap_that_only_charging_passes_gets_no_discharge_for_a_lift(del
 @pytest.mark.parametrize("delay_s", [1, 30])
 @pytest.mark.parametrize("large_farms_kw", [0.0, 200.0, 370.0])
 @pytest.mark.parametrize("load_kw", [1020, 1140, 1300])
-def test_meters_that_denied_a_lift_hide_no_overload_and_end_no_discharge(load_kw, large_farms_kw, delay_s):
+def test_two_meters_get_discharge_for_an_overload_that_a_floor_could_explain(
+    load_kw, large_farms_kw, delay_s
+):
     feeder = beside_a_large_farm(delay_s=delay_s, response_s=delay_s + 4)
     under_load(feeder, 930, 600)
     under_load(feeder, load_kw, 1500, large_farms_kw)
-    assert max(feeder.draws_kw[940 + delay_s :]) < 1.06 * CAP_KW
+    assert longest_over_s(np.array(feeder.draws_kw[900:]) / CAP_KW, 1.06) <= 60 + 3 * (delay_s - 1)
     under_load(feeder.change_owner(), load_kw, 1200, large_farms_kw)
     assert feeder.worst_mean < 1
     feeder.is_stalled[:] = True
     assert under_load(feeder, load_kw, 100, large_farms_kw)
-    under_load(feeder, 930, 30)
+    under_load(feeder, 930, 900 - int(feeder.now_s) % 900)  # The alarm lasts while the mean is heading over.
     assert not under_load(feeder, 930, 100)
 
 
-def test_one_meter_that_reads_low_denies_no_overload():
-    for gains in {"main": 0.7}, {"main": 0.7, "second": 1.0}:
-        feeder = beside_a_large_farm()
-        feeder.gains = gains
-        under_load(feeder, 1140, 1500, 370.0)
-        assert feeder.worst_mean < 1
+def test_one_sound_meter_raises_the_alarm_for_an_overload_that_a_floor_could_explain():
+    feeder = beside_a_large_farm()
+    feeder.gains["main"] = 0.7
+    assert under_load(feeder, 1140, 900, 370.0) and max(feeder.charged_kw[-800:]) == 0
+    assert feeder.live.intervals[FIRST].is_breach

@@ -14,7 +14,6 @@ from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
 from tests.live_loop.test_random_faults import SOURCES, STATES, play, uneven_feeder
-from tests.open_bugs import still_open
 
 SEEDS = range(8)
 ALL_FAULTS = [*STATES, "want", "want", "outcome", "owner", "cap", "surge"]
@@ -203,36 +202,41 @@ def test_farms_that_are_cut_off_while_they_import_make_no_certain_breach_of_the_
 
 
 def beside_a_large_farm(load, large_farms_kw):
-    """The alarm for this load while batteries are stalled, and the draw once they have answered."""
+    """The status under this load while batteries are stalled, and their power once they have answered."""
     feeder = FeederModel(500.0, 0.0, meters=())
     feeder.import_kw[0] = 400.0
     feeder.change_owner().run(60)
     feeder.load_kw[:], feeder.load_kw[0] = (load * CAP_KW - large_farms_kw) / 19, large_farms_kw
     feeder.is_stalled[:] = True
     feeder.run(90)
-    alarm, feeder.is_stalled[:] = overload_alarm(feeder.status.constraints[0]), False
-    return alarm, feeder.run(1650)[-900:].mean()
+    (status,), feeder.is_stalled[:] = feeder.status.constraints, False
+    feeder.run(840)
+    feeder.change_owner().run(830)
+    return status, np.array(feeder.charged_kw[900:1800]), feeder
 
 
-LIFTED = still_open("a large farm that draws less than it can report lifts the sum")
+@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 370.0])
+def test_a_large_farm_that_draws_less_than_it_can_report_causes_no_alarm_or_discharge(large_farms_kw):
+    status, charged_kw, feeder = beside_a_large_farm(0.93, large_farms_kw)
+    assert not overload_alarm(status) and not feeder.live.measured(FIRST + 2).alarms and min(charged_kw) == 0
 
 
-@pytest.mark.parametrize("large_farms_kw", [370.0, pytest.param(0.0, marks=LIFTED)])
-@pytest.mark.parametrize("load", [0.93, 1.14])
-def test_beside_one_large_connection_only_a_real_overload_gets_discharge_and_an_alarm(load, large_farms_kw):
-    alarm, draw = beside_a_large_farm(load, large_farms_kw)
-    assert bool(alarm) == (load > 1) and draw == pytest.approx(min(load, 0.985), abs=0.012)
+@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 200.0, 300.0, 370.0])
+@pytest.mark.parametrize("load", [1.04, 1.14])
+def test_an_overload_that_a_floor_could_explain_stops_charging_and_is_never_under(load, large_farms_kw):
+    status, charged_kw, feeder = beside_a_large_farm(load, large_farms_kw)
+    assert (
+        status.verdict == feeder.live.intervals[FIRST + 1].verdict == "may_be_over" and max(charged_kw) <= 0
+    )
+    assert overload_alarm(status) or "a large farm may draw less" in status.doubt
 
 
-@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 200.0, 300.0])
-def test_no_draw_of_a_large_farm_hides_an_overload(large_farms_kw):
-    alarm, draw = beside_a_large_farm(1.04, large_farms_kw)
-    assert alarm and draw < 1
-
-
-def test_an_alarm_that_a_floor_could_have_raised_says_so():
-    alarm, _ = beside_a_large_farm(0.93, 0.0)
-    assert "may have been over" in alarm.text and "a large farm may draw less" in alarm.text
+@pytest.mark.parametrize(("load", "large_farms_kw"), [(1.04, 0.0), (1.14, 0.0), (1.14, 100.0), (1.4, 370.0)])
+def test_an_overload_that_no_floor_can_explain_gets_an_alarm_and_discharge(load, large_farms_kw):
+    status, charged_kw, feeder = beside_a_large_farm(load, large_farms_kw)
+    unsure_kw = min(large_farms_kw, feeder.live.ranges.low_kw[0])
+    assert overload_alarm(status)
+    assert load * CAP_KW + charged_kw.mean() == pytest.approx(0.985 * CAP_KW + unsure_kw, abs=12)
 
 
 def test_meters_that_are_found_to_read_low_clear_no_breach():

@@ -210,16 +210,23 @@ def _draw_in_words(now: "DrawNow") -> str:
     text = f"{now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}"
     if now.draw_kw < 0:
         text = f"EXPORTING {-now.draw_kw:.0f} kW, where the cap is {now.cap_kw:.0f} kW"
+        text += f", {room}" * (own.verdict_on == "mean")
     text += ", as the last quarter-hour's mean" if now.is_mean else f", measured {now.age_s:.0f} s ago"
     is_raised = is_summed and not now.is_mean and own.source == "meters"
     text += " by meters that tell only that it is at least so much" * is_raised
     text += " as the farms' sum" * (is_summed and not is_raised) + " by a meter IN DOUBT" * now.is_doubted
     text += f", with {now.absent_farms} absent" * bool(now.absent_farms)
-    return text if now.mean_kw is None else f"{text}; this quarter-hour's mean is {now.mean_kw:.0f} kW"
+    if now.mean_kw is None or own.verdict_on == "mean":
+        return text
+    return f"{text}; this quarter-hour's mean is {now.mean_kw:.0f} kW"
 
 
 def _verdict_in_words(cap: "ConstraintStatus", now: "DrawNow") -> str:
-    """Empty if the flow is surely under the cap."""
+    """Empty if the flow and its mean in this quarter-hour are surely under the cap."""
+    if cap.verdict_on == "mean":
+        state = "OVER" if cap.verdict == "over" else "MAY BE OVER"
+        figures = f"{cap.interval_mean_kw:.0f} kW so far, heading for {cap.projected_kw:.0f} kW"
+        return f"{state} the cap in this quarter-hour's mean ({figures})"
     if cap.verdict == "may_be_over":
         words = (
             "MAY BE OVER the cap" if cap.over_cap_s or (cap.kw or 0) > cap.cap_kw else "may be over the cap"

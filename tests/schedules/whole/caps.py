@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import Feeder, Site
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.reserve import floors_kw
 from tests.schedules.checker import Breach
-from tests.schedules.whole import events
+from tests.schedules.whole import events, plant
 
 STEP_S = 60  # SIG-4: for which a step in load may be over a cap, with prompt devices
 SHOWN_S = 40  # The oldest report in a sum that `status` shows is from this long ago at most.
@@ -28,6 +29,7 @@ class Second(NamedTuple):
     best_kw: float  # if every device helped as far as it can
     is_steered: bool  # Every farm holds a fresh signal, and its devices are sound.
     farms_kw: np.ndarray
+    unsure_kw: float  # of the flow: what the live sum can't tell from the floors of large farms' ranges
 
 
 class CapRules:
@@ -38,6 +40,7 @@ class CapRules:
         self.cases = Counter[tuple[str, str]]()  # by rule and cap
         self._feeder, self._step_s = feeder, int(STEP_S + 4 * late_s)
         self._clear_kw = CLEAR * feeder.cap_kw
+        self._floors_kw = dict(zip(feeder.installed_sites, floors_kw(feeder), strict=True))
         self._seconds: defaultdict[str, list[Second]] = defaultdict(list)
         self._measured_since_s: dict[str, float] = {}  # by all looks at `status`, and with no farm absent
 
@@ -52,7 +55,7 @@ class CapRules:
         is_steered = is_signalled and all(each.is_sound for each in farms.values())
         is_unseen = not is_signalled and any(each.is_overloaded for each in farms.values())
         for name, cap_kw in caps_kw.items():
-            sites = (s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}"))
+            sites = [s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}")]
             flows = [farms[site.site_id] for site in sites]
             if name == "export":
                 kw = -np.array([(f.load_kw + f.battery_kw, min(f.dark_kw, 0.0), f.dark_kw) for f in flows])
@@ -62,14 +65,26 @@ class CapRules:
             true_kw, idle_kw, best_kw = kw.sum(0)
             if is_unseen and name != "export":  # Allowances and shares are sized for the design rise alone.
                 idle_kw = true_kw
-            self._seconds[name].append(Second(now_s, cap_kw, true_kw, idle_kw, best_kw, is_steered, kw[:, 0]))
+            figures = true_kw, idle_kw, best_kw, is_steered, kw[:, 0], self._unsure_kw(name, sites, kw[:, 0])
+            self._seconds[name].append(Second(now_s, cap_kw, *figures))
             self._relieved(name)
+
+    def _unsure_kw(self, name: str, sites: list[Site], farms_kw: np.ndarray) -> float:
+        """What farms draw within their floors. The sum would be the same without it, but no meter would."""
+        if name == "export" or (name == "import" and self._feeder.metered and self._feeder.meters >= 2):
+            return 0.0
+        floor_kw, lowest_kw = np.transpose([(self._floors_kw.get(s, 0.0), -s.export_kw) for s in sites])
+        with_losses = 1 + self._feeder.losses
+        return float((np.minimum(farms_kw, with_losses * floor_kw) - with_losses * lowest_kw).clip(0).sum())
 
     def _relieved(self, name: str) -> None:
         """No cap stays passed while the signal reaches devices that could hold it."""
         lately = self._seconds[name][-self._step_s - 1 :]
         if len(lately) > self._step_s and all(each.is_steered for each in lately):
-            is_stuck = all(each.kw > max(each.cap_kw, each.best_kw) + self._clear_kw / 2 for each in lately)
+            is_stuck = all(
+                each.kw > max(each.cap_kw + each.unsure_kw, each.best_kw) + self._clear_kw / 2
+                for each in lately
+            )
             self._expect("RELIEF", name, not is_stuck, lately[-1][:5])
 
     def interval_ended(self) -> list[tuple[str, float, float]]:
@@ -100,16 +115,28 @@ class CapRules:
         farms_kw *= 1 + self._feeder.losses * (name == "export")  # as the simulated meters read it
         lowest_kw, highest_kw = farms_kw.min(0).sum(), farms_kw.max(0).sum()
         holds = cap["least_kw"] <= highest_kw and lowest_kw <= cap["most_kw"]
-        holds &= (cap["verdict"] == "over") == (cap["least_kw"] > cap["cap_kw"])
+        if cap["verdict_on"] == "flow":
+            holds &= (cap["verdict"] == "over") == (cap["least_kw"] > cap["cap_kw"])
+        else:
+            holds &= cap["least_kw"] <= cap["cap_kw"] and cap["verdict"] != "under"
         holds &= cap["verdict"] != "under" or lowest_kw <= cap["cap_kw"]
         self._expect("TRUE_STATUS", name, holds, (lowest_kw, highest_kw, cap))
 
     def _alarmed(self, name: str, look: events.Looked, lately: list[Second]) -> None:
         is_raised = any(text.startswith(ALARMS_BEGIN.get(name, f"on {name}, ")) for text in look.overloads)
-        if all(each.is_steered and each.kw > each.cap_kw + self._clear_kw for each in lately):
+        if all(
+            each.is_steered and each.kw - each.unsure_kw > each.cap_kw + self._clear_kw for each in lately
+        ):
             self._expect("ALARM", name, is_raised, lately[-1][:3])
         elif all(each.is_steered and each.kw < look.cap_kw(name) - 2 * self._clear_kw for each in lately):
+            is_raised &= not self._is_heading_over(name, lately[-1])
             self._expect("FALSE_ALARM", name, not is_raised, (lately[-1][:3], look.overloads))
+
+    def _is_heading_over(self, name: str, last: Second) -> bool:
+        """Whether this quarter-hour's mean would end over its cap, or nearly, if the flow stayed as it is."""
+        into_s = (plant.START_S + last.at_s) % INTERVAL_S
+        so_far_kw_s = sum(each.kw - each.cap_kw for each in self.between(name, last.at_s - into_s))
+        return so_far_kw_s + (last.kw + self._clear_kw - last.cap_kw) * (INTERVAL_S - into_s) > 0
 
     def _expect(self, rule: str, name: str, holds: bool, example: object) -> None:
         self.cases[rule, name] += 1

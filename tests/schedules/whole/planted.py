@@ -55,7 +55,7 @@ def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_su
     return replace(standing(last, outlook, *rest), checked_cap_kw=pack(caps_kw(outlook)))
 
 
-def _doubt_all_floors(sums, reading, *rest, measure=FarmsSum.measure):
+def _doubt_floors_twice(sums, reading, *rest, measure=FarmsSum.measure):
     seen, reserves_kw = measure(sums, reading, *rest)
     return seen._replace(unsure_kw=seen.unsure_kw + float(sums._bounds.lifted_kw.sum())), reserves_kw
 
@@ -88,7 +88,9 @@ PLANTED = {
         (check, "standing_sum", _take_any_round_for_a_check),
     ),
     "floors_hide_an_overload": Bug(
-        "load_passes_the_cap_beside_a_large_connection", "RELIEF", (FarmsSum, "measure", _doubt_all_floors)
+        "load_passes_the_cap_by_more_than_a_large_farms_floor",
+        "RELIEF",
+        (FarmsSum, "measure", _doubt_floors_twice),
     ),
     "a_silent_meter_ends_every_export_lease": Bug(
         "a_meter_is_silent_while_load_lives_on_the_sun",

@@ -79,6 +79,9 @@ SCENARIOS = {
     "load_passes_the_cap_beside_a_large_connection": _of(
         Fault(30, "overload", "", 0.63, 200), kind="unlike farms", lost_rounds=None
     ),
+    "load_passes_the_cap_by_more_than_a_large_farms_floor": _of(
+        Fault(30, "overload", "", 0.8, 200), kind="unlike farms", lost_rounds=None
+    ),
     "a_meter_is_silent_while_load_lives_on_the_sun": _of(
         Fault(30, "pumps", "", 0.95, 200),
         Fault(20, "cap", "", 0.3, 210),

@@ -3,7 +3,7 @@
 A reading less the sum would show a farm that is missing from it, so they keep their readings (P5). Each says
 only by how much it reads more than the sum with all its reserves. That excess is reserved too. It also says
 whether it reads over a cap, which a sum can miss while the load is in its reserves. If two keep saying so,
-part of the reserves counts as load for a while. If two deny it, a sum that may be lifted raises no alarm.
+part of the reserves counts as load for a while.
 
 Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
 objects, no farm is hiding load, and most of the guard is freed. journal/decisions/branch-meters.md has the
@@ -19,7 +19,7 @@ from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
-from lowmere.core.live.regulator import Measurement, aim_kw
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.live.sent import Sent
 from lowmere.core.secagg.live.values import TICK_S
 
@@ -65,7 +65,6 @@ class CheckingMeters:
         self._first_asked_s, self._asked_s = math.inf, -math.inf
         self._shortfalls: dict[str, list[tuple[float, float]]] = {}  # as `_excesses`, towards export
         self._missed = 0  # sums in a row
-        self._over_in = -1.0  # the interval in which one last read over the import cap
         self.objected_s: float | None = None
         self.confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
 
@@ -102,7 +101,6 @@ class CheckingMeters:
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
         self._answers[meter_id] = now_s, answer
-        self._over_in = now_s // INTERVAL_S if answer.over_cap > 0 else self._over_in
         if not answer.is_about_a_sum:
             return
         held = [each for each in self._excesses.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
@@ -146,7 +144,7 @@ class CheckingMeters:
             read_kw, (least_kw, most_kw) = summed.kw - side * under_kw, summed.bounds
             summed = summed._replace(bounds=Bounded(min(least_kw, read_kw), max(most_kw, read_kw)))
         if not (meters := self.over_cap(now_s, cap_kw, side)):
-            return self._lowered(now_s, summed, cap_kw)
+            return summed
         over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
         kw, most_kw = max(summed.kw, over_kw), max(most_kw, over_kw)
         bounds = Bounded(max(least_kw, over_kw) if len(meters) >= METERS_NEEDED else least_kw, most_kw)
@@ -158,31 +156,16 @@ class CheckingMeters:
             unreserved_kw=summed.unreserved_kw,
         )
 
-    def _lowered(self, now_s: float, summed: Flow, cap_kw: float) -> Flow:
-        """A flow less any lift that two meters deny. After an overload, they may only be late."""
-        over_kw = summed.kw - max(aim_kw(cap_kw, summed.noise_kw, 0.0), summed.bounds.least)
-        kw = min(max(over_kw, 0.0), self._disputable_kw(now_s, summed.lifted_kw, cap_kw, summed.noise_kw))
-        return summed._replace(kw=summed.kw - kw, untold_kw=kw * (self._over_in == now_s // INTERVAL_S))
-
-    def _disputable_kw(self, now_s: float, lifted_kw: float, cap_kw: float, noise_kw: float) -> float:
-        """One meter can deny nothing, since it may read low."""
-        can_deny = lifted_kw and len(self._fresh(now_s)) >= METERS_NEEDED
-        return lifted_kw + tolerated_kw(cap_kw, noise_kw) if can_deny else 0.0
-
-    def judged(self, now_s: float, seen: Measurement, cap_kw: float, lifted_kw: float) -> Measurement:
-        """A sum's measurement, with the overload that two meters confirm or deny. Call it for each sum."""
-        return seen._replace(
-            unsure_kw=seen.unsure_kw - self._confirmed_kw(now_s, cap_kw, seen),
-            disputable_kw=self._disputable_kw(now_s, lifted_kw, cap_kw, seen.noise_kw),
-            is_denied=not self.over_cap(now_s, cap_kw, 1),
-        )
+    def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
+        """A sum's measurement, with the overload that two meters confirm. Call it for each sum."""
+        return seen._replace(unsure_kw=seen.unsure_kw - self._confirmed_kw(now_s, cap_kw, seen))
 
     def over_sum_kw(self, now_s: float) -> float:
         """The most by which a meter has lately read more than the sum, if beyond the reserves; or 0."""
         return max((kw for at_s, kw in self.excesses.values() if abs(now_s - at_s) < DOUBTED_S), default=0.0)
 
     def _confirmed_kw(self, now_s: float, cap_kw: float, seen: Measurement) -> float:
-        """The part of the reserves and of the carried reports that counts as load."""
+        """The part of the reserves and of the unsure draw that counts as load."""
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
         kw = kw if 0 <= now_s - at_s < DOUBTED_S else 0.0
         is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED

@@ -20,9 +20,41 @@ from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import Handover
 from lowmere.core.live.regulator import Measurement
+from lowmere.core.live.running_mean import RunningMean
 from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, ConstraintStatus, Source
 
 LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
+SEVERITY = "under", "may_be_over", "over"
+
+
+class Spell:
+    """For how long something has held at every reading. A short silence neither ends nor adds to that."""
+
+    def __init__(self) -> None:
+        self._since_s, self.read_s = math.inf, -math.inf
+
+    def note(self, now_s: float, holds: bool) -> None:
+        """Take whether it holds at this reading."""
+        self._since_s, self.read_s = now_s - self.lasted_s(now_s) if holds else math.inf, now_s
+
+    def inherit(self, now_s: float, lasted_s: float) -> None:
+        """Go on from the last owner's count, unless this one has had a reading."""
+        if lasted_s and self.read_s == -math.inf:
+            self._since_s, self.read_s = now_s - lasted_s, now_s
+
+    def end(self) -> None:
+        """End it without a reading."""
+        self._since_s = math.inf
+
+    @property
+    def holds(self) -> bool:
+        """Whether it held at the last reading."""
+        return self._since_s < math.inf
+
+    def lasted_s(self, now_s: float) -> float:
+        """Its length so far."""
+        until_s = min(now_s, self.read_s + SILENT_S)
+        return max(until_s - self._since_s, 0.0) if now_s - self.read_s < RELEARN_S else 0.0
 
 
 class ConstraintLog:
@@ -31,7 +63,7 @@ class ConstraintLog:
     def __init__(self, kind: ConstraintKind, branch_id: str = "") -> None:
         self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
         self.name = ConstraintStatus(kind, branch_id, 0.0).name
-        self._over_since_s, self._read_s = math.inf, -math.inf
+        self._over, self._heading_over = Spell(), Spell()
         self._latest, self._has_no_sum = LatestSums(), False
         self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
 
@@ -41,10 +73,17 @@ class ConstraintLog:
         if self.clock_error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
-        is_alarm = self.over_cap_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
-        is_over = flow.kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw
-        self._over_since_s = now_s - self.over_cap_s(now_s) if is_over else math.inf
-        self._read_s, self._has_no_sum = now_s, False
+        is_alarm = self._over.lasted_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
+        self._over.note(now_s, flow.sure_kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw)
+        running = self._running_mean(now_s, flow, cap_kw)
+        self._heading_over.note(now_s, bool(running and running.is_heading_over))
+        self._has_no_sum = False
+
+    def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
+        interval = int(now_s // INTERVAL_S)
+        if not (flow and (so_far := self.means.intervals.get(interval))):
+            return None
+        return RunningMean(so_far, flow, cap_kw, (interval + 1) * INTERVAL_S - now_s)
 
     def with_clock_error(self, seen: Measurement, cap_kw: float) -> Measurement:
         """Allow for the true interval having seconds at the cap, in place of idle ones in this clock's."""
@@ -57,25 +96,22 @@ class ConstraintLog:
             self.note(now_s, told, cap_kw, possible)
             self._has_no_sum = True
         elif self._has_no_sum:
-            self._over_since_s = math.inf
+            self._over.end()
+            self._heading_over.end()
 
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over what the last owner measured."""
         for interval, measured in sorted(last.intervals.get(self.name, {}).items()):
             self.means.add(interval, measured)
-        over_cap_s = sum(each.over_cap_s for each in last.status.constraints if each.name == self.name)
-        if over_cap_s and self._read_s == -math.inf:
-            self._over_since_s, self._read_s = now_s - over_cap_s, now_s
+        for status in last.status.constraints:
+            if status.name == self.name:
+                self._over.inherit(now_s, status.over_cap_s)
+                self._heading_over.inherit(now_s, status.heading_over_s)
 
     @property
     def is_over(self) -> bool:
         """Whether the last reading was over the cap."""
-        return self._over_since_s < math.inf
-
-    def over_cap_s(self, now_s: float) -> float:
-        """For how long its readings have been over the cap. A short silence neither ends nor adds to that."""
-        until_s = min(now_s, self._read_s + SILENT_S)
-        return max(until_s - self._over_since_s, 0.0) if now_s - self._read_s < RELEARN_S else 0.0
+        return self._over.holds
 
     def notices(self) -> tuple[Alarm, ...]:
         """One if the owner's clock is in doubt."""
@@ -90,7 +126,9 @@ class ConstraintLog:
         verdict = verdict_of(bounds, cap_kw)
         is_noise = flow and flow.noise_kw and verdict == "may_be_over"
         mean = self._latest.mean_under(cap_kw) if is_noise else None
-        last = self.means.intervals.get(int(max(self._read_s, 0.0) // INTERVAL_S) - 1)
+        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, cap_kw)
+        is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
+        last = self.means.intervals.get(int(max(self._over.read_s, 0.0) // INTERVAL_S) - 1)
         return ConstraintStatus(
             self._kind,
             self._branch_id,
@@ -102,11 +140,16 @@ class ConstraintLog:
             most_kw=float(bounds.most) if bounds else None,
             mean_most_kw=mean[0] if mean else None,
             mean_s=mean[1] if mean else 0.0,
-            verdict="under" if mean else verdict,
+            verdict=running.verdict if running and is_by_mean else verdict,
             last_verdict=last.verdict if last else "not_measured",
             doubt=flow.doubt if flow else "",
-            over_cap_s=self.over_cap_s(now_s),
+            over_cap_s=self._over.lasted_s(now_s),
             source=source,
+            interval_mean_kw=float(running.so_far.mean_kw) if running else None,
+            projected_kw=running.projected_kw if running else None,
+            projected_cap_kw=running.projected_cap_kw if running else None,
+            heading_over_s=self._heading_over.lasted_s(now_s),
+            verdict_on="mean" if is_by_mean else "flow",
         )
 
 
@@ -118,11 +161,17 @@ def possible_draw(feeder: Feeder) -> Bounded:
 
 
 def overload_alarm(status: ConstraintStatus) -> Alarm | None:
-    """The alarm for a flow whose readings have been over the cap for long."""
-    long_s = LONG_OVER_S[status.source]
+    """The alarm for a flow that has long been over its cap, or whose mean has long been heading over it.
+
+    Viewers get it too, so it has no figure that follows the flow.
+    """
+    long_s, text = LONG_OVER_S[status.source], f"the {'flow' if status.kind == EXPORT else 'draw'} "
     if status.over_cap_s < long_s or (status.kw is not None and status.kw <= status.cap_kw):
-        return None
-    text = f"the {'flow' if status.kind == EXPORT else 'draw'} "
+        if status.heading_over_s < long_s:
+            return None
+        text += f"so far in this quarter-hour has a mean over the cap of {status.cap_kw:.0f} kW, "
+        text += "and has not fallen enough to make up for that"
+        return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
     text += "has been" if status.verdict == "over" else "may have been"
     text += f" over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
     text += ", by the farms' sum" * (status.source == "farms")

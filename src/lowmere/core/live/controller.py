@@ -245,7 +245,7 @@ class FeederController:
         elif not self.is_metered and self._sums and summed:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
-            seen = self._checking.judged(now_s, seen, self._cap_kw[slot], self._sums.lifted_kw(summed))
+            seen = self._checking.judged(now_s, seen, self._cap_kw[slot])
             seen = seen._replace(unmeasured_kw_s=self._recall.unmeasured_kw_s(self._sums.highest_kw - cap_kw))
             seen = self.log.with_clock_error(seen, cap_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)

@@ -1,8 +1,8 @@
 """What a live sum of draws says of its feeder: the draw, and the reserve for all that the sum can't see.
 
 A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
-under its floor lifts the sum. Whatever told that from load would show the farm's draw, so ranges never change
-with the load, and the owner acts on the sum as it is.
+under its floor raises the sum. Anything that could separate that from load would show the farm's draw. So the
+part of the sum that floors can have added is unsure: it stops charging, but causes no discharge or alarm.
 journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md has the trials.
 """
 
@@ -49,9 +49,10 @@ class FarmsSum:
         connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
         self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
 
-    def lifted_kw(self, reading: SumReading) -> float:
+    def _lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the farms that are present."""
-        return float((reading.least_kw - self._lowest_kw).clip(0) @ ~reading.absent)
+        floors_kw = (reading.least_kw - self._lowest_kw).clip(0)
+        return (1 + self._bounds.losses) * float(floors_kw @ ~reading.absent)
 
     def flows(
         self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float], cap_kw: float
@@ -65,7 +66,7 @@ class FarmsSum:
         is_counted, absent = reading.age != NOT_COUNTED, reading.absent
         import_kw, low_kw = self._bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
-        lifted_kw = self.lifted_kw(reading)
+        lifted_kw = self._lifted_kw(reading)
         unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
         least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
@@ -81,7 +82,7 @@ class FarmsSum:
             Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw + unreserved_kw)),
             doubt,
             seen.noise_kw,
-            seen.unsure_kw,
+            seen.unsure_kw - lifted_kw,
             unreserved_kw=unreserved_kw,
             lifted_kw=lifted_kw,
         )
@@ -116,6 +117,6 @@ class FarmsSum:
         reserve_kw += reserves_kw["meter_excess_kw"]
         # An absent farm may have lost its supply, so the report that is carried for it is only a guess.
         carried_kw = with_losses * float(self._carried_kw @ (absent & (reading.age != NOT_COUNTED)))
-        seen = draw_kw, carried_kw, reserve_kw, reading.noise_kw
+        seen = draw_kw, carried_kw + self._lifted_kw(reading), reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw

@@ -30,6 +30,11 @@ class Flow(NamedTuple):
     lifted_kw: float = 0.0  # the most of `kw` that may be only the floors of large farms' ranges
 
     @property
+    def sure_kw(self) -> float:
+        """As measured, less all that the floors of large farms' ranges can have added."""
+        return self.kw - self.lifted_kw
+
+    @property
     def bounds_alone(self) -> Bounded:
         """The bounds by this one reading, whose noise no others even out."""
         return self.bounds.widened(NOISE_SIGMAS * self.noise_kw, NOISE_SIGMAS * self.noise_kw)
@@ -52,6 +57,7 @@ class MeasuredInterval(NamedTuple):
     highest_kw: float
     untold_kw: float = 0.0
     unreserved_kw: float = 0.0
+    lifted_kw: float = 0.0
 
     @classmethod
     def of_earlier_release(
@@ -66,6 +72,11 @@ class MeasuredInterval(NamedTuple):
         ignored_kw = METER_MISMATCH * abs(mean_kw) + METER_ERROR * cap_kw
         least_kw = mean_kw - ignored_kw - doubts_kw[0] if is_metered else -highest_kw
         return cls(covered_s, mean_kw, cap_kw, least_kw, highest_kw, -highest_kw, highest_kw)
+
+    @property
+    def sure_kw(self) -> float:
+        """The measured mean, less all that the floors of large farms' ranges can have added to it."""
+        return self.mean_kw - self.lifted_kw
 
     @property
     def is_covered(self) -> bool:
@@ -87,7 +98,7 @@ class MeasuredInterval(NamedTuple):
     def is_breach(self) -> bool:
         """Whether its mean was over the cap: surely, or as measured for most of it. A doubt is no breach."""
         is_known = self.covered_s >= INTERVAL_S / 2 or self.bounds.least > self.cap_kw
-        return self.mean_kw + self.untold_kw > self.cap_kw and is_known
+        return self.sure_kw + self.untold_kw > self.cap_kw and is_known
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """These readings and more of the same interval, together."""
@@ -132,6 +143,7 @@ class IntervalMeans:
                 *possible,
                 last.untold_kw,
                 unreserved_kw,
+                last.lifted_kw,
             )
             self.add(interval, first)
             if turn_s < now_s:

@@ -21,7 +21,7 @@ class Handover(Struct, frozen=True):
 class DrawRecord(Struct, frozen=True):
     """What an owner last knew of its feeder's draw."""
 
-    FORMAT: ClassVar[int] = 4
+    FORMAT: ClassVar[int] = 5
 
     fence: int
     round: int

@@ -14,7 +14,6 @@ Beyond their first step, `k` and `m` apply only to the part of an excess that ou
 
 The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
 may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
-Two meters that deny an excess keep discharge from starting. They end none, since it may be why they deny it.
 journal/decisions/one-signal.md has the trials.
 """
 
@@ -30,7 +29,6 @@ MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the ver
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
-DISCHARGE_LASTS_S = 300.0  # after the last request for more, batteries may still be giving it
 _MOST_ESCALATIONS = 10
 
 
@@ -44,8 +42,6 @@ class Measurement(NamedTuple):
     noise_kw: float  # the standard deviation of `draw_kw`
     unseen_kw: float  # increments that have been sent, and that the reading can't show yet
     battery_kw: float  # of the farms that will be sent the signal
-    disputable_kw: float = 0.0  # the part of `draw_kw` that two checking meters can deny
-    is_denied: bool = False  # Both say that they are not over the cap.
     unmeasured_kw_s: float = 0.0  # the most by which this interval's gaps in the readings have passed the cap
 
 
@@ -83,7 +79,6 @@ class Regulator:
         self._ahead = self._surely_ahead = self._over_kw = self._surely_over_kw = 0.0
         self._cuts, self._discharges = _Escalation(4.0), _Escalation(2.0)
         self._stopped_s = math.inf  # since when all charging has been cut
-        self._discharged_s = -math.inf
         self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
 
     def inherit(self, now_s: float, intervals: Intervals) -> None:
@@ -94,7 +89,7 @@ class Regulator:
             aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
             reserved_kw = so_far.most_kw - so_far.unreserved_kw
             self._ahead = max(self._ahead, (reserved_kw - aimed_kw) * so_far.covered_s)
-            self._surely_ahead = max(self._surely_ahead, (so_far.mean_kw - aimed_kw) * so_far.covered_s)
+            self._surely_ahead = max(self._surely_ahead, (so_far.sure_kw - aimed_kw) * so_far.covered_s)
 
     def make_up(self, now_s: float, missed_kw: float) -> None:
         """Allow for this interval's readings having been too low by so much. It asks for no discharge."""
@@ -105,8 +100,6 @@ class Regulator:
         self, now_s: float, seen: Measurement, cap_kw: float, sold_kw: float, response_s: float
     ) -> tuple[float, float, float]:
         """The cut, the increment and the discharge, as in a `Decision`."""
-        if now_s - self._discharged_s < DISCHARGE_LASTS_S:
-            seen = seen._replace(disputable_kw=0.0)
         excess_kw, sure_kw = self._excesses_kw(now_s, seen, cap_kw, response_s)
         shown_s, battery_kw = seen.taken_s - response_s, max(seen.battery_kw, 1.0)
         clear_kw = 0.0 if seen.draw_kw > cap_kw else 2 * seen.noise_kw  # an excess that noise can't explain
@@ -114,12 +107,11 @@ class Regulator:
         self._eased_s = min(self._eased_s, now_s) if sure_kw < -seen.noise_kw else math.inf
         if shown_s >= self._eased_s:
             self._is_discharging = False
-        elif sure_kw > 0 and shown_s >= self._stopped_s + PERIOD_S * (sure_kw <= seen.disputable_kw):
-            self._is_discharging = True  # The meters' answers are a tick behind the sum.
+        elif sure_kw > 0 and shown_s >= self._stopped_s:
+            self._is_discharging = True
         is_clear = self._is_discharging and sure_kw > clear_kw
         discharge = self._discharges.answer_kw(now_s, sure_kw, is_clear, shown_s) / battery_kw
         if self._is_discharging:
-            self._discharged_s = now_s if discharge > 0 else self._discharged_s
             return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
         charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
@@ -139,20 +131,15 @@ class Regulator:
             self._interval, self._ahead, self._surely_ahead = int(interval), 0.0, 0.0
         held_s = min(max(now_s - self._decided_s, 0.0), into_s, 2 * PERIOD_S)
         self._ahead += self._over_kw * held_s
-        denied_kw = seen.disputable_kw * seen.is_denied
-        self._surely_ahead += _less(self._surely_over_kw, denied_kw) * held_s
+        self._surely_ahead += self._surely_over_kw * held_s
         aimed_kw = aim_kw(cap_kw, seen.noise_kw, response_s)
         over_kw, lift_kw = seen.draw_kw - aimed_kw, (1 - MARGIN) * cap_kw - aimed_kw
         self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
         self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
         return (
             self._over_kw + max((self._ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
-            _less(self._surely_over_kw, denied_kw) + max(self._surely_ahead / left_s, 0.0),
+            self._surely_over_kw + max(self._surely_ahead / left_s, 0.0),
         )
-
-
-def _less(excess_kw: float, denied_kw: float) -> float:
-    return excess_kw - _within(excess_kw, 0.0, denied_kw)
 
 
 def _within(value: float, least: float, most: float) -> float:

@@ -36,11 +36,17 @@ class ConstraintStatus(Struct, frozen=True):
     # Where only a sum's noise leaves it in doubt: the most that its mean can be, over so many last seconds.
     mean_most_kw: float | None = None
     mean_s: float = 0.0
-    verdict: Verdict = "not_measured"  # on that mean, if there is one
+    verdict: Verdict = "not_measured"  # the worse of that on the flow now, and on this interval's mean
     last_verdict: Verdict = "not_measured"  # on the mean of the interval that ended last
     doubt: str = ""  # the chief reason why the least and the most are apart
     over_cap_s: float = 0.0  # for how long `kw` has been over the cap, without a break
     source: Source = "meters"  # of `kw`
+    # This interval's measured mean so far; at its end, if `kw` lasts until then; and the cap on that.
+    interval_mean_kw: float | None = None
+    projected_kw: float | None = None
+    projected_cap_kw: float | None = None
+    heading_over_s: float = 0.0  # for how long both of those means have been over the cap, without a break
+    verdict_on: Literal["flow", "mean"] = "flow"  # `mean` if that is worse than the flow now
 
     @property
     def name(self) -> str:

@@ -95,7 +95,7 @@ class FeederHealth(Struct, frozen=True):
 
     @property
     def is_over_cap(self) -> bool:
-        """Whether a fresh reading is surely over any of its caps."""
+        """Whether a fresh reading, or this interval's mean, is surely over any of its caps."""
         now = self.live.now if self.live else None
         return bool(now and not now.is_mean and any(each.verdict == "over" for each in now.caps))
 

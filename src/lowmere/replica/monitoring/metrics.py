@@ -9,6 +9,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.live.status import ConstraintStatus
 from lowmere.core.protocol.messages import FAULTS
 from lowmere.replica.monitoring.draw import DrawNow
 from lowmere.replica.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
@@ -104,6 +105,19 @@ DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that
     "firm_room_watts": ("What all batteries may charge with no grant.", lambda now: _watts(now.firm_room_kw)),
     "bold_room_watts": ("The awards for this interval.", lambda now: _watts(now.bold_room_kw)),
 }
+CAP: Gauges[ConstraintStatus] = {
+    "is_under": (
+        "1 if the flow and this interval's mean are surely under it; for a viewer, the last interval's mean.",
+        lambda cap: cap.verdict == "under",
+    ),
+    "is_over": ("1 if either is surely over it.", lambda cap: cap.verdict == "over"),
+    "interval_mean_watts": ("The mean in this interval so far.", lambda cap: _watts(cap.interval_mean_kw)),
+    "projected_mean_watts": (
+        "This interval's mean at its end, if the flow stays as it is.",
+        lambda cap: _watts(cap.projected_kw),
+    ),
+    "watts": ("The cap now.", lambda cap: _watts(cap.cap_kw)),
+}
 LAST_ROUND: Gauges[LastRound] = {
     "number": ("The last round decided.", lambda last: last.round),
     "age_seconds": ("Since it was decided.", lambda last: last.age_s),
@@ -144,6 +158,8 @@ class _Collector(Collector):
             ([feeder.feeder_id], feeder.live.now) for feeder in feeders if feeder.live and feeder.live.now
         ]
         yield from _families("lowmere_feeder", DRAW_NOW, ["feeder"], nows)
+        caps = [([*labels, each.name], each) for labels, now in nows for each in now.caps]
+        yield from _families("lowmere_cap", CAP, ["feeder", "cap"], caps)
         reserves = [([*labels, each.name], _watts(each.kw)) for labels, now in nows for each in now.reserves]
         meaning = "Room that is kept for load that can't be seen."
         yield _family("lowmere_feeder_reserve_watts", meaning, ["feeder", "reserve"], reserves)

@@ -1,0 +1,17 @@
+# What a large farm's floor adds to the live sum is unsure
+
+Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_what_is_said.py`.
+
+**Problem.** A large farm reports no less than a floor. An idle one on a feeder at 93% gives the same sum as a busy one at 118%, and [nothing may tell them apart](../fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md). The owner took the sum as load. So it paged and asked for discharge at a true 93%, and in a real overload batteries took the draw down to 78%.
+
+| option | idle large farm, true 93% | busy large farm, true 114% |
+|---|---|---|
+| the sum is load (before) | a page, and discharge | a page, and discharge |
+| the same, unless two checking meters deny it (before, on feeders with branches) | right, until a real overload starts a discharge that then never ends | right |
+| the floors are unsure (chosen) | no charging, no page, `may_be_over` | no charging, no page, `may_be_over` |
+
+A guess may stop charging, and do nothing else. Batteries then add nothing to an overload, which is all that the fault model asks. A page that is often false teaches operators to ignore it.
+
+**What it deletes.** `_lowered`, `_disputable_kw`, `is_denied` and the regulator's memory of its last discharge. A quarter-hour's record gains the mean of the floors, so that no breach is announced for them, and a new owner asks no discharge for them.
+
+**Cost.** With no meter, an overload that fits within the floors gets neither discharge nor a page: up to 25% of the cap in the test, whose large farm has 400 kW on a feeder of 1,000. One checking meter brings back the page, and two the discharge, by the rule for load in the reserves. That rule tests again every 15 minutes, so the draw is then over the cap for up to 60 s, or 120 s with batteries that take 30 s. Every quarter-hour's mean stayed under it.
