@@ -18,7 +18,7 @@ from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.farm.rig import NOW, Rig, flat
 
 
-async def farm_with_a_past(folder: Path, page=None, days=40, is_back_in_shadow=False):
+async def farm_with_a_past(folder: Path, page=None, days=40, is_back_in_shadow=False, has_heard=True):
     """It has saved 0.10 in each quarter-hour."""
     rig = Rig(folder)
     rig.config = replace(rig.config, page=page, shadow=is_back_in_shadow)
@@ -40,14 +40,15 @@ async def farm_with_a_past(folder: Path, page=None, days=40, is_back_in_shadow=F
         return hear(message)
 
     client.hear = hear_in_dublin
-    rig.publish()
+    if has_heard:
+        rig.publish()
     await rig.run(6)
     await rig.program.view()  # which compiles, as a real farm does before it starts
     return rig
 
 
 @contextlib.contextmanager
-def served_farm(folder: Path, days=40, is_back_in_shadow=False):
+def served_farm(folder: Path, days=40, is_back_in_shadow=False, has_heard=True):
     """Gives the rig, with `url`, `password` and `do`, which runs a coroutine in the farm's own thread."""
 
     def do(work):
@@ -70,7 +71,7 @@ def served_farm(folder: Path, days=40, is_back_in_shadow=False):
         password = new_password(folder / "page", LOOPBACK)
         rig = do(
             farm_with_a_past(
-                folder, PageConfig(LOOPBACK, port, str(folder / "page")), days, is_back_in_shadow
+                folder, PageConfig(LOOPBACK, port, str(folder / "page")), days, is_back_in_shadow, has_heard
             )
         )
         rig.url, rig.password, rig.do, serving = f"https://{LOOPBACK}:{port}", password, do, do(start())

@@ -1,12 +1,15 @@
-"""What the farmer is told while the export cap steers the battery."""
+"""What the farmer is told of why the battery does what it does."""
 
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from lowmere.core.control.planner import Targets
 from lowmere.core.control.step import Bounds
+from lowmere.farm.page.sent import SENT_GROUPS
 from lowmere.farm.reason import Situation, reason
+from lowmere.farm.summary import MESSAGE_MEANINGS
 from tests.farm.rig import SITE
 
 
@@ -15,3 +18,50 @@ def test_a_battery_that_leaves_its_plan_for_the_export_cap_says_so(load_kw, setp
     limits = Targets(keep_kwh=0.0), Bounds(90.0, 90.0, export_share_kw=5.0), 90.0, math.inf
     now = Situation(SITE, *limits, load_kw, 100.0, setpoint_kw, False, "0.3 per kWh", False, False, True)
     assert reason(now).endswith("to keep the feeder's export under its cap.")
+
+
+def in_fallback(**changes) -> Situation:
+    """It has a share of 55 kW, and would rather keep its charge."""
+    limits = Targets(keep_kwh=math.inf), Bounds(55.0, 55.0, share_kw=55.0), 55.0, 0.0
+    now = Situation(SITE, *limits, 3.0, 100.0, -3.0, False, "0.3 per kWh", False, False, False, 3.0, -3.0)
+    return now._replace(**changes)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({}, "to give back this quarter-hour's charge, since the farm's mean draw is over"),
+        ({"is_cut_off": True}, "to give back this quarter-hour's charge, since it can't reach the co-op"),
+        ({"is_cut_off": True, "is_refused": True}, "since it has been turned away by the co-op"),
+        ({"load_kw": 58.0}, "to keep the farm within its fixed share"),
+        ({"mean_load_kw": 58.0}, "to make up for load above the farm's fixed share earlier"),
+        ({"grant_kw": -3.0}, "to relieve the feeder"),
+        ({"grant_kw": -3.0, "site": replace(SITE, branch_id="mill")}, "its branch (mill) or the feeder"),
+    ],
+)
+def test_a_discharge_is_put_down_to_the_share_only_if_the_load_is_over_it(changes, cause):
+    assert cause in reason(in_fallback(**changes))
+
+
+def test_a_farm_on_a_branch_does_not_blame_the_feeder_alone_for_a_small_grant():
+    wish = {"targets": Targets(from_grid_kwh=200.0), "setpoint_kw": 9.0, "measured_kw": 9.0, "grant_kw": 9.0}
+    now = in_fallback(site=replace(SITE, branch_id="mill"), **wish)
+    assert "held back, as its branch (mill) or the feeder has no more room" in reason(now)
+
+
+@pytest.mark.parametrize(
+    ("setpoint_kw", "measured_kw", "start"),
+    [
+        (9.0, 0.0, "Starting to charge"),
+        (9.0, 4.0, "Charging"),
+        (-3.0, 9.0, "Starting to discharge"),
+        (0.0, 9.0, "Stopping"),
+        (0.0, 0.0, "Idle"),
+    ],
+)
+def test_the_sentence_never_disagrees_with_the_measured_power(setpoint_kw, measured_kw, start):
+    assert reason(in_fallback(setpoint_kw=setpoint_kw, measured_kw=measured_kw)).startswith(start)
+
+
+def test_the_page_has_plain_words_for_every_kind_of_message():
+    assert sorted(kind for group in SENT_GROUPS for kind in group.kinds) == sorted(MESSAGE_MEANINGS)

@@ -1,13 +1,16 @@
 """The farmer's page in a real browser, over HTTPS. Screenshots are left in the test's folder."""
 
+import csv
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
 
+from lowmere.core.protocol.messages import FallBack, Rejected
 from lowmere.farm.keep_full import set_keep_full
 from tests.farm.farmer import served_farm
 from tests.farm.rig import CHEAP_FIRST, SITE
+from tests.page.browser import stop_clock
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
@@ -58,19 +61,123 @@ def enter(page, farm):
     page.wait_for_load_state()
 
 
+def refresh(page) -> None:
+    """Moves the page's stopped clock on to its next refresh."""
+    page.clock.run_for(15_000)
+
+
 def test_keep_full_names_its_zone_and_a_refresh_leaves_a_chosen_time_alone(page, tmp_path):
     page.context.new_cdp_session(page).send(
         "Emulation.setTimezoneOverride", {"timezoneId": "America/Los_Angeles"}
     )
-    page.clock.install()
+    stop_clock(page)
     with served_farm(tmp_path) as farm:
         enter(page, farm)
-        with page.expect_navigation():
-            page.clock.fast_forward("02:01")
         page.get_by_label("Until (Europe/Dublin time, now 01:00)").fill("2024-10-04T18:30")
-        page.clock.fast_forward("02:01")
+        page.get_by_text("What they hold").click()
+        farm.do(farm.run(120, load_kw=27.0))
+        refresh(page)
+        expect(page.locator("dl").first).to_contain_text("27.0 kW")
+        expect(page.get_by_label("Until (Europe/Dublin time, now 01:02)")).to_have_value("2024-10-04T18:30")
+        expect(page.get_by_text("Hourly figures")).to_be_visible()
+        assert "MaskedShare" not in page.content()
         page.get_by_role("button", name="Keep full").click()
         expect(page.get_by_text("On until Fri 04 Oct, 18:30 (Europe/Dublin time)")).to_be_visible()
+
+
+def test_a_time_that_was_chosen_before_the_zone_was_known_is_the_time_that_the_form_showed(page, tmp_path):
+    stop_clock(page)
+    with served_farm(tmp_path, has_heard=False) as farm:
+        enter(page, farm)
+        page.get_by_label("Until (UTC time").fill("2024-10-04T20:00")
+        farm.publish()
+        refresh(page)
+        expect(page.locator("header")).to_contain_text("IST")
+        expect(page.get_by_label("Until (UTC time")).to_have_value("2024-10-04T20:00")
+        page.get_by_role("button", name="Keep full").click()
+        expect(page.get_by_text("On until Fri 04 Oct, 21:00 (Europe/Dublin time)")).to_be_visible()
+
+
+def test_the_earliest_time_that_the_form_offers_is_taken(page, tmp_path):
+    stop_clock(page)
+    with served_farm(tmp_path) as farm:
+        enter(page, farm)
+        page.get_by_label("Until").fill(page.get_by_label("Until").get_attribute("min"))
+        farm.do(farm.run(60))
+        page.get_by_role("button", name="Keep full").click()
+        expect(page.get_by_text("On until Fri 04 Oct")).to_be_visible()
+
+
+@pytest.mark.parametrize("failure", ["refuses", "hangs"])
+def test_an_open_page_says_since_when_the_controller_has_not_answered(page, tmp_path, failure):
+    stop_clock(page)
+    with served_farm(tmp_path) as farm:
+        enter(page, farm)
+        page.get_by_label("Until").fill("2024-10-04T18:30")
+        notice = page.get_by_text("The controller has not answered since")
+        expect(notice).to_be_hidden()
+        page.route(f"{farm.url}/", lambda route: route.abort() if failure == "refuses" else None)
+        with page.expect_request(f"{farm.url}/"):
+            refresh(page)
+        page.clock.run_for(10_000)
+        expect(notice).to_be_in_viewport()
+        expect(notice).to_contain_text("since Fri 01:00 IST, so the figures below are old")
+        expect(page.locator("main")).to_have_css("filter", "grayscale(1)")
+
+        page.unroute_all(behavior="ignoreErrors")
+        farm.do(farm.run(60))
+        page.clock.run_for(5000)
+        expect(notice).to_be_hidden()
+        expect(page.locator("header")).to_contain_text("Fri 01:01")
+
+
+def test_a_farm_under_its_share_says_that_it_gives_back_its_charge_and_that_charging_has_stopped(
+    page, tmp_path
+):
+    with served_farm(tmp_path) as farm:
+        farm.do(farm.run(300))
+        farm.program.round_client.hear(FallBack(1))
+        farm.do(farm.run(9))
+        assert farm.battery_kw < -1 and farm.load_kw < SITE.share_kw
+        enter(page, farm)
+        expect(page.locator(".reason").first).to_contain_text("Discharging to give back this quarter-hour's")
+        problem = page.locator("main .problem", has_text="The co-op can't be reached")
+        expect(problem).to_contain_text("Check the farm's internet connection")
+        assert "lowmere farm status" not in page.content()
+
+        farm.do(farm.boot())
+        farm.do(farm.run(9))
+        assert "Charging has stopped" in farm.do(farm.program.view()).problems[0]
+
+
+def test_only_a_revoked_farm_is_told_that_it_has_been_revoked(page, tmp_path):
+    with served_farm(tmp_path) as farm:
+        link = farm.program.round_client.link
+        link.owner = "replica"
+        farm.program.round_client.hear(FallBack(1))
+        enter(page, farm)
+        expect(page.locator("main")).to_contain_text("every farm is held to its share")
+        assert "revoked" not in page.content()
+
+        link.owner = None
+        link._take_refusal("replica", Rejected(0, "unknown", "this farm has been revoked", is_shut_out=True))
+        link._note_trouble("another replica", ConnectionRefusedError())
+        page.reload()
+        expect(page.locator("main .problem").first).to_contain_text("this farm has been revoked")
+        assert "can't be reached" not in page.inner_text("main")
+        assert farm.do(farm.program.describe()).fallback == "this farm has been revoked"
+
+
+def test_a_statement_and_the_table_of_days_list_only_days_on_which_the_farm_ran(page, tmp_path):
+    with served_farm(tmp_path, days=1) as farm:
+        enter(page, farm)
+        expect(page.locator("table", has_text="Battery gave").locator("tr td:first-child")).to_have_text(
+            ["Fri 04 Oct", "Thu 03 Oct"]
+        )
+        with page.expect_download() as saved:
+            page.get_by_role("row", name="Oct 2024").get_by_role("link").click()
+        rows = csv.DictReader(Path(saved.value.path()).read_text().splitlines())
+        assert [row["day"] for row in rows] == ["2024-10-03", "2024-10-04", "total"]
 
 
 def test_back_in_shadow_mode_the_live_statements_stay_and_keep_full_can_be_ended(page, tmp_path):

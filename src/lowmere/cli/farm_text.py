@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from typing import Any
 
 from lowmere.core.grid.site import UNSTATED_KW
-from lowmere.farm.farmer_view import action_of, plan_spans
-from lowmere.farm.reason import IDLE_KW
+from lowmere.farm.farmer_view import plan_spans
+from lowmere.farm.reason import IDLE_KW, action_of
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus
 from lowmere.farm.summary import MESSAGE_MEANINGS, FarmSummary
 

@@ -58,6 +58,7 @@ class Session:
         self._wall_s = wall_s
         self.owner: str | None = None  # the address of the relay through which an owner has welcomed it
         self.trouble = ""  # the last reason for not being so
+        self.refusal: messages.Rejected | None = None  # the last since it was welcomed
         self.addresses = Addresses(replicas, folder)
         self._dial, self._handler, self._first_patience_s = dial, handler, patience_s
         self._dials, self._limits = Dials(dial, self._note_trouble), SilenceLimits(patience_s)
@@ -214,7 +215,7 @@ class Session:
                 await connection.send(reply)
 
     def _take_refusal(self, address: str, refusal: messages.Rejected) -> None:
-        self.trouble = f"{address} turned us away: {refusal.detail}"
+        self.trouble, self.refusal = f"{address} turned us away: {refusal.detail}", refusal
         log.error("%s", self.trouble)
         if refusal.is_shut_out:  # Only a later outcome ends the fallback, and it will hear none.
             self._handler.hear(messages.FallBack(0))
@@ -222,7 +223,7 @@ class Session:
     def _take_welcome(self, address: str, welcome: messages.Welcome) -> None:
         if not self.owner:
             self._report_is_due.set()
-        self.owner, self._next, self._failures = address, [address], 0
+        self.owner, self._next, self._failures, self.refusal = address, [address], 0, None
         self._limits.set_patience(welcome.patience_s)
         self.addresses.learn(welcome.replicas, self._random, adds=True)
 

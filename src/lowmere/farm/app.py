@@ -208,6 +208,7 @@ class FarmApp:
             battery_kwh=machine.site.battery.kwh,
             timezone=active.outlook.timezone if active.outlook else "UTC",
             currency=active.outlook.currency if active.outlook else "",
+            refusal=self._refusal(),
         )
 
     def _reason(self, ceiling_kw: float | None, outlook: RoundInputs | None) -> str:
@@ -230,7 +231,18 @@ class FarmApp:
         figures = load_kw, battery.stored_kwh, command.setpoint_kw
         is_refilling, is_shedding = (bool(battery.control_state[i]) for i in ("is_refilling", "is_shedding"))
         flags = is_refilling, not self.round_client.link.owner, is_shedding
-        return reason(Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price, *flags))
+        now = Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price, *flags)
+        demand_kw, solar_kw = battery.history.at(self._interval())
+        measured_kw = None if self._config.shadow else sample.battery_kw
+        is_refused = bool(self._refusal())
+        return reason(
+            now._replace(mean_load_kw=demand_kw - solar_kw, measured_kw=measured_kw, is_refused=is_refused)
+        )
+
+    def _refusal(self) -> str:
+        link = self.round_client.link
+        said = link.refusal.detail if link.refusal else ""
+        return "" if link.owner else expiry_trouble(self._config.tls) or said
 
     def _import_limit(self) -> ImportLimit:
         controller, bounds = self.round_client, self.loop.command.bounds
@@ -269,10 +281,9 @@ class FarmApp:
         if machine.limits.holds_a_future_outcome(moment):
             return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
         if machine.limits.is_sent_to_share:
-            return (
-                "every farm is held to its share, by the operator or until a new cap has been checked; "
-                "or this one has been revoked or removed"
-            )
+            if (refusal := self.round_client.link.refusal) and refusal.is_shut_out:
+                return refusal.detail
+            return "every farm is held to its share, by the operator or until a new cap has been checked"
         if machine.trust.rebooted:
             return "it has heard no round's outcome since it started"
         return f"it has heard no outcome since that of round {machine.heard_round}"

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.time import INTERVAL_S, local_time
 from lowmere.farm.database import Account, FarmDatabase, Total
-from lowmere.farm.reason import IDLE_KW
+from lowmere.farm.reason import IDLE_KW, action_of
 from lowmere.farm.status import PlannedStep, RunningStatus
 
 MONTHS = 13
@@ -49,22 +49,31 @@ def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> Far
         figures = _accounts(live, logbook, days), _accounts(live, logbook, months), earlier, logbook.totals()
     except OSError as error:
         figures, troubles["logbook"] = ({}, {}, {}, []), str(error)
+    contact = [_lost_contact(live)] if troubles.pop("link", None) else []
     if live.fallback:
-        troubles["fallback"] = live.fallback
-    if "link" in troubles:
-        troubles["link"] = "the co-op can't be reached. `lowmere farm status` says why"
-    return FarmerView(live, now, *figures, [f"{part}: {sentence}" for part, sentence in troubles.items()])
+        cause = "" if contact else f", since {live.fallback}"
+        contact.append(f"The farm keeps within its fixed share of the feeder for now{cause}.")
+    return FarmerView(live, now, *figures, contact + [f"{part}: {words}" for part, words in troubles.items()])
+
+
+def _lost_contact(live: RunningStatus) -> str:
+    """Why the farm is out of touch, what that does to the battery, and what the farmer can do."""
+    if live.refusal:
+        cause, advice = f"The co-op has turned this farm away: {live.refusal}.", "Ask the co-op."
+    else:
+        cause = "The co-op can't be reached."
+        advice = "Check the farm's internet connection. If that works, tell the co-op."
+    if live.shadow or not live.battery_kwh:
+        return f"{cause} {advice}"
+    if live.ceiling_kw is not None and live.ceiling_kw > (live.load_kw or 0.0) + IDLE_KW:
+        return f"{cause} The battery can charge only within a limit that was set beforehand. {advice}"
+    return f"{cause} Charging has stopped, but the battery can still run the farm. {advice}"
 
 
 def days_of_month(live: RunningStatus, logbook: FarmDatabase, month: date) -> dict[date, Account]:
     """Each day of a month, newest first. Raises OSError."""
     count = (_month_after(month, 1) - month).days
     return _accounts(live, logbook, [month + timedelta(offset) for offset in range(count + 1)])
-
-
-def action_of(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
-    """The word for a battery's power: charge, discharge or idle."""
-    return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
 
 
 def plan_spans(plan: list[PlannedStep]) -> list[Span]:

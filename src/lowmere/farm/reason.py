@@ -10,6 +10,12 @@ from lowmere.core.grid.site import Site
 IDLE_KW = 0.5
 _NEAR = 0.02  # of the battery's kWh or kW: a level or a limit that is this near has been reached
 _FOR_EXPORT = "to keep the feeder's export under its cap"
+_OVER_LIMIT = "the farm's mean draw is over the limit that now applies"
+_VERBS = {  # before the battery has followed its setpoint, and after
+    "charge": ("Starting to charge", "Charging"),
+    "discharge": ("Starting to discharge", "Discharging"),
+    "idle": ("Stopping", "Idle"),
+}
 
 
 class Situation(NamedTuple):
@@ -28,6 +34,19 @@ class Situation(NamedTuple):
     is_refilling: bool
     is_cut_off: bool  # from the co-op
     is_shedding: bool  # by the last signal, since the feeder's export was over its cap
+    mean_load_kw: float = 0.0  # in this quarter-hour so far
+    measured_kw: float | None = None  # of the battery, which follows its setpoint late; None in shadow mode
+    is_refused: bool = False  # It is cut off because the co-op turned it away.
+
+    @property
+    def why_cut_off(self) -> str:
+        """Why it hears nothing from the co-op."""
+        return "it has been turned away by the co-op" if self.is_refused else "it can't reach the co-op"
+
+    @property
+    def network(self) -> str:
+        """Whose room the live signal shares out. A signal does not say which of two caps binds."""
+        return f"its branch ({self.site.branch_id}) or the feeder" if self.site.branch_id else "the feeder"
 
     @property
     def usable_kwh(self) -> float:
@@ -40,27 +59,45 @@ class Situation(NamedTuple):
         return _NEAR * self.site.battery.kwh
 
 
+def action_of(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
+    """The word for a battery's power: charge, discharge or idle."""
+    return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
+
+
 def reason(now: Situation) -> str:
-    """A sentence that begins with Charging, Discharging or Idle. It holds no figure that keeps changing."""
-    if now.setpoint_kw < -IDLE_KW:
-        return f"Discharging {_why_discharging(now)}."
+    """What the battery does and why. It holds no figure that keeps changing.
+
+    It begins with Charging, Discharging or Idle once the measured power agrees, and until then with
+    Starting or Stopping.
+    """
+    action = action_of(now.setpoint_kw)
+    has_followed = now.measured_kw is None or action_of(now.measured_kw) == action
+    verb = _VERBS[action][has_followed]
+    if action == "discharge":
+        return f"{verb} {_why_discharging(now)}."
     purpose, limit = _why_it_would_charge(now), _what_limits_charging(now)
-    if now.setpoint_kw > IDLE_KW:
+    if action == "charge":
         held = f" It is held back, as {limit}." if limit else ""
-        return f"Charging {purpose or 'to reach the level that it planned'}.{held}"
+        return f"{verb} {purpose or 'to reach the level that it planned'}.{held}"
     if purpose and limit:
-        return f"Idle. It would charge {purpose}, but {limit}."
-    return f"Idle: {_why_idle(now)}."
+        return f"{verb}. It would charge {purpose}, but {limit}."
+    return f"{verb}: {_why_idle(now)}."
 
 
 def _why_discharging(now: Situation) -> str:
+    """A limit is named as the cause only if the farm's own figures are over it."""
     if now.usable_kwh > now.targets.keep_kwh:
         return f"to run the farm, since grid power costs more now ({now.price}) than what it has stored"
-    if now.grant_kw < 0 or now.targets.required_discharge:
-        return "to relieve the feeder, whose load is over its cap"
-    if math.isfinite(now.bounds.share_kw):
+    if now.grant_kw < 0:
+        return f"to relieve {now.network}, whose load is over its cap"
+    if now.load_kw > now.bounds.share_kw:
         return "to keep the farm within its fixed share of the feeder"
-    return "to give back this quarter-hour's charge, since the farm's draw went over the co-op's limit"
+    if now.targets.required_discharge:
+        return f"to relieve {now.network}, whose load is forecast to be over its cap"
+    if now.mean_load_kw > now.bounds.share_kw:
+        return "to make up for load above the farm's fixed share earlier in this quarter-hour"
+    cause = f"{now.why_cut_off}, and so has a lower limit" if now.is_cut_off else _OVER_LIMIT
+    return f"to give back this quarter-hour's charge, since {cause}"
 
 
 def _why_it_would_charge(now: Situation) -> str:
@@ -83,7 +120,7 @@ def _why_it_would_charge(now: Situation) -> str:
 def _what_limits_charging(now: Situation) -> str:
     """Empty if nothing is seen to."""
     if now.is_cut_off and now.setpoint_kw <= IDLE_KW:
-        return "it can't reach the co-op, which grants the room for that"
+        return f"{now.why_cut_off}, which grants the room for that"
     if now.limit_kw == -math.inf:
         return "the co-op has not opened charging at this time"
     draw_kw = now.load_kw + now.setpoint_kw + max(_NEAR * now.site.battery.kw, IDLE_KW)
@@ -92,7 +129,7 @@ def _what_limits_charging(now: Situation) -> str:
     if draw_kw >= min(now.limit_kw, now.bounds.share_kw):
         return "the farm is drawing all that the co-op's limit allows"
     if now.grant_kw < min(now.setpoint_kw + IDLE_KW, now.site.battery.kw):
-        return "the feeder has granted it no more room for now"
+        return f"{now.network} has no more room for it for now"
     return ""
 
 

@@ -70,6 +70,7 @@ class RunningStatus(Struct, frozen=True):
     battery_kwh: float = 0.0
     timezone: str = "UTC"
     currency: str = ""
+    refusal: str = ""  # why the co-op turned it away, such as that it has been revoked
 
 
 def claim(folder: Path) -> int:

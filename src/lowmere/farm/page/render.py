@@ -2,19 +2,22 @@
 
 import csv
 import io
+from collections import Counter
 from collections.abc import Iterable
 from datetime import date, timedelta
 from html import escape
 
 from lowmere.core.grid.time import local_time
 from lowmere.farm.database import Account
-from lowmere.farm.farmer_view import FarmerView, action_of, plan_spans
+from lowmere.farm.farmer_view import FarmerView, plan_spans
 from lowmere.farm.keep_full import LONGEST_S
+from lowmere.farm.page.sent import SENT_GROUPS
+from lowmere.farm.reason import action_of
 from lowmere.farm.status import RunningStatus
-from lowmere.farm.summary import MESSAGE_MEANINGS
 from lowmere.runtime.tables.writing import as_text_cell
 
 FORM_TIME = "%Y-%m-%dT%H:%M"
+SOONEST_END_S = 600  # that the form offers for keep full, so that it is still ahead when the form is sent
 _DOING = {"charge": "charging", "discharge": "discharging", "idle": "battery power"}
 
 
@@ -28,10 +31,16 @@ def home(site_id: str, view: FarmerView) -> str:
         "Saving": _saving(view) if view.days else "",
         "What has left the farm": _sent(view) if view.days else "",
     }
-    body = "".join(f"<section><h2>{title}</h2>{html}</section>" for title, html in sections.items() if html)
+    body = "".join(
+        f"<section{' hidden' * (not html)}><h2>{title * bool(html)}</h2>{html}</section>"
+        for title, html in sections.items()
+    )
     return _document(
         f"<header><h1>{escape(site_id)}</h1>"
-        f'<p>As of {view.now:%a %H:%M %Z}. <a href="/">Refresh</a></p></header>'
+        f'<p>As of <time>{view.now:%a %H:%M %Z}</time>. <a href="/">Refresh</a></p></header>'
+        '<p id="silent" class="problem" role="alert" hidden>The controller has not answered since '
+        f"<time>{view.now:%a %H:%M %Z}</time>, so the figures below are old. If the controller has stopped, "
+        "so has the battery. Check that it has power, and that you are on the farm's network.</p>"
         f"<main>{body}</main>"
         '<form method="post" action="/logout"><button class="quiet">Log out</button></form>',
         '<script src="/refresh.js" defer></script>',
@@ -56,11 +65,12 @@ def notice(sentence: str) -> str:
 
 
 def statement(site_id: str, live: RunningStatus, days: dict[date, Account]) -> str:
-    """A month as CSV: a row for each day, and their total."""
+    """A month as CSV: a row for each day on which the farm ran, and their total."""
     writer = csv.writer(text := io.StringIO())
     writer.writerow(["farm", "day", "mode", "currency", *Account._fields])
     total = Account(*map(sum, zip(*days.values(), strict=True)))
-    for day, account in [*sorted(days.items()), ("total", total)]:
+    ran = [(day, account) for day, account in sorted(days.items()) if account.measured_h]
+    for day, account in [*ran, ("total", total)]:
         names = as_text_cell(site_id), day, "shadow" if live.shadow else "live", as_text_cell(live.currency)
         writer.writerow([*names, *(f"{figure:z.2f}" for figure in account)])
     return text.getvalue()
@@ -98,10 +108,11 @@ def _switch(view: FarmerView) -> str:
         )
     if view.live.shadow or not view.live.battery_kwh:
         return ""
-    latest = local_time(view.now.timestamp() + LONGEST_S, zone)
+    soonest, latest = (local_time(view.now.timestamp() + each, zone) for each in (SOONEST_END_S, LONGEST_S))
     return (
-        f"{form}<label>Until ({escape(zone)} time, now {view.now:%H:%M}) "
-        f'<input name="until" type="datetime-local" required min="{view.now:{FORM_TIME}}" '
+        f'{form}<input name="zone" type="hidden" value="{escape(zone)}">'
+        f"<label><span>Until ({escape(zone)} time, now {view.now:%H:%M})</span> "
+        f'<input name="until" type="datetime-local" required min="{soonest:{FORM_TIME}}" '
         f'max="{latest:{FORM_TIME}}" value="{view.now + timedelta(1):{FORM_TIME}}"></label>'
         "<button>Keep full</button></form><small>As before a storm. It charges at any price, but only as "
         "fast as the feeder has room for, so start early.</small>"
@@ -135,7 +146,9 @@ def _saving(view: FarmerView) -> str:
         if account.measured_h
     ]
     days = [
-        (f"{day:%a %d %b}", f"{each.discharged_kwh:.0f} kWh", money(each)) for day, each in view.days.items()
+        (f"{day:%a %d %b}", f"{each.discharged_kwh:.0f} kWh", money(each))
+        for day, each in view.days.items()
+        if each.measured_h
     ]
     return (
         '<p class="problem">In shadow mode these are estimates, and nothing is really saved.</p>'
@@ -152,10 +165,13 @@ def _sent(view: FarmerView) -> str:
     if not view.sent:
         return "<p>No message has left the farm.</p>"
     since = local_time(min(total.since_s for total in view.sent), view.live.timezone)
+    counts = Counter[tuple[str, str]]()
+    for total in view.sent:
+        group = next((each for each in SENT_GROUPS if total.kind in each.kinds), None)
+        words = (group.title, group.holds) if group else (total.kind, "sent by another release")
+        counts[words] += total.messages
     kinds = "".join(
-        f"<li><b>{escape(total.kind)}</b> ({total.messages:,}): "
-        f"{escape(MESSAGE_MEANINGS.get(total.kind, ''))}"
-        for total in view.sent
+        f"<li><b>{escape(title)}</b> ({count:,}): {escape(holds)}" for (title, holds), count in counts.items()
     )
     return (
         f"<p>{sum(total.messages for total in view.sent):,} messages to the co-op since {since:%d %B}. "

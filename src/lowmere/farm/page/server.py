@@ -15,6 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
+from lowmere.core.grid.time import checked_timezone
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, PageConfig
 from lowmere.farm.database import FarmDatabase
@@ -35,7 +36,7 @@ _HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": (
         "default-src 'none'; script-src 'self'; style-src 'self'; img-src data:; "
-        "form-action 'self'; frame-ancestors 'none'"
+        "connect-src 'self'; form-action 'self'; frame-ancestors 'none'"
     ),
     "X-Content-Type-Options": "nosniff",
 }
@@ -162,8 +163,11 @@ class FarmPage:
         return response
 
     async def _keep_full(self, request: web.Request) -> web.Response:
-        text, zone = await _field(request, "until"), ZoneInfo((await self._view()).live.timezone)
+        """The time is in the zone that the form showed, which is UTC until the co-op has been heard."""
+        text = await _field(request, "until")
+        zone_name = await _field(request, "zone") or (await self._view()).live.timezone
         try:
+            zone = ZoneInfo(checked_timezone(zone_name))
             until = None if text == "off" else datetime.strptime(text, render.FORM_TIME).replace(tzinfo=zone)
         except ValueError:
             raise UserError("give a date and a time") from None

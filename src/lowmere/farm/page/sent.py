@@ -1,0 +1,50 @@
+"""The messages that a farm sends, in a farmer's words. `summary.MESSAGE_MEANINGS` has each kind's fields."""
+
+from typing import NamedTuple
+
+
+class SentGroup(NamedTuple):
+    """Kinds of message that serve one purpose."""
+
+    title: str
+    holds: str
+    kinds: tuple[str, ...]
+
+
+SENT_GROUPS = (
+    SentGroup(
+        "Keeping in touch",
+        "the farm's name, its listed sizes, its public keys, the time, and how long its computer has been on",
+        ("Hello", "Ping", "Renew"),
+    ),
+    SentGroup(
+        "Health reports",
+        "the software's version, which parts have a fault, and how fast the battery answers",
+        ("HealthReport",),
+    ),
+    SentGroup(
+        "What it has learned",
+        "small changes to the shared settings, two scores, and the farm's rounded peak for each four hours",
+        ("Update",),
+    ),
+    SentGroup(
+        "Hourly figures",
+        "the farm's load, plan, bids and saving, masked so that only the feeder's sum can be read",
+        ("MaskedShare",),
+    ),
+    SentGroup(
+        "Live readings",
+        "the farm's draw or the battery's power, masked in the same way, and any load beyond its connection",
+        ("Report",),
+    ),
+    SentGroup(
+        "Help with the masks",
+        "random numbers with which farms hide and check each other's figures; no reading of this farm",
+        ("Stock", "Sketch", "StockSketch", "MaskTotal", "TickAnswer"),
+    ),
+    SentGroup(
+        "Receipts",
+        "that the farm has saved the co-op's new limits, or a copy of them that the co-op had lost",
+        ("Ack", "SiteConfigAck", "NewerVersion"),
+    ),
+)
