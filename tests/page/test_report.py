@@ -32,11 +32,17 @@ def test_a_trials_report_gives_each_farms_year_and_fits_a_desktop_and_a_phone(pa
 
     page.goto((tmp_path / "run/report.html").as_uri())
     expect(page.locator(".answer", has_text="What is a year worth?")).to_contain_text("meters would add")
+    headline = page.locator(".answer", has_text="What is a year worth?").inner_text().replace(",", "")
+    figures = re.search(r"cost (\d+).* fall by about (\d+).* per kWh: ([\d.]+)", headline)
+    cost, fall, years = map(float, figures.groups())
+    assert years == pytest.approx(cost / fall, rel=0.05 / years + 0.005) and "after wear" in headline
     page.get_by_text("Each farm's year").click()
     rows = [row.locator("td").all_inner_texts() for row in page.locator("details[open] tr").all()[1:]]
     assert "<b>Ash" in [row[0] for row in rows]
     for _, *cells in rows:
-        kwh, in_the_run, in_a_year, years = (float(cell.split()[0].replace(",", "")) for cell in cells)
+        kwh, in_the_run, in_a_year, fall, years = (float(cell.split()[0].replace(",", "")) for cell in cells)
+        rounding = 0.5 / kwh + 0.05 / years + 0.005
+        assert years == pytest.approx(300 * kwh / fall, rel=rounding)
         assert in_a_year == pytest.approx(in_the_run * 365 / 4, rel=0.3)
         assert 0.5 < years / (300 * kwh / in_a_year) < 1  # Wear is not paid for twice.
 
@@ -59,3 +65,24 @@ def test_the_report_names_deaf_farms_and_keeps_what_the_sum_overstates_apart_fro
     expect(page.locator("body")).not_to_contain_text("No fault was injected")
     for heading, count in ("In the measured draw", 1), ("All reserves", 0):
         expect(page.locator("table", has_text=heading).get_by_text("Large farms")).to_have_count(count)
+
+
+def test_the_report_gives_small_chances_no_event_without_farms_and_only_the_rounds_that_ran(page, tmp_path):
+    events = [
+        {"round": 1, "do": "lie", "sites": 0, "rounds": 1},
+        {"round": 2, "do": "cut_off", "sites": 0.25, "rounds": 1000},
+    ]
+    write_fleet(generate(12, days=8, seed=1), tmp_path / "fleet")
+    (tmp_path / "faults.json").write_text(json.dumps({"seed": 1, "sites": {"late": 0.004}, "events": events}))
+    options = "--faults", tmp_path / "faults.json", "--rounds", 3, "--processes", 1
+    lowmere("study", tmp_path / "fleet", "--out", tmp_path / "run", *options)
+    lowmere("report", tmp_path / "run")
+    page.goto((tmp_path / "run/report.html").as_uri())
+    answer = page.locator(".answer", has_text="Were there faults?")
+    expect(answer).to_contain_text("0.4% late")
+    expect(answer).to_contain_text("1 fault")
+    assert "false updates" not in page.content()
+    _, _, first, lasted, _ = (
+        page.locator("tr", has_text="3 farms cut off").locator("th, td").all_inner_texts()
+    )
+    assert (first, lasted) == ("2", "2")

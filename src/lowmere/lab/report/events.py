@@ -44,6 +44,8 @@ def faults_of(run: Run) -> list[RunEvent]:
         for each in manifest.get("strikes", ())
     ]
     for each in faults.get("site_events", manifest.get("hostile", ())):
+        if not each["sites"] and each["do"] != "lose_keepers":  # Keepers are chosen in the round.
+            continue
         farms = f"{len(each['sites']):,} farms" if len(each["sites"]) != 1 else f"Farm {each['sites'][0]}"
         what = f"{farms} {_FARM_FAULTS.get(each['do'], each['do'])}"
         what = "A group of keepers failed" if each["do"] == "lose_keepers" else what
@@ -56,7 +58,8 @@ def faults_of(run: Run) -> list[RunEvent]:
             f"{'Every' if each['all'] else 'The first'} feeder meter failed ({each['how'].replace('_', ' ')})"
         )
         events.append(RunEvent(each["round"], each["rounds"], what))
-    return sorted(each for each in events if each.round <= run.hours)
+    within = (each._replace(rounds=min(each.rounds, run.hours + 1 - each.round)) for each in events)
+    return sorted(each for each in within if each.round <= run.hours)
 
 
 def changes_of(run: Run) -> list[RunEvent]:
@@ -68,7 +71,8 @@ def chances_of(run: Run) -> str:
     """The farms' random faults in words, such as "4% late, 1% stale base". Empty if there were none."""
     faults = run.manifest.get("faults", {})
     chances = faults.get("chances", {}) | {"deaf to the live signal": faults.get("meter", {}).get("deaf")}
-    return ", ".join(f"{chance:.0%} {name.replace('_', ' ')}" for name, chance in chances.items() if chance)
+    named = (f"{100 * chance:g}% {name.replace('_', ' ')}" for name, chance in chances.items() if chance)
+    return ", ".join(named)
 
 
 def meter_errors_of(run: Run) -> list[str]:
@@ -88,7 +92,8 @@ def effect_of(run: Run, event: RunEvent) -> str:
     fallback = run.fallback_share[(first - 1) * INTERVALS_PER_HOUR : last * INTERVALS_PER_HOUR].max(initial=0)
     effects = [f"{count:,} {word}" for count, word in ((missed, "missed"), (refused, "refused")) if count]
     text = f"Rounds: {' and '.join(effects)}" if effects else "Every round was published"
-    return f"{text}; up to {fallback:.0%} of farms in fallback" if fallback else text
+    part = f"{fallback:.0%}" if 0.01 <= fallback <= 0.99 else f"{100 * fallback:.4g}%"
+    return f"{text}; up to {part} of farms in fallback" if fallback else text
 
 
 def _of_replicas(strike: dict[str, Any]) -> str:

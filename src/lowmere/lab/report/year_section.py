@@ -18,13 +18,18 @@ def year_headline(found: Findings, battery_price: float | None) -> tuple[str, st
     if not (year := yearly(saved.sum(0))):
         return None
     detail = (
-        f"That is if the year is like these days. The run's worst {_period(found)} would make "
+        f"That is after wear, if the year is like these days. The run's worst {_period(found)} would make "
         f"{money(_rough(year.low))} a year, and its best {money(_rough(year.high))}; other seasons can be "
         "outside both."
     )
     if battery_price:
-        payback = _payback(battery_price * found.accounts.batteries[:, 0].sum(), off_bills.sum(0))
-        detail += f" Years to pay back {money(battery_price)} per kWh: {payback}."
+        price, fall = battery_price * found.accounts.batteries[:, 0].sum(), yearly(off_bills.sum(0))
+        assert fall
+        detail += (
+            f" The batteries cost {money(price)}, which pays for their wear, and bills fall by about "
+            f"{money(_rough(fall.likely))} a year. Years to pay back {money(battery_price)} per kWh: "
+            f"{_payback(price, off_bills.sum(0))}."
+        )
     if (meters := _meters_per_year(found)) is not None:
         detail += f" Feeder meters would add about {money(meters)}."
     return f"About {money(_rough(year.likely))}", detail
@@ -43,22 +48,22 @@ def year_section(found: Findings, battery_price: float | None) -> Iterable[str]:
     )
     unit = fleet.currency and f", {fleet.currency}"
     columns = ["Battery, kWh", f"Saving in the run{unit}", f"In a year{unit}"]
-    columns += ["Payback, years"] if battery_price else []
+    columns += [f"Fall in bills a year{unit}", "Payback, years"] if battery_price else []
 
     def cells(kwh: float, saving: Floats, off_bill: Floats) -> list[str]:
-        shown = [
-            f"{kwh:,.0f}",
-            _whole(saving.sum()),
-            _ranged(yearly(saving), lambda each: _whole(_rough(each))),
-        ]
-        return [*shown, _payback(battery_price * kwh, off_bill)] if battery_price else shown
+        shown = [f"{kwh:,.0f}", _whole(saving.sum()), _in_a_year(saving)]
+        return (
+            [*shown, _in_a_year(off_bill), _payback(battery_price * kwh, off_bill)]
+            if battery_price
+            else shown
+        )
 
     totals = cells(sizes_kwh.sum(), saved.sum(0), off_bills.sum(0))
     yield table(["", "All farms"], zip(columns, totals, strict=True))
     if battery_price:
         yield (
             f"<p>Payback is a price of {escape(fleet.money(battery_price))} per kWh of battery, "
-            "over a year's fall in bills. Wear is not taken off, since that price pays for it. "
+            "over a year's fall in bills. That is the saving before wear, since the price pays for wear. "
             "Nor is interest or upkeep.</p>"
         )
     else:
@@ -91,6 +96,10 @@ def _savings(found: Findings) -> tuple[Floats, Floats]:
 def _meters_per_year(found: Findings) -> float | None:
     worth, span = found.meters_worth, found.settled
     return None if worth is None else _rough(max(worth, 0.0) * YEAR / (span.stop - span.start))
+
+
+def _in_a_year(by_interval: Floats) -> str:
+    return _ranged(yearly(by_interval), lambda each: _whole(_rough(each)))
 
 
 def _payback(price: float, off_bill: Floats) -> str:
