@@ -11,7 +11,6 @@ from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.protocol.farm.local import gaps
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
-from tests.open_bugs import still_open
 
 
 async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported_if_refused(tmp_path):
@@ -50,20 +49,38 @@ async def test_a_silent_inverter_that_takes_no_limit_is_a_fault_only_if_the_farm
     assert list(rig.program.loop.troubles) == parts and not rig.program.loop.battery.inverter.took_limit
 
 
-@still_open("nothing shows with which limit it will wake")
-async def test_an_inverter_that_took_its_limits_by_day_still_counts_as_curtailing_while_it_sleeps(tmp_path):
-    async def asleep(*_):
-        raise OSError("does not answer")
-
-    rig = Rig(tmp_path)
-    rig.can_curtail, rig.limit_solar = True, lambda *figures: answer(*figures)
-    answer = obey
+async def at_night(folder, by_day, night_kw=20.0, export_share=0.5, shadow=False):
+    """The update of a farm whose inverter is silent. With no answer `by_day`, it has booted since dusk."""
+    rig = Rig(folder, shadow=shadow)
+    rig.can_curtail, rig.limit_solar, rig.export_share = True, lambda *figures: answer(*figures), export_share
     await rig.boot()
-    await rig.run(9)
-    by_day = rig.program.loop.battery.inverter.curtails
-    answer, rig.spoil = asleep, lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
-    await rig.run(9)
-    assert (by_day, rig.program.loop.battery.inverter.curtails) == (True, True)
+    rig.program.loop.battery.history.observe(NOW - 50, 20.0, 5.0)
+    rig.publish(1)
+    answer, rig.spoil = by_day, lambda sample: sample._replace(grid_kw=sample.grid_kw - 15, solar_kw=15.0)
+    await rig.run(9 * bool(by_day))
+    answer, rig.spoil = refuse, lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
+    await rig.run(9, load_kw=night_kw)
+    return rig.open(2).contribution
+
+
+@pytest.mark.parametrize("has_booted", [False, True])
+async def test_a_sleeping_inverter_is_reserved_for_and_has_no_sun_to_raise_an_alarm(tmp_path, has_booted):
+    update = await at_night(tmp_path, None if has_booted else obey)
+    assert update.curtails is not True and not update.has_sun
+
+
+@pytest.mark.parametrize(
+    "case", ["refused by day", "silent while it exports", "shadow mode", "no export cap"]
+)
+async def test_no_other_farm_hides_its_sun_at_night(tmp_path, case):
+    update = await at_night(
+        tmp_path,
+        refuse if case == "refused by day" else obey,
+        night_kw=-90.0 if case == "silent while it exports" else 20.0,
+        export_share=None if case == "no export cap" else 0.5,
+        shadow=case == "shadow mode",
+    )
+    assert update.curtails is not True and update.has_sun
 
 
 async def test_a_share_that_may_have_gone_to_others_is_not_used_until_the_next_outcome(tmp_path):
@@ -109,6 +126,10 @@ async def obey(*_):
     pass
 
 
+async def refuse(*_):
+    raise OSError("does not answer")
+
+
 @pytest.mark.parametrize(("share", "cap_kw", "is_kept"), [(0.5, 300.0, 0), (0.5, 900.0, 1), (None, 900.0, 0)])
 async def test_a_share_is_given_up_at_once_under_an_export_cap_that_no_round_has_checked(
     tmp_path, share, cap_kw, is_kept
@@ -125,9 +146,6 @@ async def test_a_share_is_given_up_at_once_under_an_export_cap_that_no_round_has
 
 @pytest.mark.parametrize("flaw", [None, "shadow mode", "no limit in its driver", "refused", "ignored"])
 async def test_a_farm_declares_that_it_curtails_only_while_its_inverter_obeys(tmp_path, flaw):
-    async def refuse(*_):
-        raise OSError("does not answer")
-
     rig = Rig(tmp_path, shadow=flaw == "shadow mode")
     rig.can_curtail, rig.limit_solar = flaw != "no limit in its driver", refuse if flaw == "refused" else obey
     if flaw == "ignored":

@@ -94,6 +94,14 @@ def test_an_export_cap_that_farms_which_do_not_curtail_can_pass_is_an_alarm():
     assert AlarmKind.EXPORT_CAP_UNHELD in coop.kinds and held_kw(coop, range(8, 40)) == 0
 
 
+def test_inverters_that_sleep_are_reserved_for_and_page_nobody_even_if_their_farms_miss_a_round():
+    coop = sunny(3000.0, not_curtailing=range(8))
+    awake = coop.update
+    coop.update = lambda farm: replace(awake(farm), has_sun=farm.site.site_id not in coop.not_curtailing)
+    for away in (), range(8):
+        assert not any(kind.pages for kind in coop.run(away=away).kinds) and held_kw(coop, range(8, 40)) == 0
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_shares_fit_the_export_cap_as_it_changes_and_farms_come_go_and_stop_curtailing(seed):
     coop, rng = sunny(9000.0), np.random.default_rng(seed)

@@ -26,7 +26,7 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     violation: float  # energy charged beyond the share, in battery fills
     peaks: bytes  # its usual kW of demand in each of DAY_PARTS; empty from a farm with too little history
     highest_kw: float = 0.0  # its declared peak
-    has_sun: bool = True
+    has_sun: bool = True  # as in `Declaration`; under an export cap, also false while its inverter sleeps
     # What the step does to the reward, and to the violation at the congestion price, in the reward's units.
     reward_change: float = 0.0
     violation_change: float = 0.0

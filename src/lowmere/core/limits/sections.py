@@ -29,7 +29,8 @@ class Sections:
         self.numbers = np.array(feeder.sections, int)  # by farm
         self._branches, self._last, self._imports = feeder.branches, state.section_sums, state.imports
         self._farms, self._inside, self._now = farms, inside, now
-        self._export_kw = farms.export_kw * ~np.isin(farms.site_ids, state.sunless)
+        sunless = state.sunless if feeder.export_cap_kw is None else ()  # Under a cap they may only sleep.
+        self._export_kw = farms.export_kw * ~np.isin(farms.site_ids, sunless)
 
     def overstated_kw(self, members: Bools, bounds: FarmBounds) -> Floats:
         """How far the usual peaks of a constraint's farms in sections with no sum are above their load."""

@@ -44,7 +44,7 @@ class CheckState(msgspec.Struct, frozen=True):
     daily_fallbacks: dict[int, bytes] = {}  # the highest fallback allowance of each day of the last week
     usual_price: bytes = b""  # as in `SafetyLimits`
     sold_kw: bytes = b""  # by slot, the room that the last round had for sale
-    sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing
+    sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing, or sleep
     branches_sold_kw: dict[str, bytes] = {}  # as `sold_kw`, by branch
     branches_usual_price: dict[str, bytes] = {}
     # For the feeder, under "", and by branch: the solar that kept it under its cap, by slot, at its last sum.

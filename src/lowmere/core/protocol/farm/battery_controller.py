@@ -143,6 +143,12 @@ class BatteryController:
         share = self._export_share()
         return max(share) if share else None
 
+    @property
+    def is_solar_asleep(self) -> bool:
+        """Whether, under an export cap, only the night keeps it from showing that it curtails."""
+        is_limited = self.can_curtail and not self.control_state["is_shadow"]
+        return is_limited and self.inverter.is_asleep and self.export_share_kw is not None
+
     def _export_share(self) -> ExportShare | None:
         heard = filter(None, (self._limits.outlook, self._trust.saved.revised))
         return export_share(self._trust, heard, self.can_curtail, self._interval)
@@ -170,7 +176,7 @@ class BatteryController:
     def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
         self._interval = int(moment.now_s // INTERVAL_S)
-        self.inverter.sampled(moment.uptime_s, sample.solar_kw, float(self.control_state["solar_limit_kw"]))
+        self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._command(moment, sample, clock_trouble)
         if (share_kw := self.export_share_kw) is None:
             return command

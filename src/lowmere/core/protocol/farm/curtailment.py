@@ -64,11 +64,14 @@ class InverterWatch:
 
     def __init__(self) -> None:
         self.took_limit = False  # whether the farm is live, and its driver delivered the last limit
+        self._is_unlimited_in_sun = False  # It has shown sun since it last took a limit.
         self._over_since_s, self._ignored_s, self._sampled_s = math.inf, -math.inf, 0.0
 
-    def sampled(self, uptime_s: float, solar_kw: float, limit_kw: float) -> None:
-        """Take the solar's figure, and the limit that it was under."""
-        is_over = self.took_limit and solar_kw > OVER_LIMIT * limit_kw + OVER_LIMIT_KW
+    def sampled(self, uptime_s: float, sample: DeviceSample, limit_kw: float) -> None:
+        """Take a sample, and the limit that the solar was under. The meter shows a silent inverter's sun."""
+        has_sun = sample.solar_kw > OVER_LIMIT_KW or -sample.grid_kw > OVER_LIMIT_KW
+        self._is_unlimited_in_sun = not self.took_limit and (has_sun or self._is_unlimited_in_sun)
+        is_over = self.took_limit and sample.solar_kw > OVER_LIMIT * limit_kw + OVER_LIMIT_KW
         self._over_since_s = min(self._over_since_s, uptime_s) if is_over else math.inf
         self._sampled_s = uptime_s
         if uptime_s - self._over_since_s >= OBEYS_WITHIN_S:
@@ -77,4 +80,13 @@ class InverterWatch:
     @property
     def curtails(self) -> bool:
         """What the farm declares in a round."""
-        return self.took_limit and self._sampled_s - self._ignored_s >= DISBELIEVED_S
+        return self.took_limit and self._is_believed
+
+    @property
+    def is_asleep(self) -> bool:
+        """Whether it takes no limit, but has not failed one while it had sun. It may wake with any limit."""
+        return not (self.took_limit or self._is_unlimited_in_sun) and self._is_believed
+
+    @property
+    def _is_believed(self) -> bool:
+        return self._sampled_s - self._ignored_s >= DISBELIEVED_S

@@ -94,6 +94,7 @@ class FarmRound:
                 battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
             )
             step = replace(step, curtails=True) if battery.inverter.curtails else step
+            step = replace(step, has_sun=False) if battery.is_solar_asleep else step
             if trust.imports:
                 mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
                 step = replace(step, imports=int.from_bytes(mark[:4]))
