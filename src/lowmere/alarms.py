@@ -47,7 +47,7 @@ class AlarmKind(StrEnum):
     SUM_IMPLAUSIBLE = "sum_implausible", ALARM
     FARM_NAMED = "farm_named", ALARM
     BAD_MESSAGE = "bad_message", NOTICE
-    OVERLOAD_FORECAST = "overload_forecast", ALARM
+    OVERLOAD_FORECAST = "overload_forecast", NOTICE
     TEMPORARY_CAP_UNCHECKED = "temporary_cap_unchecked", ALARM
     PEAKS_OVER_CAP = "peaks_over_cap", NOTICE
     BRANCH_NEEDS_SOLAR = "branch_needs_solar", ALARM

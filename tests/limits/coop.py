@@ -3,6 +3,10 @@
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.core.control.grant import long_lapsed
+from lowmere.core.control.meter_validator import SiteRatings
+from lowmere.core.control.step import turn
+from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Battery, Feeder, Site
@@ -142,6 +146,15 @@ class Coop:
         farm = self.farms[row]
         bounds = local.step_inputs(farm, self.now, self.active(row, **active)).bounds
         return tuple(float(np.clip(kw - self.load_kw(row), 0, farm.site.battery.kw)) for kw in bounds[:2])
+
+    def discharge_kw(self, row, signal):
+        """What a full battery gives now. Power is cheap, so that is only what it is asked for."""
+        farm, states = self.farms[row], new_states(1)
+        long_lapsed(states)
+        inputs = local.step_inputs(farm, self.now, self.active(row))
+        figures = self.load_kw(row), float(self.solar_kw[row, self.column]), 0.0, farm.site.battery.kwh
+        turn(states[0], (900.0 * self.now, 1.0), figures, SiteRatings.of(farm.site), inputs, signal)
+        return max(-float(states[0]["setpoint_kw"]), 0.0)
 
     def cut_off_draw_kw(self):
         """The feeder's draw now, if every farm has missed a round and charges all that it may."""

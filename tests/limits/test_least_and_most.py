@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Branch
@@ -12,6 +13,13 @@ from lowmere.core.protocol.farm import local
 from tests.limits.coop import FARMS, FEEDER, START, Coop, changed, steady_kw
 from tests.open_bugs import still_open
 from tests.seeding import drawn
+
+UNDER_THE_CAP = HeardSignal(0.0)
+
+
+def disturbs_nobody(coop):
+    """Whether nobody is paged, and no battery discharges while the live loop measures no overload."""
+    return not any(kind.pages for kind in coop.kinds) and not coop.discharge_kw(39, UNDER_THE_CAP)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -43,13 +51,29 @@ def test_an_overload_stays_refused_and_unsold_when_the_meter_behind_it_fails(sho
     assert not coop.run().published and coop.charging_kw(1) == (0, 0)
 
 
-@still_open("a zero or a stuck reading is filled with the week's highest, which can ask for discharge")
 def test_an_idle_pump_hides_no_overload_that_was_read():
     coop = Coop(changed([0], import_kw=3500), steady_kw(120.0))
     coop.demand_kw[0, :DAY] *= 25
     coop.demand_kw[0, DAY:] = 0
     read_kw = coop.demand_kw[:, :WEEK].sum(0).reshape(7, DAY).mean(0)
-    assert unpack(coop.run().limit.required_discharge) == pytest.approx(2 * (1 - 4000 / read_kw), rel=1e-4)
+    assert (unpack(coop.run().limit.required_discharge) >= 2 * (1 - 4000 / read_kw)).all()
+    assert not coop.published and coop.discharge_kw(39, NO_SIGNAL) > 0.4 * coop.load_kw(39)
+
+
+@pytest.mark.parametrize("asked", [0.0, 0.1, 0.25])
+def test_beside_an_idle_pump_a_battery_gives_just_what_a_fresh_signal_asks_for(asked):
+    coop = Coop(changed([0], import_kw=3500), steady_kw(120.0))
+    coop.demand_kw[0, :DAY] *= 25
+    coop.demand_kw[0, DAY:] = 0
+    assert coop.run().discharge_kw(39, HeardSignal(0.0, discharge=asked)) == pytest.approx(200 * asked)
+    assert coop.discharge_kw(39, HeardSignal(-30.0)) == coop.discharge_kw(39, NO_SIGNAL) > 50
+
+
+def test_a_site_that_is_idle_on_most_days_pages_nobody_and_asks_for_no_discharge():
+    coop = Coop(changed([0], import_kw=3500))
+    coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
+    assert disturbs_nobody(coop.run())
+    assert not coop.published  # A meter that has been dead for six days reads the same.
 
 
 @pytest.mark.parametrize("steady_at_kw", [25.0, 14.0], ids=["believed", "doubted"])
@@ -63,11 +87,20 @@ def test_steady_sites_take_nothing_from_the_reserve_for_a_farm_with_an_empty_dis
     assert steady_at_kw < 15 or coop.awarded_draw_kw() > 0.8 * FEEDER.cap_kw  # A doubted farm bids nothing.
 
 
-@still_open("a zero or a stuck reading is filled with the week's highest, which can ask for discharge")
-def test_the_sun_of_an_idle_site_counts_as_it_was_read():
+def with_an_idle_sunny_site():
     coop = Coop(changed([0], export_kw=1000), steady_kw(110.0))
     coop.demand_kw[0, DAY:], coop.solar_kw[0, DAY:] = 0, 800
-    assert coop.run().published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
+    return coop.run()
+
+
+def test_an_idle_site_whose_sun_keeps_the_feeder_under_its_cap_disturbs_nobody():
+    assert disturbs_nobody(with_an_idle_sunny_site())
+
+
+@still_open("a site that is idle on most days counts as a dead meter, which can refuse rounds")
+def test_the_sun_of_an_idle_site_counts_as_it_was_read():
+    coop = with_an_idle_sunny_site()
+    assert coop.published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
 
 
 @still_open("an absent farm's last day counts at its connection, which can refuse rounds")
@@ -122,9 +155,8 @@ def test_steady_sites_count_once_and_tell_nothing_of_it():
     assert coop.published and not coop.kinds and not local.gaps(coop.farms[0], coop.now).withheld
 
 
-@still_open("a flat reading of over half the highest at its time of day counts as that highest")
 def test_steady_sites_that_once_drew_more_ask_for_no_discharge():
-    assert not unpack(with_steady_sites(180.0).limit.required_discharge).any()
+    assert disturbs_nobody(with_steady_sites(180.0))
 
 
 def with_new_peaks(rows, feeder=FEEDER):

@@ -1,4 +1,4 @@
-"""The cap check pages for an overload, and not for noise or a guess."""
+"""The cap check forecasts an overload, and pages for no noise or guess."""
 
 import numpy as np
 import pytest
@@ -36,16 +36,19 @@ def pages(kinds) -> bool:
     return any(kind.pages for kind in kinds)
 
 
-def test_noise_on_a_load_near_the_cap_pages_nobody():
-    assert not any(pages(raised(0.98 * CAP_KW, seed=seed)) for seed in range(200))
+def test_noise_on_a_load_near_the_cap_pages_nobody_and_forecasts_no_overload():
+    kinds = set().union(*(raised(0.98 * CAP_KW, seed=seed) for seed in range(200)))
+    assert not pages(kinds) and AlarmKind.OVERLOAD_FORECAST not in kinds
 
 
-def test_a_cap_below_the_load_pages_in_its_first_round():
-    assert not pages(raised(800)) and AlarmKind.OVERLOAD_FORECAST in raised(800, cap_kw=730)
+def test_a_cap_below_the_load_is_forecast_in_its_first_round():
+    assert [AlarmKind.OVERLOAD_FORECAST in raised(800, cap_kw) for cap_kw in (CAP_KW, 730)] == [False, True]
 
 
 def test_what_is_assumed_for_farms_with_no_readings_is_not_told_as_their_load():
-    assert raised(peaks_kw=()) == set() and not pages(Coop(demand_kw=np.nan * steady_kw()).run().kinds)
+    assert raised(peaks_kw=()) == set() and not pages(raised(FARMS * 75, peaks_kw=()))
+    kinds = Coop(demand_kw=np.nan * steady_kw()).run().kinds
+    assert not pages(kinds) and AlarmKind.OVERLOAD_FORECAST not in kinds
 
 
 def test_with_no_sum_declared_peaks_page_only_under_a_temporary_cap():

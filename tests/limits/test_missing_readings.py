@@ -168,8 +168,8 @@ def test_days_with_no_readings_do_not_count_as_the_highest_day():
     assert coop.run().published and not coop.kinds and not unpack(coop.limit.required_discharge).any()
 
 
-@still_open("a zero or a stuck reading is filled with the week's highest, which can ask for discharge")
-def test_a_site_that_is_idle_on_most_days_asks_for_no_discharge():
+@still_open("a farm with no signal discharges by the forecast, in which a zero counts as the week's highest")
+def test_a_site_that_is_idle_on_most_days_asks_no_cut_off_farm_for_discharge():
     coop = Coop(LARGE)
     coop.demand_kw[0] *= np.where(np.arange(len(coop.demand_kw[0])) < DAY, 100, 0)
     assert not unpack(coop.run().limit.required_discharge).any()

@@ -30,7 +30,7 @@ import numba
 import numpy as np
 
 from lowmere.core.control.export import excess_kw, leave_kw, shown_charging_kw, solar_limit_kw
-from lowmere.core.control.grant import renew_grant
+from lowmere.core.control.grant import LIFE_S, renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
 from lowmere.core.control.tracking import (
@@ -109,12 +109,22 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
             exported_kw = leave_kw(state, uptime_s, sample, inputs.bounds, signal)
             state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(state, sample, was_limit_kw, exported_kw, inputs.battery.kw)
+        if uptime_s < signal.issued_s + LIFE_S:
+            inputs = _without_required_discharge(inputs)
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
         if not may_rise:
             state.setpoint_kw = min(state.setpoint_kw, max(was_kw, 0.0))
         if inputs.bounds.export_share_kw < np.inf:
             state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
     return verdict
+
+
+@numba.njit(cache=True, inline="always")
+def _without_required_discharge(inputs):  # type: ignore[no-untyped-def]
+    """That discharge rests on a forecast. A fresh signal rests on a measurement, and asks for its own."""
+    (keep_kwh, from_surplus_kwh, from_grid_kwh, _, import_price, export_price), bounds, battery = inputs
+    targets = Targets(keep_kwh, from_surplus_kwh, from_grid_kwh, 0.0, import_price, export_price)
+    return StepInputs(targets, bounds, battery)
 
 
 @numba.njit(cache=True)

@@ -19,7 +19,7 @@ OVERSTATED = 2.0  # times all farms' highest demand together: more than rounding
 
 
 def overloads(load_kw: Floats, load_alone: Terms, cap_kw: Floats, noise_kw: float) -> tuple[Alarm, ...]:
-    """What a sum shows of the load. Only one forecast pages: that it is over the cap, which nothing cures."""
+    """What a sum shows of the load. Nothing pages: the sum may hold guesses, and the live loop measures."""
     raised = []
     hours = (np.arange(DAY)[:, None] + np.arange(INTERVALS_PER_HOUR)) % DAY
     over_kw = (load_kw - cap_kw)[hours].mean(1) - HOURS_NOISE_TAIL * noise_kw

@@ -285,7 +285,7 @@ def _settled(
     feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
-    # Only load that farms have measured can page anyone, or ask for discharge.
+    # No reserve asks for discharge.
     totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
     load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
     read_kw = load_kw if unsummed.has_readings else None

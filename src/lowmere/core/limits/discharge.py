@@ -1,6 +1,7 @@
 """What holds a cap that the load alone would pass: the discharge that a sum requires, or else the shares.
 
 Farms keep to their scaled shares under a cut in the cap until a sum shows how much discharge it needs.
+The sum fills in doubted readings, so that discharge binds only a farm with no fresh live signal.
 A round with no sum shows nothing, so it leaves both as they were. Arrays are by slot.
 """
 
