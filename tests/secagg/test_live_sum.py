@@ -289,6 +289,28 @@ def test_keepers_that_all_keep_failing_cost_one_deal_in_five_minutes():
     assert feeder.owner.deals <= 12 + 4
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("away_s", [25, 45])
+def test_a_group_that_fails_every_minute_never_stops_the_sum_for_a_grants_life(away_s):
+    feeder = Feeder(24)
+    feeder.run(6)
+    for _ in range(15):
+        for keeper in feeder.keepers()[0][:2]:
+            feeder.reboot(keeper, away_s)
+        feeder.run(6)
+    assert longest_gap_s(feeder) < LIFE_S
+    assert_exact(feeder)
+
+
+def test_repairs_that_bring_no_sum_come_ever_more_seldom():
+    feeder = Feeder(24)
+    feeder.run(6)
+    for farm in feeder.farms:
+        farm.tamper = lambda reply: reply if type(reply) is Report else None
+    feeder.run(360)
+    assert feeder.owner.deals <= 12 + 4 + 3
+
+
 def test_a_feeder_whose_farms_have_no_readings_is_not_dealt_again_and_again():
     feeder = Feeder()
     feeder.next_kw = lambda: np.full(12, np.nan)

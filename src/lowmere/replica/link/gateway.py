@@ -24,6 +24,7 @@ from lowmere.core.protocol.messages import (
     ToFarm,
 )
 from lowmere.core.protocol.meter_messages import ToMeter
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.link.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
 from lowmere.replica.link.batches import MAX_BATCH_BYTES, Wire
 from lowmere.replica.link.coalescing import Coalescer
@@ -41,7 +42,9 @@ MAX_UNPROVEN_BYTES = 128 * 2**10  # received, until the register has accepted th
 MAX_ANSWERED_BYTES = 256 * 2**10  # A longer message closes the connection.
 WORKERS_PATH = "/link"
 # A line that is cut closes nothing. These count a relay's looks, one a second, so its pause names no farm.
-PING_AFTER_LOOKS, SILENT_AFTER_LOOKS = 5, 10
+# A sound farm reports at every tick, so it is pinged only once a report is overdue.
+PING_AFTER_LOOKS = round(TICK_S) + 2
+SILENT_AFTER_LOOKS = PING_AFTER_LOOKS + 4
 _PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 

@@ -50,6 +50,9 @@ RENEW_TICKS = 12  # before an epoch's pads run out, the next is dealt
 OVERLAP_TICKS = 3  # the longest that a new epoch waits for a report from every farm that the old one counts
 # Each deal costs every farm 15 KB. So one is earned every five minutes, and this many can be saved up.
 DEAL_EVERY_S, MOST_DEALS = 300.0, 4
+# Once those are spent, a failed epoch is replaced from a second budget, since no sum means no grants. It adds
+# at most 15 MB a month, and it takes two keepers to fail an epoch. The gap doubles while there is no sum.
+REPAIR_EVERY_S, MOST_REPAIRS, REPAIR_GAP_S = 3600.0, 240, 2 * TICK_S
 # Keepers are drawn afresh this often. A keeper of 900 farms uses 1 MB an hour, and new ones must agree keys.
 KEEPER_TERM_S = 4 * 3600.0
 # One farm's restarts earn a deal once in such a term, which is 3 MB a month. This many can be saved up.
@@ -87,7 +90,8 @@ class OwnerLiveSum:
         # The last keepers to be unreliable. If all were remembered, farms that force deals could go through
         # the feeder until two of their own shared a group.
         self._passed_over: deque[str] = deque(maxlen=_KEEPERS)
-        self._deals_spent_until_s = -math.inf
+        self._deals_spent_until_s = self._repairs_spent_until_s = -math.inf
+        self._dealt_s, self._summed_s = now_s, -math.inf
         self._restarts_spent_until_s: dict[str, float] = {}  # by farm
         self._is_urgent = False  # No epoch works, so the next poll need not wait for its time.
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
@@ -243,7 +247,9 @@ class OwnerLiveSum:
 
     def _take_answer(self, now_s: float, sender: str, answer: TickAnswer | TickSum) -> SumReading | None:
         is_in_time = self.epochs and now_s < self._polled_s + TICK_S
-        return self.epochs[0].add_answer(sender, answer) if is_in_time else None
+        if reading := self.epochs[0].add_answer(sender, answer) if is_in_time else None:
+            self._summed_s = now_s
+        return reading
 
     def _hear_local_relay(self, now_s: float) -> None:
         for message in self._relays.local.outbox():
@@ -354,11 +360,19 @@ class OwnerLiveSum:
             self._deal_due_s = math.inf
             return
         is_whole = len(self._present) >= GATHERED * len(self.plan.site_ids)
-        earned_s = self._deals_spent_until_s - (MOST_DEALS - 1) * DEAL_EVERY_S
+        earned_s = self._deal_earned_s
+        if self.epochs and self.epochs[-1].has_failed(self._is_there):
+            repair_earned_s = self._repairs_spent_until_s - (MOST_REPAIRS - 1) * REPAIR_EVERY_S
+            gap_s = max(self._dealt_s - self._summed_s, REPAIR_GAP_S)
+            earned_s = min(earned_s, max(repair_earned_s, self._dealt_s + gap_s))
         self._deal_due_s = max(min(self._deal_due_s, now_s if is_whole else now_s + GATHER_S), earned_s)
         if now_s >= self._deal_due_s:
             self._deal_due_s = math.inf
             self._deal(now_s, self.plan)
+
+    @property
+    def _deal_earned_s(self) -> float:
+        return self._deals_spent_until_s - (MOST_DEALS - 1) * DEAL_EVERY_S
 
     def _needs_deal(self, now_s: float, plan: SumPlan) -> bool:
         if not self.epochs:
@@ -392,7 +406,11 @@ class OwnerLiveSum:
         for keeper in self._restarted(self.epochs[-1]) if self.epochs else ():
             spent_s = self._restarts_spent_until_s.get(keeper, now_s)
             self._restarts_spent_until_s[keeper] = max(spent_s, now_s) + KEEPER_TERM_S
-        self._deals_spent_until_s = max(self._deals_spent_until_s, now_s) + DEAL_EVERY_S
+        if now_s >= self._deal_earned_s:
+            self._deals_spent_until_s = max(self._deals_spent_until_s, now_s) + DEAL_EVERY_S
+        else:
+            self._repairs_spent_until_s = max(self._repairs_spent_until_s, now_s) + REPAIR_EVERY_S
+        self._dealt_s = now_s
         self.deals, self._is_urgent = (
             self.deals + 1,
             not self.epochs or self.epochs[0].has_failed(self._is_there),
