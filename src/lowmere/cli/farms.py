@@ -252,14 +252,15 @@ def _batches(sizes: Mapping[str, int]) -> list[list[str]]:
     return batches
 
 
-def _least_noise_kw(feeder_id: str, terms: dict[str, float]) -> float:
+def _least_noise_kw(feeder_id: str, terms: dict[str, Any]) -> float:
     """The noise on which a feeder's tokens insist."""
     from lowmere.core.secagg.noise import noise_for
 
     noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
+    whose = f"its smallest branch, {branch}, has a cap" if (branch := terms.get("branch_id")) else "a cap"
     # A replica gave those figures, so the operator, who knows the true ones, must see them.
     typer.echo(
-        f"Feeder {feeder_id} has a cap of {terms['cap_kw']:g} kW and rounds of {round_s:g} s, so its "
+        f"Feeder {feeder_id} has rounds of {round_s:g} s, and {whose} of {terms['cap_kw']:g} kW. So its "
         f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
         err=True,
     )

@@ -59,11 +59,15 @@ def set_branch(
     firm_cap_kw: Annotated[
         float | None, typer.Option(help="The lowest temporary cap that the branch will ever have.")
     ] = None,
+    move: Annotated[
+        bool,
+        typer.Option("--move", help="Take sites off other branches, whose caps then no longer hold them."),
+    ] = False,
     insist: Insist = False,
 ) -> None:
     """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""
     body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
-    api.change("POST", f"{feeder_path(feeder)}/branches", body, insist)
+    api.change("POST", f"{feeder_path(feeder)}/branches", body | {"move": True} if move else body, insist)
 
 
 @feeders.command()

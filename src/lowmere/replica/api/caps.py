@@ -28,6 +28,7 @@ from lowmere.store.recovery_marker import marker_in
 routes = Routes(use_the_clock=True)
 Time = Annotated[datetime, Meta(tz=True)]
 NO_END = 2**31
+LEAST_CAP_KW = 1.0  # A cap of 0 is taken as this, since shares and signals are fractions of the cap.
 MOST_IN_WORDS = 3
 LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
 
@@ -35,7 +36,7 @@ LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in 
 class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
     """A lower cap for a feeder or one of its branches, for a time."""
 
-    cap_kw: Annotated[float, Meta(gt=0)]
+    cap_kw: Annotated[float, Meta(ge=0)]  # 0 is taken as 1 kW
     start: Time | None = None  # None: now
     end: Time | None = None  # None: until it is cancelled
     branch_id: str = ""  # empty: the whole feeder
@@ -82,7 +83,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
         feeder = feeder.on_branch(branch)
     lag_s = await lag_of_the_slowest_s(call.client)
     cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
-    refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
+    refuse_doubts(temporary_cap_doubts(body.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
     caps = caps_in(stored, now := cap.announced)
     while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
@@ -144,7 +145,7 @@ def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float
         )
     start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
     announced = int(now) - 1  # An owner's clock may lag.
-    return TemporaryCap(int(start), end, new.cap_kw, announced, branch_id=new.branch_id)
+    return TemporaryCap(int(start), end, new.cap_kw or LEAST_CAP_KW, announced, branch_id=new.branch_id)
 
 
 def _target(feeder_id: str, cap: TemporaryCap) -> str:

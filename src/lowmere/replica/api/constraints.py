@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
-from lowmere.core.grid.site import Amount, Branch, checked_id
+from lowmere.core.grid.site import Amount, Branch, Feeder, checked_id
 from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import unsummed_warning
 from lowmere.core.protocol.codec import encode
@@ -33,6 +33,7 @@ class BranchChange(Struct, frozen=True, forbid_unknown_fields=True):
     cap_kw: CapKw
     site_ids: tuple[str, ...] | None = None  # all the sites that are on it; None leaves them as they are
     firm_cap_kw: Amount | None = None  # None leaves it as it is; it is 0 at first
+    move: bool = False  # whether sites may be taken off other branches, whose caps then no longer hold them
 
     def __post_init__(self) -> None:
         checked_id(self.branch_id)
@@ -78,8 +79,9 @@ async def list_constraints(call: RequestContext, feeder_id: str) -> ListedConstr
 async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, insist: bool = False) -> Done:
     """Add a branch, or change its cap or its sites. It is refused if a sum would cover under eight farms.
 
-    The live signal goes by it at once. Unless the cap only rises, farms go to their shares until a round has
-    been checked against it.
+    A site is on one branch at most, so one that is on another is refused without `move`. The live signal
+    goes by the change at once. Unless the cap only rises, farms go to their shares until a round has been
+    checked against it.
     """
     register, name = await register_of(call, feeder_id), body.branch_id
     was = register.feeder
@@ -87,6 +89,7 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     wanted = members if body.site_ids is None else set(body.site_ids)
     if unknown := wanted - register.sites.keys():
         raise NotFound(f"feeder {feeder_id} has no farm {min(unknown)[:80]}")
+    leaving = _departures(was, body, wanted)
     branches = {each.branch_id: each for each in was.branches}
     old = branches.get(name)
     refuse_a_firm_cap_above(body.cap_kw, body.firm_cap_kw)
@@ -113,9 +116,28 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     if was.has_two_meters:
         consequence += " The farms' live sum now steers the feeder, and its meters only check that."
     words = f"a cap of {body.cap_kw:g} kW and {len(wanted)} site(s)"
+    words += "".join(f", and {count} site(s) left branch {branch}" for branch, count in leaving.items())
     event = AuditEvent(f"gave branch {name} of feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id)
     await call.commit(event, put_roster(feeder), *writes)
     return Done(f"Branch {name} has {words}.{consequence}{unsummed_warning(was, feeder)}")
+
+
+def _departures(was: Feeder, change: BranchChange, wanted: set[str]) -> Counter[str]:
+    """How many sites the change takes off each branch. Raises Conflict if it can't have been meant."""
+    name, sizes = change.branch_id, Counter(site.branch_id for site in was.sites)
+    taken = [site for site in was.sites if site.site_id in wanted and site.branch_id not in ("", name)]
+    if taken and not change.move:
+        raise Conflict(
+            f"{len(taken)} of these sites are on another branch, such as {taken[0].site_id} on "
+            f"{taken[0].branch_id}. One branch can't hold another, so that branch's cap would no longer "
+            "hold them. If they have really been moved off it, add --move"
+        )
+    leaving = Counter(site.branch_id for site in taken)
+    if emptied := [branch for branch, count in leaving.items() if count == sizes[branch]]:
+        raise Conflict(f"branch {emptied[0]} would have no sites; use `lowmere feeders remove-branch` first")
+    return leaving + Counter(
+        name for site in was.sites if site.branch_id == name and site.site_id not in wanted
+    )
 
 
 def _holding_their_parts(

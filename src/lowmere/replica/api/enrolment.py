@@ -58,13 +58,21 @@ class InvitationTerms(Struct, frozen=True):
 
     cap_kw: float  # its own, or that of its smallest branch
     round_s: float
+    branch_id: str = ""  # of the branch that has that cap, if one has
+
+    @classmethod
+    def of(cls, feeder: Feeder, round_s: float) -> "InvitationTerms":
+        """A feeder's terms."""
+        cap_kw = feeder.smallest_cap_kw
+        branches = (each.branch_id for each in feeder.branches if each.cap_kw == cap_kw < feeder.cap_kw)
+        return cls(cap_kw, round_s, next(branches, ""))
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/invitation-terms", role="viewer")
 async def invitation_terms(call: RequestContext, feeder_id: str) -> InvitationTerms:
     """The figures from which a token's noise floor and budget of checks are made."""
     register, settings = await register_of(call, feeder_id), await read_settings(call)
-    return InvitationTerms(register.feeder.smallest_cap_kw, settings.round_s)
+    return InvitationTerms.of(register.feeder, settings.round_s)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
@@ -84,7 +92,7 @@ async def all_invitation_terms(call: RequestContext) -> dict[str, InvitationTerm
     for feeder_id in value_of(sizes, dict[str, int], {}):
         (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
         if feeder := value_of(rosters, Feeder, None):
-            terms[feeder_id] = InvitationTerms(feeder.smallest_cap_kw, settings.round_s)
+            terms[feeder_id] = InvitationTerms.of(feeder, settings.round_s)
     return terms
 
 

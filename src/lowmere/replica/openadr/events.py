@@ -9,11 +9,10 @@ import msgspec
 from lowmere.core.grid.plausibility import temporary_cap_doubts
 from lowmere.core.grid.site import MAX_AMOUNT
 from lowmere.core.protocol.settings import TemporaryCap
-from lowmere.replica.api.caps import NO_END
+from lowmere.replica.api.caps import LEAST_CAP_KW, NO_END
 from lowmere.replica.config import OpenAdrConfig
 from lowmere.runtime.clock import INTERVAL_S
 
-LEAST_CAP_KW = 1.0  # A cap of 0 is taken as this, since shares and signals are fractions of the cap.
 MOST_LIMITS = 2000  # in one event
 DEADLINE_S = USUAL_POLL_S = 10.0
 
