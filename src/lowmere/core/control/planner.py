@@ -14,6 +14,10 @@ is stored from the farm's surplus at the export price, or from the grid at the i
 congestion price. That is only an estimate, so the scenarios see from none to twice as much of it. The battery
 goes by the scenarios' mean.
 
+A farm can't import while it has a surplus to export. So where export pays more than import costs, a charge
+gives up the surplus first, and is priced at the mix of the two. The grid's part of that mix is rounded down
+to quarters, so that no kWh is stored for more than it is worth.
+
 In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
 
@@ -77,6 +81,10 @@ class Targets(NamedTuple):
     required_discharge: float = 0.0  # the fraction of the farm's import to take on, whatever the levels
     import_price: float = 0.0  # the tariff, by which the saving is counted
     export_price: float = 0.0
+    # Where export pays more than import costs: charge up to these if the grid gives that part of the power.
+    quarter_grid_kwh: float = 0.0
+    half_grid_kwh: float = 0.0
+    three_quarters_grid_kwh: float = 0.0
 
 
 @numba.njit(cache=True, fastmath=True)
@@ -106,7 +114,10 @@ def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ign
             filled, stored, drained, required = _moves(net_kw[scenario, step], limits, battery)
             turns = 0.5 + scenario * _GOLDEN
             cost = grid_cost + 2 * (turns - int(turns)) * congestion
-            if stored > 0:
+            if stored > 0 and surplus_cost > cost:
+                cost = _mixed_cost(surplus_cost, cost, int(4 * (1 - stored / filled)))
+                _buy_or_store(rows[scenario], later[scenario], (filled, cost), (stored, cost))
+            elif stored > 0:
                 _buy_or_store(rows[scenario], later[scenario], (filled, cost), (stored, surplus_cost))
             else:
                 _buy_or_spend(rows[scenario], later[scenario], (filled, cost), (drained, gain))
@@ -162,12 +173,18 @@ def _buy_or_store(row, later, buying, storing):  # type: ignore[no-untyped-def]
 def _prices(inputs, step, battery):  # type: ignore[no-untyped-def]
     """Per stored kWh: the cost from surplus, the cost from the grid, and the gain from discharging.
 
-    Neither of the others exceeds the cost from the grid, so that the value stays concave at negative prices.
+    The gain never exceeds the cost from the grid, so that the value stays concave at negative prices.
     """
     grid_cost = inputs.import_price[step] / battery.efficiency
-    surplus_cost = min(inputs.export_price[step] / battery.efficiency, grid_cost)
+    surplus_cost = inputs.export_price[step] / battery.efficiency
     gain = min((inputs.import_price[step] - battery.wear_per_kwh) * battery.efficiency, grid_cost)
     return surplus_cost, grid_cost, gain
+
+
+@numba.njit(cache=True, inline="always")
+def _mixed_cost(surplus_cost, grid_cost, quarters):  # type: ignore[no-untyped-def]
+    """The cost of a stored kWh, of which so many quarters come from the grid."""
+    return surplus_cost + (grid_cost - surplus_cost) * quarters / 4
 
 
 @numba.njit(cache=True)
@@ -233,6 +250,11 @@ def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
 def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
     """The `Targets` for one step, from the marginal values after it."""
     surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+    quarter = half = three_quarters = 0.0
+    if surplus_cost > grid_cost:
+        quarter = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 1) - TIE, battery.kwh)
+        half = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 2) - TIE, battery.kwh)
+        three_quarters = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 3) - TIE, battery.kwh)
     return Targets(
         _worth_holding_kwh(cells, gain + TIE, battery.kwh),
         _worth_holding_kwh(cells, surplus_cost - TIE, battery.kwh),
@@ -240,6 +262,9 @@ def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
         inputs.required_discharge[step],
         inputs.import_price[step],
         inputs.export_price[step],
+        quarter,
+        half,
+        three_quarters,
     )
 
 
@@ -258,8 +283,23 @@ def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # typ
     if discharge_kw > 0:
         return -discharge_kw
     room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
+    is_grid_cheaper = targets.export_price > targets.import_price
+    if net_kw < 0 and is_grid_cheaper and targets.from_grid_kwh > targets.from_surplus_kwh:
+        return _mixed_kw(targets, stored_kwh, -net_kw, room_kw, kw_in)
     from_surplus_kw = min((targets.from_surplus_kwh - stored_kwh) * kw_in, room_kw, max(-net_kw, 0.0))
     return max(0.0, from_surplus_kw, min((targets.from_grid_kwh - stored_kwh) * kw_in, room_kw))
+
+
+@numba.njit(cache=True)
+def _mixed_kw(targets, stored_kwh, surplus_kw, room_kw, kw_in):  # type: ignore[no-untyped-def]
+    """The most charging that pays, where the surplus that it gives up first costs more than the grid."""
+    most_kw = max(0.0, min((targets.from_surplus_kwh - stored_kwh) * kw_in, room_kw))
+    levels_kwh = targets.quarter_grid_kwh, targets.half_grid_kwh, targets.three_quarters_grid_kwh
+    for quarters in range(1, 4):
+        kw = min((min(levels_kwh[quarters - 1], targets.from_grid_kwh) - stored_kwh) * kw_in, room_kw)
+        if kw * (1 - quarters / 4) >= surplus_kw:
+            most_kw = max(most_kw, kw)
+    return most_kw
 
 
 @numba.njit(cache=True)

@@ -134,7 +134,8 @@ class BatteryController:
         """The last plan, with a full battery as its target if the farmer wants that."""
         if not self.keeps_full:
             return self._with_export_share(self._inputs)
-        full = self._inputs.targets._replace(keep_kwh=math.inf, from_grid_kwh=self._inputs.battery.kwh)
+        kwh = self._inputs.battery.kwh
+        full = self._inputs.targets._replace(keep_kwh=math.inf, from_surplus_kwh=kwh, from_grid_kwh=kwh)
         return self._with_export_share(self._inputs._replace(targets=full))
 
     @property
