@@ -205,7 +205,7 @@ def test_an_event_that_has_ended_is_not_judged():
     assert "AMPS" in read(body)[1] and read(body, days_later=1) == ([], "")
 
 
-async def listed_ids(list_events):
+async def listed_ids(list_events, feeders=TWO):
     async def page(request):
         return web.json_response(list_events(request.query)[int(request.query["skip"]) :][:50])
 
@@ -214,7 +214,7 @@ async def listed_ids(list_events):
     async with Server(app) as server:
         ven = Ven3(replace(CONFIG, url=str(server.make_url("/")), program_id="7"))
         try:
-            return sorted(each.event_id for each in (await ven.events(list(TWO))).events)
+            return sorted(each.event_id for each in (await ven.events(list(feeders))).events)
         finally:
             await ven.close()
 
@@ -224,7 +224,11 @@ async def test_events_are_found_on_a_server_that_lists_them_only_by_their_target
 
     def list_events(query):
         asked = query.getall("targets", [])
-        return [each for each in events if each["id"] in asked] if asked else [event(id="all", targets=None)]
+        return (
+            [each for each in events if each["id"] in asked]
+            if asked
+            else [event([300], id="all", targets=None)]
+        )
 
     assert await listed_ids(list_events) == ["12", "all", "co-op", "south"]
 
@@ -324,3 +328,27 @@ async def test_a_refused_request_for_targeted_events_cancels_no_cap_and_is_named
             assert len(await _Follower._apply(follower, await ven.events([]), TWO, turn.revision)) == count
             assert caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
         await ven.close()
+
+
+async def test_ended_events_are_dropped_from_a_server_that_lists_them_all(monkeypatch):
+    monkeypatch.setattr("lowmere.replica.openadr.ven3.MOST_EVENTS", 2)
+    past = [event([300], id=str(n), start="2020-01-01T00:00:00Z", targets=["south"]) for n in range(200)]
+    events, asked = [*past, event([300], targets=["south"]), event([300], id="odd", units="W")], []
+
+    def list_events(query):
+        asked.extend(targets := query.getall("targets", []))
+        return [] if targets else events
+
+    assert await listed_ids(list_events) == ["e", "odd"]
+    assert asked and "south" not in asked  # Its events are listed unasked.
+
+
+async def test_a_thousand_feeders_are_asked_for_within_a_proxys_limit_on_a_request():
+    feeders = [f"feeder-{number:04}" for number in range(1000)]
+
+    def list_events(query):  # The server refuses a request line of over 8 KB, as nginx does.
+        return [
+            event([300], id=each, targets=[each]) for each in query.getall("targets", []) if each in feeders
+        ]
+
+    assert await listed_ids(list_events, feeders) == feeders

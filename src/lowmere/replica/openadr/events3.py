@@ -77,6 +77,15 @@ def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
     )
 
 
+def is_over(parsed: object, ven_name: str, now_s: float) -> bool:
+    """Whether an event can be read, and asks for nothing from now on."""
+    try:
+        request = read_event(parsed, ven_name, now_s)
+    except (Unusable, msgspec.ValidationError):
+        return False
+    return not (request.limits or request.unread)
+
+
 def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[Limit], str]:
     """An event's limits if "now" is `at_once`, and a sentence on any payloads that state none."""
     if not (spans := list(_spans(body, at_once))):

@@ -81,17 +81,17 @@ async def follow_network_operator(config: ReplicaConfig, client: Client, clock: 
         await asyncio.sleep(GRACE_S)
 
 
-def _connect(config: OpenAdrConfig) -> "Ven2 | Ven3":
+def _connect(config: OpenAdrConfig, clock: Clock) -> "Ven2 | Ven3":
     from lowmere.replica.openadr.ven2 import Ven2  # These need the `openadr` extra.
     from lowmere.replica.openadr.ven3 import Ven3
 
-    return Ven3(config) if config.program_id else Ven2(config)
+    return Ven3(config, clock) if config.program_id else Ven2(config)
 
 
 class _Follower:
     def __init__(self, config: ReplicaConfig, openadr: OpenAdrConfig, client: Client, clock: Clock) -> None:
         self._config, self._openadr, self._client, self._clock = config, openadr, client, clock
-        self._name, self._ven = config.member.name, _connect(openadr)
+        self._name, self._ven = config.member.name, _connect(openadr, clock)
         self._seen_revision, self._seen_s = 0, time.monotonic()  # of the turn, and when it changed
         self._usual_kw: tuple[int, dict[str, float]] = -1, {}  # as of that revision of the notice
 
