@@ -37,6 +37,17 @@ def test_it_writes_a_coop_once(tmp_path):
     assert (tmp_path / "coop/keys/enrolment.key").read_bytes() == key
 
 
+def test_it_reads_every_file_of_sites_and_refuses_a_second_file_of_feeders(tmp_path):
+    (tmp_path / "more.csv").write_text(HEADER + "b,f,30,10,5,0.9,0,80\n")
+    both = "--sites", "sites.csv", "--sites=more.csv"
+    refused = init(tmp_path, GOOD, *THREE, *both, "--feeders", "feeders.csv", "--feeders=more.csv")
+    assert (
+        refused.returncode == 2 and "takes one file, but was given feeders.csv and more.csv" in refused.stderr
+    )
+    assert "more.csv, row 2" in init(tmp_path, GOOD.replace("a,f", "b,f"), *THREE, *both).stderr
+    assert "for 2 farm(s)" in init(tmp_path, GOOD, *THREE, *both).stdout
+
+
 def test_it_warns_of_a_feeder_that_is_too_small_to_publish(tmp_path):
     said = init(tmp_path, "".join(f"farm-{n},f,10,10,5,0.9,0,80\n" for n in range(8)), *THREE).stdout
     assert "feeder empty has 0 farm(s), and publishes nothing until 8" in said

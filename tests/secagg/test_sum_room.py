@@ -7,6 +7,7 @@ import pytest
 
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.secagg.ranges import GridConnection, ValueKind
+from lowmere.provision.review import InputReview
 from lowmere.provision.rosters import SITE_COLUMNS, read_rosters
 from lowmere.replica.api.farms import _must_fit
 from lowmere.replica.api.routes import Conflict
@@ -47,3 +48,13 @@ def test_no_change_makes_a_larger_one_but_one_that_is_stored_can_be_mended():
     with pytest.raises(Conflict, match="secure sum can hold"):
         _must_fit(call, register(MOST), register(MOST + 1))
     _must_fit(call, register(MOST + 2), register(MOST + 1))
+
+
+def test_a_review_does_not_refuse_a_roster_for_the_export_that_it_leaves_out(tmp_path):
+    feeders, sites = tmp_path / "feeders.csv", tmp_path / "sites.csv"
+    feeders.write_text("feeder_id,cap_kw\nf,900000\n")
+    rows = (f"{number},f,90,400,100,0.95,0.03,150" for number in range(10_000))
+    sites.write_text("\n".join([",".join([*SITE_COLUMNS, "import_kw"]), *rows]))
+    assert len(read_rosters(feeders, sites, is_real=True)[0]) == 10_000
+    (review := InputReview()).rosters(feeders, sites)
+    assert not review.doubts

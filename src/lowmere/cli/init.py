@@ -47,13 +47,13 @@ def init(
         ),
     ] = Path("feeders.csv"),
     sites: Annotated[
-        Path,
+        list[Path],
         typer.Option(
             help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
             "import_kw; and if wanted export_kw, backup_kwh, "
-            "branch_id, curtails, installed (0 or 1), tariff_id"
+            "branch_id, curtails, installed (0 or 1), tariff_id. Give it again for each further file."
         ),
-    ] = Path("sites.csv"),
+    ] = [Path("sites.csv")],  # noqa: B006
     branches: Annotated[
         Path | None,
         typer.Option(help="branch_id, feeder_id, cap_kw. By default, any branches.csv beside --feeders."),

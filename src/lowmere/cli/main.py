@@ -3,11 +3,14 @@
 import atexit
 import copy
 import gc
+import inspect
 import json
 import os
 import sys
 from collections.abc import Callable
-from typing import Annotated, Any
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated, Any, get_args
 
 import typer
 from typer.core import TyperGroup
@@ -48,14 +51,29 @@ class _Commands(TyperGroup):
             raise
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
-        """Keeps `--help` from showing `<bool>` after a flag, which takes no value."""
+        """Keeps `--help` from showing `<bool>` after a flag, and a repeated option from dropping a file."""
         chosen = [self.commands[name] for name in args[:1] if name in self.commands]
         within = [each for group in chosen for each in getattr(group, "commands", {}).values()]
         for command in (self, *chosen, *within):
             for option in command.get_params(ctx):
                 if getattr(option, "is_flag", False):
                     option.metavar = ""
+                elif _takes_one_file(command.callback, option.name):
+                    _refuse_a_second_file(option.opts, args)
         return super().parse_args(ctx, args)
+
+
+def _takes_one_file(command: Callable[..., Any] | None, option: str | None) -> bool:
+    parameter = inspect.signature(command).parameters.get(option or "") if command else None
+    return parameter is not None and get_args(parameter.annotation)[:1] in ((Path,), (Path | None,))
+
+
+def _refuse_a_second_file(names: list[str], args: list[str]) -> None:
+    """The parser would take the last file that is given for an option, and drop the others silently."""
+    words = [word for arg in args for word in (arg.split("=", 1) if arg.startswith("--") else [arg])]
+    files = dict.fromkeys(file for name, file in pairwise(words) if name.startswith("-") and name in names)
+    if len(files) > 1:
+        raise UserError(f"{names[0]} takes one file, but was given {' and '.join(files)}")
 
 
 app = typer.Typer(

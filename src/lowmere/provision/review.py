@@ -36,7 +36,7 @@ from lowmere.provision.rosters import (
     branches_file,
     known_branch,
     known_feeder,
-    read_rosters,
+    rosters_as_written,
 )
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff, read_terms
 from lowmere.runtime.tables import cells
@@ -109,24 +109,27 @@ class InputReview:
     def rosters(
         self,
         feeders_path: Path,
-        sites_path: Path,
+        sites: Path | Sequence[Path],
         usual_price: float = USUAL_PRICE,
         peaks_kw: Mapping[str, float] | None = None,
         branches: Path | None = None,
     ) -> None:
         """Reviews the files that `read_rosters` reads. `peaks_kw` has each site's highest reading, if any."""
-        _, feeders = read_rosters(feeders_path, sites_path, branches=branches)  # with nothing filled in
+        paths, site_places = [sites] if isinstance(sites, Path) else sites, dict[str, str]()
+        feeders = rosters_as_written(feeders_path, paths, branches)
         self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
-        self.columns(sites_path, SITE_COLUMNS, KNOWN_SITE_COLUMNS)
-        feeder_rows, site_rows = _row_numbers(feeders_path, "feeder_id"), _row_numbers(sites_path, "site_id")
+        for sites_path in paths:
+            self.columns(sites_path, SITE_COLUMNS, KNOWN_SITE_COLUMNS)
+            site_places |= _places(sites_path, "site_id")
+        feeder_places = _places(feeders_path, "feeder_id")
         for feeder in feeders:
-            place = f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}"
+            place = feeder_places[feeder.feeder_id]
             self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder), *export_cap_doubts(feeder)])
             self.add(place, _total_doubts("feeder_id", feeder.feeder_id))
             for site in feeder.sites:
                 peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
                 doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)
-                place = f"{sites_path}, row {site_rows[site.site_id]}"
+                place = site_places[site.site_id]
                 self.add(place, [*doubts, *_total_doubts("site_id", site.site_id)])
         if path := branches_file(feeders_path, branches):
             self._branches(path, feeders)
@@ -172,8 +175,8 @@ def _total_doubts(column: str, name: str) -> list[Doubt]:
     return [Doubt(column, sentence)] if column_key(name) in TOTALS else []
 
 
-def _row_numbers(path: Path, id_column: str) -> dict[str, int]:
-    return {row.cells[id_column]: row.number for row in read_rows(path, (id_column,))}
+def _places(path: Path, id_column: str) -> dict[str, str]:
+    return {row.cells[id_column]: f"{path}, row {row.number}" for row in read_rows(path, (id_column,))}
 
 
 def _same_meaning(name: str, lacking: Sequence[str]) -> list[str]:

@@ -1,7 +1,7 @@
 """feeders.csv, sites.csv and branches.csv. A server's install can read them, with no pyarrow."""
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, get_args
 
@@ -46,7 +46,7 @@ _amount = cells.between(0, MAX_AMOUNT)
 
 def read_rosters(
     feeders: Path,
-    sites: Path,
+    sites: Path | Sequence[Path],
     parse_id: Callable[[str], str] = cells.identifier,
     *,
     is_real: bool = False,
@@ -57,16 +57,27 @@ def read_rosters(
     A real farm must state its `import_kw`, which is also its `export_kw` if that is left out. A simulated
     feeder has no `losses` unless they are stated. By default `branches` is any branches.csv beside `feeders`.
     """
-    listed = _read_feeders(feeders, parse_id, is_real)
-    if path := branches_file(feeders, branches):
-        listed = _with_branches(path, listed, parse_id)
-    site_ids, rosters = _read_sites(sites, listed, parse_id, is_real)
+    paths = [sites] if isinstance(sites, Path) else sites
+    site_ids, rosters = _read_sites(
+        paths, _read_network(feeders, branches, parse_id, is_real), parse_id, is_real
+    )
     for roster in rosters:
-        if part_of_sum_room(roster) > 1:
-            raise BadInput(f"{sites}: {too_large_to_sum(roster)}")
-        if problem := layout_problem(roster):
-            raise BadInput(f"{sites}: {problem}")
+        if problem := too_large_to_sum(roster) if part_of_sum_room(roster) > 1 else layout_problem(roster):
+            raise BadInput(f"{', '.join(map(str, paths))}: {problem}")
     return site_ids, rosters
+
+
+def rosters_as_written(feeders: Path, sites: Sequence[Path], branches: Path | None) -> tuple[Feeder, ...]:
+    """The feeders with no figure filled in, for a review. Whether their sums can be made is not checked."""
+    listed = _read_network(feeders, branches, cells.identifier, is_real=False)
+    return _read_sites(sites, listed, cells.identifier, is_real=False)[1]
+
+
+def _read_network(
+    feeders: Path, branches: Path | None, parse_id: Callable[[str], str], is_real: bool
+) -> dict[str, Feeder]:
+    listed, path = _read_feeders(feeders, parse_id, is_real), branches_file(feeders, branches)
+    return _with_branches(path, listed, parse_id) if path else listed
 
 
 def branches_file(feeders: Path, named: Path | None) -> Path | None:
@@ -140,13 +151,13 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> 
 
 
 def _read_sites(
-    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], is_real: bool
+    paths: Sequence[Path], feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], is_real: bool
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     sites: dict[str, Site] = {}
     members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
     shared_kw = dict.fromkeys(caps_kw, 0.0)
-    for row in read_rows(path, SITE_COLUMNS):
+    for row in (row for path in paths for row in read_rows(path, SITE_COLUMNS)):
         site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
         curtails = row.get("curtails", _flag) if row.cells.get("curtails") else True
         site = replace(site, branch_id=known_branch(row, feeders[feeder_id]), curtails=curtails)
@@ -159,7 +170,7 @@ def _read_sites(
         sites[site.site_id] = site
         members[feeder_id].append(site.site_id)
     if not sites:
-        raise bad_cell(path, 2, "site_id", "the file lists no site")
+        raise bad_cell(paths[0], 2, "site_id", "the file lists no site")
     return tuple(sites), tuple(
         replace(feeders[feeder_id], sites=tuple(sites[site_id] for site_id in sorted(site_ids)))
         for feeder_id, site_ids in members.items()
