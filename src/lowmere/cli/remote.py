@@ -129,11 +129,12 @@ def ask(
     from lowmere.cli.revoked_keys import RevocationCheck, replicas_certificate
     from lowmere.provision.operator import read_operator_config
     from lowmere.runtime.pki.authority import fingerprint
+    from lowmere.runtime.pki.tls import trusting
     from lowmere.runtime.pki.tokens import bind, can_be_bound
 
     operator = read_operator_config(config)
     try:
-        tls = ssl.create_default_context(cafile=operator.trusted)
+        tls = trusting(operator.trusted)
     except OSError as error:
         raise UserError(f"{config}: `trusted`: {error}") from None
     for name, value in body.items() if isinstance(body, dict) else ():

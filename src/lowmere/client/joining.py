@@ -20,7 +20,7 @@ from lowmere.core.protocol.joining import Admission, KnownReplicas, MeterAdmissi
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.files import sync_folder, write_atomically
 from lowmere.runtime.pki.authority import fingerprint, key_pem, listed_since, load_key, new_key, public_der
-from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.runtime.pki.tls import TlsFiles, trusting
 
 ANSWER_S = 10.0  # and then the next replica is asked, which is harmless
 T = TypeVar("T")
@@ -63,7 +63,7 @@ def install_tls(folder: Path, files: TlsFiles, key: Path, admission: Admission |
 
 def apply_to(token: Token | MeterToken, path: str, application: object, answer: type[T]) -> T:
     """The first answer to an application from the APIs that the token names."""
-    tls = ssl.create_default_context(cadata=token.trusted or None)
+    tls = trusting(certificates=token.trusted or None)
     failures = []
     for url in token.urls:
         try:

@@ -1,7 +1,6 @@
 """A client of Home Assistant's REST API."""
 
 import contextlib
-import ssl
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any
@@ -11,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.pki.tls import trusting
 
 TIMEOUT_S = 3.0
 # Home Assistant goes on with an action whose caller has gone, so to give up early only lengthens its queue.
@@ -82,7 +82,7 @@ class HomeAssistant:
         if len(self._token.split()) != 1:
             raise BadConfig(f"`{table}.token_file`: {server.token_file} must hold a token, and nothing else")
         try:
-            self._tls = ssl.create_default_context(cafile=folder / server.ca) if server.ca else None
+            self._tls = trusting(folder / server.ca) if server.ca else None
         except (OSError, ValueError) as error:
             raise BadConfig(f"`{table}.ca`: {server.ca}: {error}") from None
         self._session: aiohttp.ClientSession | None = None

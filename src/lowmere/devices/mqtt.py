@@ -22,6 +22,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from lowmere.devices.config import Host, Port, RatedKw, Sign
 from lowmere.devices.units import PER_KILO, stored_kwh
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.pki.tls import trusting
 
 TIMEOUT_S = 3.0
 RETRY_S = 1.0
@@ -136,7 +137,7 @@ class Broker(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     def _tls(self, table: str, folder: Path) -> ssl.SSLContext | None:
         try:
-            return ssl.create_default_context(cafile=folder / self.ca) if self.ca else None
+            return trusting(folder / self.ca) if self.ca else None
         except (OSError, ValueError) as error:
             raise BadConfig(f"`{table}.ca`: {self.ca}: {error}") from None
 

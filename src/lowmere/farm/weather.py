@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.runtime.resolver import RemoteResolver
 
 log = logging.getLogger(__name__)
 
@@ -70,7 +71,10 @@ async def fetch_forecast(config: WeatherConfig) -> SunForecast:
     body = b""
     try:
         async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(TIMEOUT_S)) as session,
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(resolver=RemoteResolver()),
+                timeout=aiohttp.ClientTimeout(TIMEOUT_S),
+            ) as session,
             session.get(config.url, params=query, allow_redirects=False) as response,
         ):
             if response.status != 200:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lowmere.runtime.config import Hex, read_config
 from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
-from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.runtime.pki.tls import TlsFiles, trusting
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.member_list import current_peers
 
@@ -91,7 +91,7 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     def tls(self) -> ssl.SSLContext:
         """The client's TLS context."""
-        context = ssl.create_default_context(cafile=self.trusted)
+        context = trusting(self.trusted)
         if self.certificate:
             context.load_cert_chain(self.certificate, self.key, password="")
         return context
@@ -141,9 +141,11 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
         certificate = self.farm_authority().sign(
             name, load_key(Path(own.key)).public_key(), meter_of=meter_of
         )
-        # The ssl module reads certificates only from files. One in memory works on a full disk too.
-        with os.fdopen(os.memfd_create("certificate"), "wb", buffering=0) as file:
-            file.write(certificate_pem(certificate))
+        # The ssl module reads certificates only from files. A pipe works on a full disk too.
+        reader, writer = os.pipe()
+        with os.fdopen(reader, "rb") as file:
+            with os.fdopen(writer, "wb") as pipe:
+                pipe.write(certificate_pem(certificate))
             return TlsFiles(f"/proc/self/fd/{file.fileno()}", own.key, own.trusted).client()
 
 

@@ -43,6 +43,18 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
         return context
 
 
+def trusting(file: Path | str | None = None, certificates: bytes | None = None) -> ssl.SSLContext:
+    """A client's context that trusts the authority which the user named, or else the system's.
+
+    From 3.13, Python refuses an authority that states no key usage, as one from `openssl req -x509` doesn't.
+    One that the user named is trusted for that reason alone. Names and dates are still checked.
+    """
+    context = ssl.create_default_context(cafile=file, cadata=certificates)
+    if file or certificates:
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return context
+
+
 def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
     """The public key in a verified peer's certificate. Only a forged one holds another kind."""
     return _key_in(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))

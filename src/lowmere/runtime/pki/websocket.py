@@ -12,6 +12,7 @@ import aiohttp
 
 from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.runtime.resolver import RemoteResolver
 
 if TYPE_CHECKING:
     from aiohttp.web import WebSocketResponse
@@ -41,7 +42,10 @@ async def open_websocket(
 
     # Closing the session drops the socket at once. A polite goodbye would wait on a paused replica.
     async with aiohttp.ClientSession(
-        timeout=aiohttp.ClientTimeout(), middlewares=[remember], response_class=KeyedResponse
+        connector=aiohttp.TCPConnector(resolver=RemoteResolver()),
+        timeout=aiohttp.ClientTimeout(),
+        middlewares=[remember],
+        response_class=KeyedResponse,
     ) as session:
         try:
             websocket = await session.ws_connect(
