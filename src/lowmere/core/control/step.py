@@ -122,9 +122,8 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
 @numba.njit(cache=True, inline="always")
 def _without_required_discharge(inputs):  # type: ignore[no-untyped-def]
     """That discharge rests on a forecast. A fresh signal rests on a measurement, and asks for its own."""
-    (keep_kwh, from_surplus_kwh, from_grid_kwh, _, import_price, export_price), bounds, battery = inputs
-    targets = Targets(keep_kwh, from_surplus_kwh, from_grid_kwh, 0.0, import_price, export_price)
-    return StepInputs(targets, bounds, battery)
+    targets, bounds, battery = inputs
+    return StepInputs(Targets(targets[0], targets[1], targets[2], 0.0, *targets[4:]), bounds, battery)
 
 
 @numba.njit(cache=True)
