@@ -90,7 +90,7 @@ async def test_another_package_adds_a_kind(installed, http_battery):
     async with opened({"kind": "acme", "url": url}) as driver:
         assert await driver.read() == (30, 0, 10, 80, "")
         await driver.command(5, 15)
-        assert await driver.set_reserve(40) == 0, "it has no such method, and so keeps a margin"
+        assert await driver.set_reserve(40) == 0, "it has no such method, and so can have no backup"
     async with opened({"kind": "acme", "url": url}, shadow=True) as driver:
         await driver.command(6, 15)
     assert [command["kw"] for command in commands] == [5, 0]

@@ -4,12 +4,11 @@ import itertools
 import math
 import os
 import random
-import re
 import shutil
 import time
 from collections import deque
 from contextlib import nullcontext
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -99,7 +98,7 @@ async def checked(installation, site=SITE, **options):
         ({"timeout_s": 5, "has_outside_watchdog": True}, "it had stopped by itself\n"),
         ({"own_kw": -20}, "it had stopped by itself\n"),
         ({"own_kw": 25, "solar_kw": 45}, "discharge  told -2.5 kW"),
-        ({"stored_kwh": 45}, "discharge  told -12.5 kW"),
+        ({"stored_kwh": 45, "load_kw": lambda _: 19.0}, "discharge  told -12.5 kW"),
         ({"load_kw": lambda _: 3.0}, "discharge  told -3.0 kW"),
         ({"load_kw": lambda _: 45.0}, "charge     told 5.0 kW"),
         ({"load_kw": lambda t: 20 + 15 * (t > 8)}, "charge     told 12.5 kW"),
@@ -250,19 +249,14 @@ async def test_a_battery_that_is_all_backup_is_charged_only_if_rounds_keep_room_
     assert min(kw for _, kw, _ in installation.commands) == 0
 
 
-@pytest.mark.parametrize("holds", [True, False])
-async def test_a_reserve_that_the_driver_cannot_set_must_be_set_by_hand_and_seen_to_hold(holds):
-    with pytest.raises(Undecided, match="at a terminal"):
-        await checked(Installation(set_reserve=None))
-    installation = Installation(set_reserve=None, holds_reserve=holds)
-
-    def installer(question):
-        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
-        return True
-
-    with nullcontext() if holds else pytest.raises(Failed, match="keeps no reserve"):
-        await checked(installation, ask=installer)
-    assert installation.reserve_kwh == SITE.backup_kwh
+@pytest.mark.parametrize(
+    "set_reserve", [None, AsyncMock(return_value=0.0), AsyncMock(side_effect=OSError("not reported"))]
+)
+async def test_a_backup_is_refused_before_any_discharge_if_the_driver_cannot_read_the_reserve(set_reserve):
+    with pytest.raises(Undecided, match="give the driver a `reserve`, or list no backup"):
+        await checked(installation := Installation(set_reserve=set_reserve), ask=lambda question: True)
+    assert not any(kw for _, kw, _ in installation.commands)
+    await checked(Installation(set_reserve=set_reserve), replace(SITE, backup_kwh=0.0))
 
 
 async def test_a_reserve_that_acts_late_or_is_refilled_at_once_passes():
@@ -279,7 +273,7 @@ async def test_a_reserve_that_acts_late_or_is_refilled_at_once_passes():
         def true_kw(self, ago_s=0.0):
             return 30.0 if self.reserve_kwh > self.stored_kwh else super().true_kw(ago_s)
 
-    for installation in Late(due=(0, 0)), Refilling():
+    for installation in Late(due=(0, 0), load_kw=lambda _: 15.0), Refilling(load_kw=lambda _: 15.0):
         assert "reserve    it" in await checked(installation)
 
 
@@ -289,7 +283,7 @@ async def test_a_reserve_that_is_refilled_when_idle_must_still_refuse_a_discharg
             return super().true_kw(ago_s) or 30.0 * (self.reserve_kwh > self.stored_kwh)
 
     with pytest.raises(Failed, match="keeps no reserve"):
-        await checked(ToppingUp(holds_reserve=False))
+        await checked(ToppingUp(holds_reserve=False, load_kw=lambda _: 15.0))
 
 
 def test_it_keeps_a_backup_that_the_co_op_has_listed_above_the_configs(tmp_path, monkeypatch):
@@ -300,7 +294,7 @@ def test_it_keeps_a_backup_that_the_co_op_has_listed_above_the_configs(tmp_path,
     StateFile(config.parent / "data").save_first_listing(replace(SITE, backup_kwh=80.0))
     assert CliRunner().invoke(farm, ["check", str(config), "--percent", "50"]).exit_code == 0
     assert installation.reserve_kwh == 80 == 200 * read_pass(config).reserve
-    assert read_pass(config).is_reserve_read
+    assert read_pass(config).is_reserve_read and not read_pass(config).is_for_stand_ins
 
 
 async def test_a_battery_that_is_nearly_all_backup_can_pass():

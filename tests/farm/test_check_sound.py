@@ -1,15 +1,13 @@
 """`lowmere farm check` on sound installations that leave it little room, and on their faulty twins."""
 
 import math
-import re
-from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from lowmere.farm.commissioning_readings import Failed, Undecided
 from tests.farm.test_check import SITE, Installation, checked
-from tests.open_bugs import still_open
 
 
 class ZeroExport(Installation):
@@ -84,26 +82,20 @@ async def test_a_load_that_ends_on_a_site_that_may_not_export_is_not_taken_for_i
 
 @pytest.mark.parametrize("rounds", [float, round, math.floor, math.ceil])
 @pytest.mark.parametrize("clamps", [True, False])
-@pytest.mark.parametrize("backup_kwh", [40.0, 76.0, 80.0])
+@pytest.mark.parametrize("backup_kwh", [40.0, 76.0])
 async def test_a_reserve_that_ends_below_the_charge_is_tried_by_discharging_to_it(backup_kwh, clamps, rounds):
     site, changes = replace(SITE, backup_kwh=backup_kwh), {"top_kwh": 80, "clamps": clamps, "rounds": rounds}
     assert "reserve    it" in await checked(sound := Draining(92.0, **changes), site)
     assert sound.reserve_kwh == backup_kwh <= sound.least_kwh
     with pytest.raises(Failed, match="keeps no reserve"):
         await checked(faulty := Draining(92.0, holds_reserve=False, **changes), site)
-    assert faulty.reserve_kwh == backup_kwh and faulty.least_kwh > 76
+    assert faulty.reserve_kwh == backup_kwh and faulty.least_kwh > 76 >= backup_kwh
 
 
-async def test_a_reserve_by_hand_that_ends_below_the_charge_is_tried_too():
-    def installer(question):
-        kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
-        if "Set" in question and kwh <= 80:
-            installation.reserve_kwh = kwh
-        return kwh <= 80
-
-    installation = Draining(150.0, set_reserve=None)
-    assert "reserve    it" in await checked(installation, ask=installer)
-    assert installation.reserve_kwh == 40 and installation.least_kwh == pytest.approx(80, abs=0.1)
+async def test_a_reserve_that_can_only_be_read_is_tried_where_the_installer_set_it():
+    installation = Draining(150.0, reserve_kwh=80.0, set_reserve=AsyncMock(return_value=80.0))
+    assert "reserve    it" in await checked(installation, ask=lambda question: "Go on?" in question)
+    assert installation.least_kwh == pytest.approx(80, abs=0.1)
 
 
 async def test_hours_of_discharge_to_a_reserve_are_not_begun_unasked():
@@ -129,7 +121,7 @@ async def test_a_discharge_that_is_not_seen_to_reach_the_reserve_does_not_pass(f
 @pytest.mark.parametrize("rounds", [float, round, math.floor])
 @pytest.mark.parametrize("backup_kwh", [190.0, 194.0, 196.0, 197.0])
 async def test_a_full_battery_that_is_nearly_all_backup_passes_and_keeps_it(backup_kwh, rounds):
-    site = replace(SITE, backup_kwh=backup_kwh)
+    site = replace(SITE, backup_kwh=backup_kwh, import_kw=70.0)  # with room for the inverter to refill it
     assert "reserve    it" in await checked(installation := Draining(200.0, rounds=rounds), site)
     assert installation.least_kwh >= backup_kwh == installation.reserve_kwh
     with pytest.raises(Failed, match="keeps no reserve"):
@@ -141,24 +133,11 @@ async def test_a_backup_that_leaves_too_little_to_try_is_told_to_take_the_whole_
         await checked(Draining(200.0), replace(SITE, backup_kwh=199.95))
 
 
-@pytest.mark.parametrize("by_hand", [True, False])
-async def test_an_inverter_that_refills_its_reserve_adds_nothing_to_the_draw(by_hand):
-    class Refilling(Draining):
-        def true_kw(self, ago_s=0.0):
-            return 45.0 if self.reserve_kwh > self.true_kwh + 0.1 else super().true_kw(ago_s)
-
-    def installer(question):
-        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
-        assert installation.reserve_kwh <= installation.true_kwh
-        return True
-
-    installation = Refilling(100.0, **{"set_reserve": None} if by_hand else {})
-    assert "reserve    it" in await checked(installation, ask=installer)
-    assert installation.true_kwh <= 100
-
-
-@still_open("the check backs off only once the meter has shown the refill")
-async def test_an_inverter_that_refills_a_reserve_from_the_driver_stays_within_the_connection():
+@pytest.mark.parametrize("load_kw", [5.0, 19.0, 20.0, 30.0, 40.0])
+@pytest.mark.parametrize("stored_kwh", [100.0, 101.4])
+async def test_an_inverter_that_refills_its_reserve_stays_within_the_connection_and_adds_no_draw(
+    load_kw, stored_kwh
+):
     class Refilling(Draining):
         def true_kw(self, ago_s=0.0):
             return 50.0 if self.reserve_kwh > self.true_kwh + 0.1 else super().true_kw(ago_s)
@@ -167,37 +146,30 @@ async def test_an_inverter_that_refills_a_reserve_from_the_driver_stays_within_t
             draws_kw.append(self.load_kw(self.time_s) + self.true_kw())
             await super().sleep_until(unix_s)
 
-    draws_kw = []
-    with suppress(Undecided):
-        await checked(Refilling(100.0, load_kw=lambda _: 30.0))
-    assert max(draws_kw) <= SITE.import_kw
+    draws_kw, installation = [], Refilling(stored_kwh, load_kw=lambda _: load_kw)
+    assert "reserve    it" in await checked(installation)
+    assert max(draws_kw) <= SITE.import_kw and installation.true_kwh <= stored_kwh
 
 
-@still_open("a reserve that goes no higher than the backup is seen to be ignored only below it")
-async def test_an_ignored_reserve_that_ends_at_the_backup_costs_none_of_it():
-    site, installation = replace(SITE, backup_kwh=80.0), Draining(92.0, top_kwh=80, holds_reserve=False)
-    with suppress(Failed):
-        await checked(installation, site)
-    assert installation.least_kwh >= site.backup_kwh
-
-
-def installer_of(installation):
-    def installer(question):
-        installation.reserve_kwh = 2.0 * int(re.search(r"(\d+)%", question)[1])
-        return True
-
-    return installer
+@pytest.mark.parametrize("rounds", [float, round, math.floor, math.ceil])
+@pytest.mark.parametrize("top_kwh", [80, 82, 84, 86])
+async def test_an_ignored_reserve_that_ends_near_the_backup_costs_none_of_it(top_kwh, rounds):
+    installation = Draining(92.0, top_kwh=top_kwh, holds_reserve=False, rounds=rounds)
+    with pytest.raises((Failed, Undecided), match="keeps no|neared" if top_kwh > 82 else "could spend"):
+        await checked(installation, replace(SITE, backup_kwh=80.0))
+    assert installation.least_kwh >= 80
 
 
 @pytest.mark.parametrize("percent", [28, 55, 56, 57])
-async def test_a_reserve_by_hand_passes_behind_a_gauge_in_whole_percent(percent):
-    installation = Draining(2 * percent + 1.4, set_reserve=None, rounds=math.floor)
-    assert "reserve    it" in await checked(installation, ask=installer_of(installation))
+async def test_a_reserve_at_the_charge_passes_behind_a_gauge_in_whole_percent(percent):
+    installation = Draining(2 * percent + 1.4, rounds=math.floor, load_kw=lambda _: 30.0)
+    assert "reserve    it" in await checked(installation)
 
 
+@pytest.mark.parametrize("load_kw", [15.0, 30.0])
 @pytest.mark.parametrize("stored_kwh", [42.2, 42.6, 43.8, 44.5, 47])
-async def test_a_reserve_by_hand_that_is_ignored_costs_none_of_a_backup_just_below(stored_kwh):
-    installation = Draining(stored_kwh, set_reserve=None, holds_reserve=False)
+async def test_a_reserve_that_is_ignored_costs_none_of_a_backup_just_below(stored_kwh, load_kw):
+    installation = Draining(stored_kwh, holds_reserve=False, load_kw=lambda _: load_kw)
     with pytest.raises((Failed, Undecided)):
-        await checked(installation, ask=installer_of(installation))
+        await checked(installation)
     assert installation.least_kwh >= SITE.backup_kwh

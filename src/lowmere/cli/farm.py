@@ -174,8 +174,7 @@ def check(
         untried.pop("solar", None)
     passed = replace(passed, is_solar_silent=found.is_solar_silent, has_panels="solar" in settings.driver)
     _say_untried(untried, passed.is_solar_silent, passed.has_panels)
-    passed = replace(passed, is_reserve_read=found.is_reserve_read, untried_kw=untried)
-    passed = replace(passed, has_own_programme=found.has_own_programme)
+    passed = replace(passed, untried_kw=untried, has_own_programme=found.has_own_programme)
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
         leave_shadow_mode(config)

@@ -55,8 +55,6 @@ def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     if live.reserve_kwh:
         yield f"           the inverter confirms a reserve of {live.reserve_kwh:g} kWh"
-    if live.margin_kwh:
-        yield f"           {live.margin_kwh:.1f} kWh more are left unused: the inverter does not confirm it"
     yield f"  import   {_LIMITS[live.limit.kind]}: {live.limit.why}{_signal(live.limit)}"
     if (grant_kw := live.grant_kw) is not None:
         granted = (

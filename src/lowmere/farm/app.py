@@ -62,7 +62,7 @@ class FarmApp:
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.round_client.machine)
-        backup = BackupGuard(driver, passed, Path(config.data_dir))
+        backup = BackupGuard(driver, passed)
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
         runs_alone = self._passed.has_own_programme
         self.loop = ControlLoop(
@@ -190,7 +190,6 @@ class FarmApp:
             import_kw=machine.site.import_kw,
             backup_kwh=machine.site.backup_kwh,
             reserve_kwh=loop.backup.reserve_kwh,
-            margin_kwh=0.0 if self._config.shadow else loop.backup.margin_kwh(machine.site),
             troubles=self._troubles(),
             remark=loop.remark,
             load_kw=loop.load_kw,

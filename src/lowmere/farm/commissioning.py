@@ -7,7 +7,6 @@ from typing import NamedTuple
 from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
-from lowmere.farm.charge_count import GAUGE_STEP
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,
@@ -29,6 +28,7 @@ from lowmere.farm.commissioning_readings import (
     rule_out_small_units,
 )
 from lowmere.farm.commissioning_reserve import set_reserve, try_reserve
+from lowmere.farm.gauge import GAUGE_STEP
 from lowmere.runtime.clock import Clock
 
 TRIES = 3  # of a step whose effect on the meter the farm's own load may have hidden
@@ -40,7 +40,6 @@ class Findings(NamedTuple):
     """What a passed check saw."""
 
     idle: DeviceSample  # the readings with the battery idle
-    is_reserve_read: bool  # by the driver
     is_solar_silent: bool  # throughout
     has_own_programme: bool  # The battery ran by itself after a command had run out.
 
@@ -71,7 +70,7 @@ async def check_installation(
     check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
-        return Findings(idle, bench.is_reserve_read, bench.is_solar_silent, check.has_own_programme)
+        return Findings(idle, bench.is_solar_silent, check.has_own_programme)
     finally:
         try:
             await driver.close()

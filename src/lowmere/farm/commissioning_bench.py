@@ -12,9 +12,9 @@ from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, Driver
-from lowmere.farm.charge_count import GAUGE_STEP, drained_kwh
 from lowmere.farm.commissioning_readings import IMPLAUSIBLE, Failed, Undecided
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.farm.gauge import GAUGE_STEP, drained_kwh
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
 SAMPLE_S = 1.0
@@ -37,7 +37,6 @@ class Bench:
     def __init__(self, driver: Driver, site: Site, clock: Clock, say: Callable[[str], None]) -> None:
         self.driver, self.site, self.clock, self.say = driver, site, clock, say
         self.power_kw = self.response_s = 0.0  # of the present step, and the longest of any
-        self.is_reserve_read = False  # by the driver
         self.is_solar_silent = True  # in every sample so far
         self.never_exports = False  # since the inverter holds the meter at 0 kW
         self._ran_s = -math.inf  # when the battery last ran, which a late meter may still show

@@ -145,8 +145,6 @@ class ControlLoop:
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
         await self._writer.sync()
-        if self._is_commanding:
-            await self.backup.save(self.battery.site)
         if interval != self._interval:
             self._interval = interval
             await self._writer.write(SEND_WAIT_S)
@@ -219,13 +217,9 @@ class ControlLoop:
         return self._cross_check.checked(self._clock.uptime_s(), sample, rated_kw, response_s)
 
     def _cautious(self, sample: DeviceSample) -> DeviceSample:
-        clock, site, is_stalled = self._clock, self.battery.site, self.battery.response.is_stalled
+        site = self.battery.site
         believed = sample._replace(battery_kw=math.nan) if self._cross_check.fault else sample
-        if math.isnan(sample.battery_kw):  # Nothing can be counted, and the charge figure may be an old one.
-            believed = believed._replace(stored_kwh=math.nan)
-        self.backup.sampled(
-            clock.uptime_s(), clock.now_s(), believed, self.command.setpoint_kw, is_stalled, site
-        )
+        self.backup.sampled(self._clock.uptime_s(), believed, site)
         return self.backup.cautious(sample, site)
 
     def _allowed(self, command: BatteryCommand) -> BatteryCommand:

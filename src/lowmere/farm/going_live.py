@@ -39,13 +39,15 @@ class Pass(Struct, frozen=True):
 
     fingerprint: str  # of the config, when the check began
     reserve: float = 0.0  # the part of the battery at which the inverter's reserve was left; 0 if untried
-    is_reserve_read: bool = False  # by the driver
+    is_reserve_read: bool = False  # by the driver. Without that, a battery with a backup does not discharge.
     # The figures whose scale it could not try, each with the mean that would show it right; None if none can.
     untried_kw: dict[str, float | None] = {}
     interval: int = 0  # in which it ended
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
     has_panels: bool = False  # by the [driver] table's own word
     has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
+    # No check sets this. The devices are a test's, whose gauge is exact, so the backup needs no reserve.
+    is_for_stand_ins: bool = False
 
     def unproved(self, logbook: FarmDatabase) -> list[str]:
         """The untried figures that no mean has shown right since, so may hide demand. Raises OSError.
@@ -120,13 +122,15 @@ def site_to_check(config: Path) -> Site:
 def whole_pass(config: Path) -> Pass:
     """The pass of a check that tries all of this config."""
     site = site_to_check(config)
-    return Pass(fingerprint(config), site.backup_kwh / site.battery.kwh if site.usable_kwh else 0.0)
+    reserve = site.backup_kwh / site.battery.kwh if site.usable_kwh else 0.0
+    return Pass(fingerprint(config), reserve, is_reserve_read=reserve > 0)
 
 
 def record_pass(config: Path, passed: Pass | None = None) -> None:
-    """Let the farm with this config run live."""
+    """Let the farm with this config run live. With no `passed`, its devices must be a test's stand-ins."""
+    passed = passed or replace(whole_pass(config), is_for_stand_ins=True)
     with writing(path := _pass_path(config)):
-        write_atomically(path, msgspec.json.encode(passed or whole_pass(config)), 0o644)
+        write_atomically(path, msgspec.json.encode(passed), 0o644)
 
 
 def read_pass(config: Path) -> Pass | None:

@@ -52,7 +52,6 @@ class RunningStatus(Struct, frozen=True):
     import_kw: float
     backup_kwh: float
     reserve_kwh: float  # that the inverter says it keeps by itself
-    margin_kwh: float  # left unused above the backup, if that reserve does not cover it
     troubles: dict[str, str]  # by part: link, meter, solar, battery, clock, check, disk, history...
     remark: str  # such as a silent solar inverter, which is no trouble at night
     load_kw: float | None  # the draw with an idle battery

@@ -47,10 +47,7 @@ class MqttConfig(Broker, frozen=True):
     stored: StoredEnergy
     setpoint: Setpoint
     solar: Power | NoSolar | None = None  # Left out, it counts as a silent inverter.
-    # Given, the inverter keeps the backup whatever its figures do, and the margin above it is freed: 3.7%
-    # of a 200 kWh battery of 50 kW. Off by default, since not every inverter has such a topic. Give it
-    # wherever one does and the farm has a backup. See journal/decisions/the-inverter-keeps-the-backup.md.
-    reserve: Reserve | None = None
+    reserve: Reserve | None = None  # the inverter's minimum charge, which a farm with a backup needs
     solar_limit: SolarLimit | None = None  # for a feeder with an export cap
     home_assistant: bool = True
     discovery_prefix: Topic = "homeassistant"
@@ -87,7 +84,7 @@ class _Figure:
 
 
 def _figures(config: MqttConfig) -> dict[str, _Figure]:
-    """Charge and reserve may be sent only when they change. `BackupGuard` finds a gauge that has stuck."""
+    """Charge and reserve may be sent only when they change. `GaugeWatch` finds a gauge that has stuck."""
     figures = [
         _Figure(name, source, min(source.stale_s or math.inf, POWER_STALE_S))
         for name, source in (("grid", config.grid), ("battery", config.battery))
