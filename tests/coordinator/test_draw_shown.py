@@ -1,12 +1,14 @@
 """What operators, viewers and Prometheus are shown of a feeder's draw, its export and its reserves."""
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.cli.status import _draw_lines, _feeder_lines
 from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.limits.reserve import live_limits, reserve
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.live.record import DrawRecord, Handover
 from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
@@ -17,6 +19,7 @@ from lowmere.replica.monitoring.metrics import exposition
 from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.store.recovery_marker import RecoveryMarker
+from tests.limits.coop import Coop
 from tests.live_loop.feeder_model import BOTH
 from tests.live_loop.test_running_mean import hold
 from tests.live_loop.test_what_is_said import Overload
@@ -128,6 +131,39 @@ def test_status_says_what_the_reserves_take_and_when_meters_would_pay(import_kw,
     assert "at most" not in line and "more while any farm is absent" in line
     assert unseen_room(replace(roster, metered=True)) is None
     assert unseen_room(replace(roster, metered=True, meters=1)) == room
+
+
+def test_the_room_that_is_stated_is_the_room_that_the_live_loop_takes_from_farms_with_no_solar():
+    coop = Coop().run()
+    bounds = live_limits(coop.feeder, coop.state).bounds
+    guard_kw = reserve(bounds, np.zeros(len(bounds.site_ids), bool), 0).total_kw
+    farms_kw = coop.feeder.cap_kw / (1 + coop.feeder.losses) - guard_kw  # the most that they may draw
+    declared, listed = unseen_room(coop.feeder, coop.state), unseen_room(coop.feeder)
+    assert declared.total_kw == pytest.approx(coop.feeder.cap_kw - farms_kw, abs=0.1)
+    assert listed.total_kw > listed.without_solar_kw == declared.total_kw
+    assert "no solar" in listed.in_words() and "no solar" not in declared.in_words()
+
+
+@pytest.mark.parametrize(("draw_kw", "is_export"), [(0.0, False), (-300.0, True)])
+def test_the_noise_of_a_sum_is_not_called_export(draw_kw, is_export):
+    run, lines = Overload("import"), []
+    run.sum.noise_kw = 15.0
+    for _ in range(40):
+        own = run.tick(np.full(12, draw_kw / 12))
+        now = replace(feeder().live.now, draw_kw=own.kw, caps=(own,))
+        lines.append(next(_draw_lines(replace(feeder().live, now=now), False)))
+    assert {"EXPORTING" in line for line in lines} == {is_export}
+    assert is_export or any("within its noise" in line for line in lines)
+
+
+@pytest.mark.parametrize(("draw_kw", "verdict"), [(100.0, "may_be_over"), (600.0, "under")])
+def test_with_no_meters_export_is_in_doubt_only_while_one_farm_could_hide_that_much(draw_kw, verdict):
+    """A farm can report an import of 150 kW while it exports 150 kW."""
+    run = Overload("export")
+    run.feeder = replace(run.feeder, export_cap_kw=100.0)
+    run.change_owner()
+    status = run.tick(np.full(12, -draw_kw / 12))
+    assert status.verdict == verdict and "hide 300 kW of export, which two feeder meters" in status.doubt
 
 
 def test_status_shows_the_draw_from_a_replica_that_gives_no_verdicts():

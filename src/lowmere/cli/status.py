@@ -190,6 +190,7 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
 
 
 def _draw_in_words(now: "DrawNow") -> str:
+    from lowmere.core.live.means import NOISE_SIGMAS
     from lowmere.core.live.status import ConstraintStatus
 
     is_summed = now.source == "farms"
@@ -208,7 +209,9 @@ def _draw_in_words(now: "DrawNow") -> str:
         _verdict_in_words(own, now) or f"{max(now.cap_kw - now.draw_kw - own.reserved_kw, 0):.0f} kW unused"
     )
     text = f"{now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}"
-    if now.draw_kw < 0:
+    if -NOISE_SIGMAS * own.noise_kw < now.draw_kw < 0:
+        text = f"about 0 of {now.cap_kw:.0f} kW (it reads {now.draw_kw:.0f} kW, within its noise), {room}"
+    elif now.draw_kw < 0:
         text = f"EXPORTING {-now.draw_kw:.0f} kW, where the cap is {now.cap_kw:.0f} kW"
         text += f", {room}" * (own.verdict_on == "mean")
     text += ", as the last quarter-hour's mean" if now.is_mean else f", measured {now.age_s:.0f} s ago"

@@ -16,6 +16,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.history import WEEK_DAYS
@@ -259,9 +260,16 @@ class RoomTaken(NamedTuple):
         return self.total_kw > METERS_PAY_FROM * self.cap_kw
 
 
-def room_taken(feeder: Feeder, state: bytes = b"") -> RoomTaken:
-    """What this roster would pay for having no meters. A declared guard is known only from a `state`."""
-    bounds = farm_bounds(feeder, load_state(state))
+def room_taken(feeder: Feeder, state: bytes = b"", unheard_have_sun: bool = True) -> RoomTaken:
+    """What this roster pays for having no meters, given what its farms have declared in the `state`.
+
+    The live loop takes a farm that has declared nothing to have solar, which widens the guard.
+    """
+    known = load_state(state)
+    if not unheard_have_sun:
+        unheard = (site.site_id for site in feeder.installed_sites if site.site_id not in known.peaks)
+        known = replace(known, sunless=(*known.sunless, *unheard))
+    bounds = farm_bounds(feeder, known)
     return RoomTaken(
         reserve(bounds, np.zeros(len(bounds.site_ids), bool), 0).guard_kw,
         float(bounds.floor_kw.clip(0).sum()),

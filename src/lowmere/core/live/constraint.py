@@ -150,6 +150,7 @@ class ConstraintLog:
             projected_cap_kw=running.projected_cap_kw if running else None,
             heading_over_s=self._heading_over.lasted_s(now_s),
             verdict_on="mean" if is_by_mean else "flow",
+            noise_kw=float(flow.noise_kw) if flow else 0.0,
         )
 
 

@@ -20,6 +20,7 @@ from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
 _ABSENT = "some farms are absent from the sum"
 _LIFTED = "a large farm may draw less than it can report"
+_HIDDEN_EXPORT = "one wrong farm figure could hide {:.0f} kW of export, which two feeder meters would show"
 _FOR_ABSENT_FARMS = "absent_kw", "one_absent_kw", "unheard_kw", "live_grants_kw"
 _DOUBTS = {  # by reserve
     "guard_kw": "one farm's figure may be wrong",
@@ -86,7 +87,10 @@ class FarmsSum:
             unreserved_kw=unreserved_kw,
             lifted_kw=lifted_kw,
         )
-        return draw, draw.as_export(-reading.total_kw)
+        export = draw.as_export(-reading.total_kw)
+        if false_kw > reading.total_kw - least_kw - false_kw:
+            export = export._replace(doubt=_HIDDEN_EXPORT.format(false_kw))
+        return draw, export
 
     def measure(
         self, reading: SumReading, slot: int, ledger: Ledger, response_s: float, excess_kw: float

@@ -47,6 +47,7 @@ class ConstraintStatus(Struct, frozen=True):
     projected_cap_kw: float | None = None
     heading_over_s: float = 0.0  # for how long both of those means have been over the cap, without a break
     verdict_on: Literal["flow", "mean"] = "flow"  # `mean` if that is worse than the flow now
+    noise_kw: float = 0.0  # the standard deviation of `kw`, if it is a sum's
 
     @property
     def name(self) -> str:

@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from lowmere.core.grid.plausibility import check_setting_doubts
 from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Guard, Losses, Safety
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.records import Head
 from lowmere.replica.api.feeders import register_of
 from lowmere.replica.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Put
+from lowmere.store.client import Get, Put, value_of
 from lowmere.store.layout import FeederKeys
 
 routes = Routes()
@@ -49,6 +50,8 @@ class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True
 async def get_check_settings(call: RequestContext, feeder_id: str) -> CheckSettings:
     """What a feeder's cap check must withstand and may assume, and the room that its reserves take."""
     feeder = (await register_of(call, feeder_id)).feeder
+    (heads,) = await call.client.read(Get(FeederKeys(feeder_id).head))
+    head = value_of(heads, Head, None)
     return CheckSettings(
         feeder.safety,
         feeder.design_rise,
@@ -60,7 +63,7 @@ async def get_check_settings(call: RequestContext, feeder_id: str) -> CheckSetti
         feeder.uninstalled_peak_kw is not None,
         feeder.losses,
         feeder.guard,
-        unseen_room(feeder),
+        unseen_room(feeder, head.merge_state if head else b""),
     )
 
 

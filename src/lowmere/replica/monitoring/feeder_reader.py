@@ -74,10 +74,13 @@ class FeederReader:
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
+        unmetered = {
+            each: own.roster_revision for each, own in self._listings.by_feeder.items() if own.unseen
+        }
         decisions = await for_each(
             sizes,
             lambda each: self._decisions.read(
-                client, each, tips.get(each, Tip()).decided_round, patient_until_s
+                client, each, tips.get(each, Tip()).decided_round, patient_until_s, unmetered.get(each, 0)
             ),
         )
         for feeder_id, sites in sorted(sizes.items()):
@@ -86,7 +89,7 @@ class FeederReader:
             worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
             decision = decisions[feeder_id]
             last = replace(decision.last, age_s=decision_age_s(decision, now_s)) if decision else None
-            version = decision.version if decision else 0
+            version, unseen = (decision.version, decision.unseen) if decision else (0, unseen)
             progress = progresses.get(
                 feeder_id, FeederProgress(None, 0, 0, {last.round if last else 0: farms})
             )

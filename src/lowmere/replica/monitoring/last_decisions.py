@@ -1,5 +1,6 @@
 """How each feeder's last round ended. Its evidence is large, so a signed round's is read only once."""
 
+import asyncio
 import math
 import time
 from typing import NamedTuple
@@ -8,13 +9,16 @@ import numpy as np
 
 from lowmere.alarms import only_alarms, only_notices
 from lowmere.core.grid.arrays import Floats, unpack_slots
+from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.breakdown import checked_caps_kw
 from lowmere.replica.monitoring.health import (
     LastRound,
 )
+from lowmere.replica.monitoring.room import UnseenRoom
+from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store import layout
-from lowmere.store.client import Client, Get
+from lowmere.store.client import Client, Get, value_of
 from lowmere.store.feeder_log import count_evidence, read_evidence
 from lowmere.store.votes import read_head
 
@@ -30,6 +34,8 @@ class LastDecision(NamedTuple):
     refusals: int
     checked_caps_kw: Floats  # by slot; inf under a cut that no sum has checked
     reserved_for_unheard: bool  # Some farm that its sum lacked had never declared its load.
+    roster_revision: int  # that `unseen` is for
+    unseen: UnseenRoom | None
 
 
 class LastDecisions:
@@ -40,11 +46,18 @@ class LastDecisions:
         self._decisions: dict[str, LastDecision] = {}
 
     async def read(
-        self, client: Client, feeder_id: str, round: int, patient_until_s: float
+        self, client: Client, feeder_id: str, round: int, patient_until_s: float, roster_revision: int = 0
     ) -> LastDecision | None:
-        """The decision of `round` or a later one. Signatures are awaited until that monotonic time."""
+        """The decision of `round` or a later one. Signatures are awaited until that monotonic time.
+
+        Given the revision of its roster, it also works out the room that the feeder's reserves take.
+        """
         known = self._decisions.get(feeder_id)
-        if known and known.last.round == round and known.last.is_signed:
+        if (
+            known
+            and known.last.is_signed
+            and (known.last.round, known.roster_revision) == (round, roster_revision)
+        ):
             return known
         until_s = patient_until_s if not known or known.last.is_signed else -math.inf
         keys = layout.FeederKeys(feeder_id)
@@ -81,8 +94,18 @@ class LastDecisions:
         ended = last.round - (not is_signed)  # Until a refusal is signed and copied, a rollback can undo it.
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, ended)
         caps_kw = np.where(unpack_slots(evidence.limit.unchecked), np.inf, checked_caps_kw(evidence))
+        rosters = (await client.read(Get(keys.roster)))[0] if roster_revision else []
+        roster = value_of(rosters, Feeder, None)
+        unseen = await asyncio.to_thread(unseen_room, roster, stored.head.merge_state) if roster else None
         self._decisions[feeder_id] = LastDecision(
-            last, evidence.decided_s, version, refusals, caps_kw, "unheard_kw" in verdict.idle_terms
+            last,
+            evidence.decided_s,
+            version,
+            refusals,
+            caps_kw,
+            "unheard_kw" in verdict.idle_terms,
+            roster_revision,
+            unseen,
         )
         return self._decisions[feeder_id]
 

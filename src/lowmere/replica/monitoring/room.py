@@ -4,18 +4,21 @@ from msgspec import Struct
 
 
 class UnseenRoom(Struct, frozen=True):
-    """What reserves take while every farm reports, by the roster alone. Two meters need none."""
+    """What reserves take while every farm reports. Two meters need none."""
 
     parts_kw: dict[str, float]  # by what it is for
     total_kw: float
     part_of_cap: float
     meters_would_pay: bool
+    without_solar_kw: float | None = None  # the total, if farms that are not yet heard have no solar
 
     def in_words(self) -> str:
         """One line with every part, and the advice if there is any."""
         parts = ", ".join(f"{label} {kw:.0f} kW" for label, kw in self.parts_kw.items()) or "nothing"
         text = (
-            f"about {self.total_kw:.0f} kW by the roster, or {self.part_of_cap:.0%} of the cap ({parts}), "
+            f"about {self.total_kw:.0f} kW, or {self.part_of_cap:.0%} of the cap ({parts}), "
             "and more while any farm is absent"
         )
+        if self.without_solar_kw is not None:
+            text += f". That falls to {self.without_solar_kw:.0f} kW if the farms not yet heard have no solar"
         return text + ". Two feeder meters would free it, and would pay off" * self.meters_would_pay

@@ -1,15 +1,15 @@
-"""The room that a feeder's roster alone reserves."""
+"""The room that a feeder's reserves take, by its roster and what its farms have declared."""
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import room_taken
 from lowmere.replica.monitoring.room import UnseenRoom
 
 
-def unseen_room(feeder: Feeder) -> UnseenRoom | None:
-    """What the feeder gives up for having fewer than two meters; None if it has two."""
+def unseen_room(feeder: Feeder, state: bytes = b"") -> UnseenRoom | None:
+    """What the feeder gives up for having fewer than two meters, in the check's `state`; None with two."""
     if feeder.has_two_meters:
         return None
-    room = room_taken(feeder)
+    room, least = room_taken(feeder, state), room_taken(feeder, state, unheard_have_sun=False)
     parts_kw = {
         "guard": room.guard_kw,
         "large connections": room.floors_kw,
@@ -20,5 +20,6 @@ def unseen_room(feeder: Feeder) -> UnseenRoom | None:
         {label: round(kw, 1) for label, kw in parts_kw.items() if kw},
         round(room.total_kw, 1),
         round(room.total_kw / feeder.cap_kw, 4),
-        room.meters_would_pay and not feeder.branches,  # The sum steers those, with meters or without.
+        least.meters_would_pay and not feeder.branches,  # The sum steers those, with meters or without.
+        round(least.total_kw, 1) if least.total_kw < room.total_kw else None,
     )
