@@ -15,7 +15,7 @@ from lowmere.core.protocol.codec import NewerFormat
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.store import layout
-from lowmere.store.backup import unpack
+from lowmere.store.backup import MAGIC, unpack
 from tests.hostile.api import serving
 
 
@@ -77,3 +77,26 @@ async def test_a_restore_that_is_not_agreed_to_prints_json_if_asked(scene, tmp_p
 def test_a_command_passes_over_a_replica_that_is_too_old_for_a_record():
     answers = {"old": (400, json.dumps({"error": str(NewerFormat(4, 3))}).encode()), "new": (200, b"status")}
     assert _first_answer(list(answers), answers.__getitem__, 0) == b"status"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("words", "size", "complaint"),
+    [
+        ("restore huge --yes", 3 * 2**30, "larger than the 2 GiB"),
+        ("restore huge --yes", 2**29, "checksum is wrong"),
+        ("restore huge --yes --replica replica.toml", 2**29, "checksum is wrong"),
+        *(
+            (words, 3 * 2**30, "huge: [Errno 27] it is larger than 16 MiB")
+            for words in ("changes --config huge", "replica huge", "farm run huge", "meter run huge")
+        ),
+    ],
+)
+def test_a_huge_file_is_refused_without_being_read_into_memory(tmp_path, words, size, complaint):
+    with (tmp_path / "huge").open("wb") as file:
+        file.write(MAGIC)
+        file.truncate(size)
+    command = ["prlimit", f"--data={2**29}", LOWMERE, *words.split()]
+    env = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Each thread's buffer counts as data.
+    done = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True, check=False)
+    assert (done.returncode, complaint in done.stderr) == (2, True), done.stderr

@@ -11,7 +11,6 @@ import pytest
 from lowmere.store.backup import unpack
 from tests.deployment.coop import Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
-from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.cluster
 
@@ -23,6 +22,8 @@ def coop_with_copies(folder: Path, replicas: int):
         (folder / "elsewhere").mkdir()
         for number, config in enumerate(coop.configs):
             config.write_text(f'outside_copy = "{folder}/elsewhere/{number}"\n{config.read_text()}')
+        if replicas == 1:
+            (folder / "elsewhere/0").touch()
         coop.start_all()
         coop.await_quorum()
         yield coop
@@ -187,17 +188,24 @@ def test_replicas_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp
         assert {first_answer(coop, token, number) for number in reversed(range(replicas))} == {401}
 
 
-@still_open("no copy outlives every machine")
-def test_whole_machines_that_are_all_rolled_back_never_answer_from_their_old_disks(tmp_path, monkeypatch):
+@pytest.mark.parametrize("running", [coop_with_copies, running_coop])
+def test_whole_machines_that_are_all_rolled_back_need_one_copy_from_elsewhere(tmp_path, monkeypatch, running):
+    """Limit L8: with every copy rolled back, a change comes back only from a backup that holds it."""
     monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
-    with running_coop(tmp_path, 3) as coop:
+    with running(tmp_path, 3) as coop:
         token = coop.ask("operators", "add", "leaver")["token"]
         coop.stop_all()
         shutil.copytree(state, tmp_path / "old state")
         remove_the_leaver_and_roll_back(coop)
+        latest = [each.read_bytes() for each in state.glob("lowmere/*.backup")]
         shutil.rmtree(state)
         (tmp_path / "old state").rename(state)
         coop.start_all()
+        if running is running_coop:
+            assert first_answer(coop, token) == 200
+            (tmp_path / "backup").write_bytes(next(each for each in latest if b"removed the login" in each))
+            coop.ask("replicas", "list", "--wait", 120)
+            coop.ask("restore", "backup", "--yes")
         assert first_answer(coop, token) == 401
 
 

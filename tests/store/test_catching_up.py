@@ -10,6 +10,7 @@ import random
 import shutil
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -27,7 +28,7 @@ from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.config import ReplicaConfig, read_replica_config
-from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
+from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
 from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig
 from lowmere.store import layout
@@ -61,6 +62,8 @@ def configs_from_init(folder: Path, count: int = 1, host: str = "127.0.0.1") -> 
 
 def with_copies(folder: Path, count: int = 1, host: str = "127.0.0.1") -> list[ReplicaConfig]:
     configs = configs_from_init(folder, count, host)
+    if count == 1:
+        (folder / "a").touch()
     return [replace(each, outside_copy=str(folder / each.member.name)) for each in configs]
 
 
@@ -221,7 +224,7 @@ async def test_a_change_is_confirmed_though_the_store_restarts_just_after_it(tmp
 
     member.before = restart
     await OutsideCopy(config, member, CLOCK).catch_up()
-    assert (tmp_path / "a").exists()
+    assert (tmp_path / "a").stat().st_size
 
 
 def test_a_lone_replica_that_serves_other_machines_does_not_start_without_a_copy(tmp_path):
@@ -262,8 +265,10 @@ async def test_a_replica_with_no_copy_waits_for_those_that_are_comparing(tmp_pat
         assert [*answers, (await scene.ask("GET operators"))[0]] == [503, 200]
 
 
-async def test_its_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path):
-    (config,), store = with_copies(tmp_path, host="a.example"), (await founded()).client
+@pytest.mark.parametrize("host", ["a.example", "127.0.0.1"])
+async def test_a_lone_machines_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path, host):
+    (config,), store = with_copies(tmp_path, host=host), (await founded()).client
+    (tmp_path / "a").unlink()
     with pytest.raises(OSError, match="Mount its storage"):
         await catch_up(config, Etcd(), CLOCK, 0)
     with pytest.raises(Unavailable, match="Mount its storage"):
@@ -285,13 +290,19 @@ async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_pa
         await catch_up(config, image, CLOCK, 0)
 
 
-async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tmp_path):
-    (config,), store = with_copies(tmp_path), (await founded()).client
+@pytest.mark.parametrize(("count", "is_whole_machine"), [(1, False), (1, True), (3, False)])
+async def test_a_first_image_waits_while_its_share_is_not_mounted(
+    tmp_path, monkeypatch, count, is_whole_machine
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
+    config, store = with_copies(tmp_path, count)[0], (await founded()).client
     shutil.copytree(data := config.member.data_dir, tmp_path / "image")
     await catch_up(config, Etcd(), CLOCK, 0)
     await OutsideCopy(config, store, CLOCK).catch_up()
     shutil.rmtree(data)
     (tmp_path / "image").rename(data)
+    if is_whole_machine:
+        shutil.rmtree(state)
     (tmp_path / "a").rename(tmp_path / "unmounted")
     with pytest.raises(OSError, match="Mount its storage"):
         await catch_up(config, empty := Etcd(), CLOCK, 0)
@@ -300,13 +311,38 @@ async def test_a_first_image_on_loopback_waits_while_its_share_is_not_mounted(tm
     assert await state_of(empty) == await state_of(store)
 
 
-async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd, report=print) -> None:
+async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd, report=print, others=None) -> None:
+    """`others` has each other replica's `copy_doubt`."""
+
     async def survey(*_):
-        return {"a": Status("a", "", "voting")}
+        doubts = {"a": ""} | (others or {})
+        return {name: Status(name, "", "voting", copy_doubt=doubt) for name, doubt in doubts.items()}
 
     monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr(start_gate, "Client", lambda *_: store)
     await asyncio.wait_for(start_gate.pass_gate(config, CLOCK, report), 20)
+
+
+@pytest.mark.parametrize("ending", ["its share is mounted", "another replica compares"])
+async def test_several_replicas_whose_shares_are_all_missing_wait(tmp_path, monkeypatch, ending):
+    monkeypatch.setattr(start_gate, "STORAGE_S", 0.0)
+    monkeypatch.setattr(start_gate, "RETRY_S", 0.01)
+    monkeypatch.setattr(start_gate, "_read_unless_it_hangs", partial(asyncio.to_thread, read_copy))
+    config, call = with_copies(tmp_path, 3)[0], await founded()
+    image, said = copy.deepcopy(call.client), []
+    await revoke_farm(call, "farm-0")
+    await OutsideCopy(config, call.client, CLOCK).catch_up()
+    (tmp_path / "a").rename(tmp_path / "unmounted")
+    others = dict.fromkeys("bc", f"/mnt/copy {start_gate.CANNOT_VOUCH}")
+    passing = asyncio.create_task(pass_the_gate(monkeypatch, config, image, said.append, others))
+    await until(lambda: len(said) > 3 or passing.done())
+    assert "Mount its storage" in said[-1] and not passing.done()
+    if ending == "its share is mounted":
+        (tmp_path / "unmounted").rename(tmp_path / "a")
+    else:
+        others["b"] = ""
+    await passing
+    assert (await state_of(image) == await state_of(call.client)) == (ending == "its share is mounted")
 
 
 async def test_a_copy_that_was_given_up_as_lost_is_not_waited_for(tmp_path, monkeypatch):
@@ -330,6 +366,8 @@ async def test_a_folder_from_before_the_copy_was_moved_catches_up_with_the_new_o
     tmp_path, monkeypatch, before, after
 ):
     (config,), call = configs_from_init(tmp_path), await founded()
+    for name in filter(None, (before, after)):
+        (tmp_path / name).touch()
     old, new = (
         with_a_witness(replace(config, outside_copy=each and str(tmp_path / each)))
         for each in (before, after)
@@ -370,8 +408,10 @@ async def test_with_no_state_folder_only_several_replicas_start_without_a_file(t
     assert not with_a_witness(configs_from_init(tmp_path / "three", 3)[0]).outside_copy
     with pytest.raises(BadConfig, match="not a folder that this user can write to"):
         with_a_witness(*configs_from_init(tmp_path / "one"))
+    (config,) = with_copies(tmp_path)
+    (tmp_path / "a").unlink()
     with pytest.raises(OSError, match="Mount its storage"):
-        await catch_up(*with_copies(tmp_path), Etcd(), CLOCK, 0)
+        await catch_up(config, Etcd(), CLOCK, 0)
 
 
 async def test_a_default_copy_among_three_is_made_again_and_holds_up_no_change(tmp_path, monkeypatch):
@@ -441,3 +481,8 @@ async def test_a_restored_head_has_its_votes_and_not_the_old_disks_digest(tmp_pa
     await OutsideCopy(config, store, CLOCK).catch_up()
     await catch_up(config, image, CLOCK, 0)
     assert {KEYS.head, vote} <= image.items.keys() and KEYS.digest not in image.items
+
+
+def test_a_replica_starts_after_the_shares_that_may_hold_its_outside_copy():
+    unit = (Path(__file__).parents[2] / "deploy/systemd/lowmere-replica.service").read_text()
+    assert any(line.startswith("After=") and "remote-fs.target" in line for line in unit.splitlines())

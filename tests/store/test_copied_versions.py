@@ -198,7 +198,7 @@ async def test_a_lone_replica_goes_on_though_its_copy_is_slower_than_each_wait(t
 async def test_a_draw_that_is_stored_late_is_copied(tmp_path, monkeypatch, store):
     monkeypatch.setattr("lowmere.replica.outside_copy.FOLLOW_S", 0.01)
     async with in_background(OutsideCopy(*with_copies(tmp_path), store, store.clock).follow()):
-        await until((tmp_path / "a").exists)
+        await until(lambda: (tmp_path / "a").stat().st_size)
         store.put(*(late := day_of_draws("a", 1).popitem()))
         await until(lambda: late in unpack((tmp_path / "a").read_bytes()).values.items(), 20)
 

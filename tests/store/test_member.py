@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.runtime.pki.authority import Authority
 from lowmere.store.client import (
+    MAX_REQUEST_BYTES,
     BadRequest,
     Client,
     Delete,
@@ -55,6 +56,9 @@ async def test_transactions(tmp_path: Path) -> None:
         ]
         with pytest.raises(BadRequest):
             await client.txn([], [Put("/twice", b"1"), Put("/twice", b"2")])
+        for excess in 2**10, 2**20:  # etcd refuses the first, and gRPC the second.
+            with pytest.raises(BadRequest):
+                await client.txn([], [Put("/large", bytes(MAX_REQUEST_BYTES + excess))], deadline_s=120)
         await cluster.pause(0)
         with pytest.raises(StoreUnavailable):
             await client.txn([], [Get("/a0")], deadline_s=0.1)

@@ -21,7 +21,7 @@ Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 
 def backup(api: ApiClient, file: File) -> None:
     """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
-    from lowmere.store.backup import save, unpack
+    from lowmere.store.backup import read_file, save, unpack
     from lowmere.store.divergence import keep_if_it_has_more
 
     with writing(file):
@@ -29,8 +29,8 @@ def backup(api: ApiClient, file: File) -> None:
             raise UserError(f"{file} is not a backup, so it was not replaced")
         data = api.ask("GET", "backup", into=bytes)
         taken = unpack(data)
-        earlier = file.read_bytes() if file.exists() else b""
-        if earlier and (kept := keep_if_it_has_more(file, lambda: unpack(earlier), taken)):
+        has_earlier = file.exists() and file.stat().st_size
+        if has_earlier and (kept := keep_if_it_has_more(file, lambda: unpack(read_file(file)), taken)):
             typer.echo(f"lowmere: the earlier {kept}", err=True)
         save(file, taken)
     result = {
@@ -57,14 +57,20 @@ def restore(
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""
     import asyncio
 
-    from lowmere.store.backup import unpack
+    from lowmere.store.backup import MAX_UPLOAD_BYTES, read_file, unpack
     from lowmere.store.restore import Restored
 
     try:
-        data = file.read_bytes()
+        if not replica and file.stat().st_size > MAX_UPLOAD_BYTES:
+            raise UserError(
+                f"{file} is larger than the {MAX_UPLOAD_BYTES >> 30} GiB that the API takes; "
+                "if it is a backup, restore it on a replica's machine, with --replica"
+            )
+        saved = unpack(data := read_file(file))
     except OSError as error:
         raise UserError(f"can't read {file}: {error.strerror}") from None
-    saved = unpack(data)
+    except MemoryError:
+        raise UserError(f"{file} does not fit in this machine's memory") from None
     if not yes:
         typer.confirm("Prices that were changed since the backup will go back. Go on?", abort=True, err=True)
     if replica:

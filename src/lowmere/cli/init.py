@@ -163,6 +163,11 @@ def init(
             "\nA lone replica starts only with `outside_copy` in its replica.toml: the path of an empty file "
             "on storage that outlives its machine."
         )
+    elif len({each.host for each in servers}) > 1:
+        warnings += (
+            "\nEach replica keeps a copy of the store on its own machine. To survive the loss of every "
+            "machine, set `outside_copy` in each replica.toml to an empty file on other storage."
+        )
     show(
         {
             "operator": str(folder / "operator.toml"),

@@ -8,6 +8,8 @@ import typer
 from lowmere.cli.remote import ApiClient, segment
 from lowmere.errors import UserError
 
+MOST_PIPED = 4096  # characters; far more than a token has
+
 operators = typer.Typer(name="operators", help="Add, list and remove logins.", no_args_is_help=True)
 
 
@@ -49,7 +51,8 @@ def tokens(
     """
     from lowmere.provision.operator import read_operator_config
 
-    bound = bound_tokens(api, sys.stdin.read().strip() if stdin else read_operator_config(api.config).token)
+    token = sys.stdin.read(MOST_PIPED).strip() if stdin else read_operator_config(api.config).token
+    bound = bound_tokens(api, token)
     if replica and replica not in bound:
         raise UserError(f"there is no replica called {replica}, only {', '.join(bound)}")
     bound = {replica: bound[replica]} if replica else bound

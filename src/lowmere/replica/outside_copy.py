@@ -22,7 +22,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import Backup, read_store, read_store_again, remove_drafts, save, unpack
+from lowmere.store.backup import Backup, read_file, read_store, read_store_again, remove_drafts, save, unpack
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, under
 from lowmere.store.copy_notes import CopyNote, read_coming_votes, until_copied
 from lowmere.store.divergence import keep_if_it_has_more
@@ -65,7 +65,7 @@ class OutsideCopy:
 
     async def before_confirming(self) -> None:
         """Waits until a change that was just stored is copied. Raises Unavailable, unless ours is a spare."""
-        if not self._is_spare():
+        if not is_spare(self._config):
             await self.catch_up()
         await until_copied(self._client)
 
@@ -175,7 +175,7 @@ class OutsideCopy:
     def _replace(self, backup: Backup) -> None:
         """A file with anything that the store lacks is kept under another name."""
         member = self._config.member
-        is_lost = self._is_spare() and _make_folder_for(self._path) and not self._path.exists()
+        is_lost = is_spare(self._config) and _make_folder_for(self._path) and not self._path.exists()
         if not is_lost and (kept := keep_if_it_has_more(self._path, self._read_file, backup)):
             log.error("%s", kept)
         if not self._written:
@@ -190,10 +190,11 @@ class OutsideCopy:
     def _read_file(self) -> Backup | None:
         return self._written.get(_identity(self._path)) or read_copy(self._config)
 
-    def _is_spare(self) -> bool:
-        """Whether nobody asked for this copy, and other replicas hold every change too."""
-        member = self._config.member
-        return self._path == _default_copy(member) and len(current_peers(member)) > 1
+
+def is_spare(config: ReplicaConfig) -> bool:
+    """Whether nobody asked for this replica's copy, and other replicas hold every change too."""
+    member = config.member
+    return Path(str(config.outside_copy)) == _default_copy(member) and len(current_peers(member)) > 1
 
 
 def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
@@ -243,12 +244,14 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
     """
     path, mark = Path(str(config.outside_copy)), MemberDisk(config.member).outside_copy_mark
     try:
-        if not (data := path.read_bytes()) and not _is_marked(mark, path):
+        if not path.stat().st_size and path.is_file() and not _is_marked(mark, path):
             return None
+        data = read_file(path)
     except FileNotFoundError:
         if _is_marked(mark, path):
             raise OSError(
-                f"it is gone. Mount its storage; or if it is lost for good, delete {mark}"
+                f"it is gone. Mount its storage; or if it is lost for good, delete {mark}, "
+                "and leave an empty file in the copy's place"
             ) from None
         if _must_exist(config, path):
             raise OSError(
@@ -270,11 +273,14 @@ def _identity(path: Path) -> tuple[int, ...]:
 
 
 def _must_exist(config: ReplicaConfig, path: Path) -> bool:
-    """A lone replica takes a missing file for new only on loopback, and on the state folder's word."""
-    if len(current_peers(config.member)) > 1:
+    """Whether a missing file may be one that was written, although the disk has no mark of it.
+
+    An image of the whole machine can be older than both marks, and a lone replica has no other witness.
+    """
+    if is_spare(config):
         return False
-    mark = _second_mark(config.member)
-    return config.needs_its_copy or not _make_folder_for(mark) or _is_marked(mark, path)
+    is_lone_and_named = len(current_peers(config.member)) == 1 and path != _default_copy(config.member)
+    return is_lone_and_named or _is_marked(_second_mark(config.member), path)
 
 
 def _default_copy(member: MemberConfig) -> Path:

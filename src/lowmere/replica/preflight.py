@@ -29,6 +29,7 @@ from lowmere.store.etcd.member_list import read_member_list
 from lowmere.store.etcd.process import find_etcd
 
 KERNEL = Path("/proc/sys/net/ipv4")  # Its settings for ports hold for IPv6 too.
+MAX_FOUNDING_BYTES = 2**29  # several times the rosters of the largest co-op that `init` takes
 
 
 def check_replica(config: ReplicaConfig) -> None:
@@ -42,7 +43,7 @@ def check_replica(config: ReplicaConfig) -> None:
         raise BadConfig("`founding` is missing, though `member.is_founder` is true")
     if config.founding:
         try:
-            decode(check_file("founding", config.founding), Bootstrap)
+            decode(check_file("founding", config.founding, most_bytes=MAX_FOUNDING_BYTES), Bootstrap)
         except Malformed as error:
             raise BadConfig(f"`founding`: {config.founding} can't be read: {error}") from None
 

@@ -4,6 +4,8 @@ A quorum puts one old disk right, but not a lone replica's, nor every replica's 
 compares the store with its copy, and restores what the store has lost. A change may be only in the copy of
 the replica that confirmed it, so each also waits for the others that are still comparing. So does the API of
 a replica with no copy, since a change to the old store would make the loss permanent.
+
+A named copy that can't be read is not skipped: the replica waits for it, or until another has compared.
 """
 
 import asyncio
@@ -12,7 +14,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from pathlib import Path
 
@@ -20,7 +22,7 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.config import ReplicaConfig
-from lowmere.replica.outside_copy import read_copy, with_later_copy
+from lowmere.replica.outside_copy import is_spare, read_copy, with_later_copy
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
@@ -40,11 +42,12 @@ log = logging.getLogger(__name__)
 
 COMPARING = "It answers nobody until it has compared the store with its outside copy."
 NO_QUORUM = "It has yet to reach a quorum, and to compare the store with its outside copy."
+CANNOT_VOUCH = "can't vouch for the store"
 LOOK_S = 0.1  # between surveys of the replicas
 # How long there must have been a quorum, before another replica is passed over as a silent one is.
 NO_QUORUM_S, COMPARING_S = 10.0, 90.0
 RETRY_S = 1.0
-STORAGE_S = 20.0  # to read the copy, where other replicas wait for this one
+STORAGE_S = 20.0  # for the copy's storage to be mounted and read, where other replicas wait for this one
 
 
 async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str], None]) -> None:
@@ -54,14 +57,23 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
         told = COMPARING
         await _voter_after(member, link, lambda _: False)
         report(COMPARING)
+        storage_due_s = time.monotonic() + STORAGE_S
+
+        async def is_vouched_for() -> bool:
+            """Whether the storage has had its time, and another replica has compared the store."""
+            if time.monotonic() < storage_due_s:
+                return False
+            found = await link.survey(current_peers(member), member.cluster_id)
+            return any(not each.copy_doubt for name, each in found.items() if name != member.name)
+
         while True:
             voter = await _voter_after(member, link, lambda name: name < member.name)
             doubt = ""
             if later := with_later_copy(config):
-                doubt = await _try_once(later, clock, voter)
+                doubt = await _try_once(later, clock, voter, is_vouched_for)
                 if doubt not in ("", COMPARING) and await asyncio.to_thread(_starts_afresh, config):
                     doubt = ""
-            if not (doubt := doubt or await _try_once(config, clock, voter)):
+            if not (doubt := doubt or await _try_once(config, clock, voter, is_vouched_for)):
                 break
             if doubt not in (told, COMPARING):
                 log.error("%s", told := doubt)
@@ -85,11 +97,7 @@ async def _voter_after(
     while True:
         began_s = time.monotonic()
         found = await link.survey(current_peers(member), member.cluster_id)
-        patience_s = {
-            name: NO_QUORUM_S if each.copy_doubt == NO_QUORUM else COMPARING_S
-            for name, each in found.items()
-            if each.copy_doubt
-        }
+        patience_s = {name: _patience_s(each.copy_doubt) for name, each in found.items() if each.copy_doubt}
         if member.name in patience_s or member.name not in found:
             patience_s[member.name] = math.inf
         voter = _voter(found, member.name)
@@ -98,6 +106,12 @@ async def _voter_after(
         await asyncio.sleep(LOOK_S)
         # A pause of this machine gives the others no time.
         waited_s = waited_s + min(time.monotonic() - began_s, RETRY_S) if voter else 0.0
+
+
+def _patience_s(doubt: str) -> float:
+    if CANNOT_VOUCH in doubt:
+        return STORAGE_S
+    return NO_QUORUM_S if doubt == NO_QUORUM else COMPARING_S
 
 
 async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int) -> None:
@@ -129,7 +143,9 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name)
 
 
-async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
+async def _try_once(
+    config: ReplicaConfig, clock: Clock, voter: Status, is_vouched_for: Callable[[], Awaitable[bool]]
+) -> str:
     """Why the store may still lack something that this replica's copy holds; empty if it can't."""
     member, peers = config.member, current_peers(config.member)
     urls = {peer.name: peer.client_url for peer in peers} | {member.name: member.local_client_url}
@@ -141,8 +157,9 @@ async def _try_once(config: ReplicaConfig, clock: Clock, voter: Status) -> str:
     except (StoreUnavailable, Unavailable):
         return COMPARING
     except Exception as error:  # of the storage, or of whatever a thief has stored
-        doubt = f"{config.outside_copy} can't vouch for the store"
-        if len(peers) == 1:
+        doubt = f"{config.outside_copy} {CANNOT_VOUCH}"
+        awaits_storage = isinstance(error, OSError) and not is_spare(config)
+        if len(peers) == 1 or (awaits_storage and not await is_vouched_for()):
             return f"{doubt}, so this replica waits: {error}."
         log.error("%s, so only the other replicas do: %s", doubt, error)
     finally:

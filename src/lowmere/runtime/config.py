@@ -10,6 +10,7 @@ import msgspec
 from msgspec.inspect import LiteralType, StructType, Type, UnionType, type_info
 
 from lowmere.errors import UserError
+from lowmere.runtime.files import read_small
 
 T = TypeVar("T")
 Hex = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})+$")]
@@ -22,7 +23,7 @@ class BadConfig(UserError):
 def read_config(path: Path, kind: type[T]) -> T:
     """A TOML file, decoded as `kind`. Raises BadConfig."""
     try:
-        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=kind)
+        return msgspec.toml.decode(read_small(path).decode("utf-8-sig"), type=kind)
     except PermissionError as error:
         raise BadConfig(f"{path}: {error.strerror}; run this as the file's owner (sudo -u USER)") from None
     except msgspec.ValidationError as error:

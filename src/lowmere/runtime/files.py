@@ -1,13 +1,17 @@
 """Writing small files so that a crash leaves the old contents or the new, and the limit on open files."""
 
 import contextlib
+import errno
 import os
 import resource
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 from lowmere.errors import UserError
+
+SMALL_FILE_BYTES = 16 * 2**20
 
 
 @contextlib.contextmanager
@@ -21,10 +25,17 @@ def writing(path: Path) -> Iterator[None]:
 
 def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
     """Replaces a file's contents, and returns once they are on the disk."""
+    with replacing(path, mode) as file:
+        file.write(data)
+
+
+@contextlib.contextmanager
+def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """A file to write to, which replaces `path` on the disk at the end of the block."""
     draft = path.with_suffix(".new")
     with open(draft, "wb", opener=partial(os.open, mode=mode)) as file:
         try:
-            file.write(data)
+            yield file
             file.flush()
             os.fsync(file.fileno())
         except OSError:
@@ -32,6 +43,14 @@ def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
             raise
     draft.replace(path)
     sync_folder(path.parent)
+
+
+def read_small(path: Path, most_bytes: int = SMALL_FILE_BYTES) -> bytes:
+    """The contents of a config, key or certificate. Raises OSError, as for one that is far too large."""
+    with path.open("rb") as file:
+        if len(data := file.read(most_bytes + 1)) > most_bytes:
+            raise OSError(errno.EFBIG, f"it is larger than {most_bytes >> 20} MiB")
+    return data
 
 
 def raise_open_file_limit() -> None:

@@ -9,7 +9,7 @@ import glob
 import hashlib
 import os
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from msgspec import Struct
@@ -27,6 +27,7 @@ from lowmere.store.feeder_log import last_outcome
 from lowmere.store.votes import has_a_majority, votes_in
 
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
+MAX_UPLOAD_BYTES = 2 * 2**30  # of a backup that is restored through the API
 # These describe the running processes, and would mislead any others.
 WORKING = (
     layout.NOTES,
@@ -94,13 +95,28 @@ def remove_drafts(file: Path) -> None:
             draft.parent.rmdir()
 
 
+def read_file(file: Path) -> bytes:
+    """A backup file's bytes. Raises OSError, or UserError if it is damaged or is no backup.
+
+    The checksum is checked first, a block at a time, so a wrong file of any size takes no memory.
+    """
+    with file.open("rb") as opened:
+        _check_head(opened.read(len(MAGIC) + 32), lambda: hashlib.file_digest(opened, "sha256").digest())
+        opened.seek(0)
+        return opened.read()
+
+
+def _check_head(head: bytes, digest_of_rest: Callable[[], bytes]) -> None:
+    if not head.startswith(MAGIC):
+        raise UserError("this is not a Lowmere backup")
+    if head.removeprefix(MAGIC) != digest_of_rest():
+        raise UserError("the backup is damaged or cut short: its checksum is wrong")
+
+
 def unpack(data: bytes) -> Backup:
     """The backup in a file's bytes. Raises UserError if it is damaged, or is no backup."""
-    if not data.startswith(MAGIC):
-        raise UserError("this is not a Lowmere backup")
-    checksum, body = data[len(MAGIC) : len(MAGIC) + 32], data[len(MAGIC) + 32 :]
-    if hashlib.sha256(body).digest() != checksum:
-        raise UserError("the backup is damaged or cut short: its checksum is wrong")
+    head, body = data[: len(MAGIC) + 32], data[len(MAGIC) + 32 :]
+    _check_head(head, lambda: hashlib.sha256(body).digest())
     try:
         backup = decode(body, Backup)
         decode(backup.values.get(layout.SETTINGS, b""), Settings)

@@ -233,12 +233,20 @@ class Client:
                 await self.call("kv/txn", {"compare": [is_leased], "success": [again]}, TxnReply)
 
     async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
-        """Calls `on_change` at the start, and soon after each write in the range, until the member stops."""
+        """Calls `on_change` at the start, and soon after each write in the range, until the watch ends.
+
+        The caller then opens another. A member that catches up from a snapshot cancels its watches but leaves
+        their streams open, so a cancellation raises StoreUnavailable.
+        """
         request = msgspec.json.encode({"create_request": _span(span)})
         try:
             async with self._session.post(f"{self._url}/v3/watch", data=request) as response:
-                async for _ in response.content.iter_any():
+                unfinished = b""  # A reply is one line, of any length.
+                async for data in response.content.iter_any():
                     on_change()
+                    *lines, unfinished = (unfinished + data).split(b"\n")
+                    if any(map(_ends_watch, lines)):
+                        raise StoreUnavailable("etcd cancelled the watch")
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailable(f"etcd can't be reached: {error}") from None
 
@@ -322,7 +330,16 @@ class _Error(Struct):
     message: str
 
 
+class _WatchResult(Struct):
+    canceled: bool = False
+
+
+class _WatchReply(Struct):
+    result: _WatchResult | None = None  # None in an error
+
+
 _INVALID_ARGUMENT = 3
+_TOO_LARGE = "larger than max"  # gRPC's own refusal, whose code etcd also uses for a full or busy store
 
 
 async def read_record(client: Client, key: str, kind: type[T], deadline_s: float | None = None) -> T | None:
@@ -333,12 +350,21 @@ async def read_record(client: Client, key: str, kind: type[T], deadline_s: float
         return None
 
 
+def _ends_watch(line: bytes) -> bool:
+    try:
+        result = msgspec.json.decode(line, type=_WatchReply).result
+    except msgspec.DecodeError:
+        return True
+    return result is None or result.canceled
+
+
 def _failure(body: bytes) -> Exception:
     try:
         error = msgspec.json.decode(body, type=_Error)
     except msgspec.DecodeError:
         return StoreUnavailable(body[:200].decode(errors="replace"))
-    return (BadRequest if error.code == _INVALID_ARGUMENT else StoreUnavailable)(error.message)
+    is_our_mistake = error.code == _INVALID_ARGUMENT or _TOO_LARGE in error.message
+    return (BadRequest if is_our_mistake else StoreUnavailable)(error.message)
 
 
 def _compare(condition: Condition) -> dict[str, object]:

@@ -1,5 +1,6 @@
 """What a store lacks that a backup holds: changes, outcomes, and the history of rounds and draws."""
 
+import shutil
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -8,7 +9,7 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Settings
 from lowmere.errors import UserError
-from lowmere.runtime.files import write_atomically
+from lowmere.runtime.files import replacing
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind, CapsEntry
 from lowmere.store.backup import Backup, awaits_votes, backed_up_rounds, heads_and_votes
@@ -84,7 +85,8 @@ def keep_if_it_has_more(file: Path, read: Callable[[], Backup | None], new: Back
     except (UserError, Malformed, ValueError) as error:
         reason = str(error)
     kept = Path(f"{file}.kept-{time.time_ns()}")
-    write_atomically(kept, file.read_bytes(), 0o600)  # not moved, so that no crash leaves the place empty
+    with file.open("rb") as old, replacing(kept, 0o600) as new_file:
+        shutil.copyfileobj(old, new_file)  # not moved, so that no crash leaves the place empty
     return f"{file} is kept as {kept}, since {reason}; see `lowmere restore`"
 
 

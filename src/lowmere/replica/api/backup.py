@@ -16,7 +16,6 @@ from lowmere.store.votes import VOTE_S
 
 routes = Routes(use_the_clock=True)
 
-MAX_BACKUP_BYTES = 2 * 2**30
 PATIENCE_S = 540.0  # for one to come and its restore to begin; less than a command waits
 
 

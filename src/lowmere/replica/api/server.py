@@ -48,6 +48,7 @@ from lowmere.runtime.clock import Clock
 from lowmere.runtime.pki.authority import load_key
 from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
+from lowmere.store.backup import MAX_UPLOAD_BYTES
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.latest_keys import LatestKeys
@@ -233,7 +234,7 @@ async def _with_body(route: Route, request: web.Request, limit_s: float) -> web.
     """The request, once all of its body has come."""
     if route.role == "operator":
         is_restore = route.handler is backup.restore_backup
-        request = request.clone(client_max_size=backup.MAX_BACKUP_BYTES if is_restore else MAX_BODY_BYTES)
+        request = request.clone(client_max_size=MAX_UPLOAD_BYTES if is_restore else MAX_BODY_BYTES)
     try:
         async with asyncio.timeout(limit_s):
             await request.read()

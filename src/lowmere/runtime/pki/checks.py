@@ -11,16 +11,17 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from lowmere.runtime.config import BadConfig
+from lowmere.runtime.files import SMALL_FILE_BYTES, read_small
 from lowmere.runtime.pki.authority import fingerprint, read_certificate
 from lowmere.runtime.pki.tls import TlsFiles
 
 T = TypeVar("T")
 
 
-def check_file(key: str, path: str, size: int | None = None) -> bytes:
+def check_file(key: str, path: str, size: int | None = None, most_bytes: int = SMALL_FILE_BYTES) -> bytes:
     """The contents of a file, which must be readable, and `size` bytes long if that is given."""
     try:
-        data = Path(path).read_bytes()
+        data = read_small(Path(path), most_bytes)
     except OSError as error:
         raise BadConfig(f"`{key}`: can't read {path}: {error.strerror}") from None
     if size not in (None, len(data)):

@@ -1,0 +1,64 @@
+"""A watch that etcd cancels ends, so that its caller opens another."""
+
+import asyncio
+import signal
+import ssl
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from lowmere.store.client import Client, Put, StoreUnavailable, under
+from tests.store.cluster import answered, started_cluster
+
+CREATED = b'{"result":{"header":{},"created":true}}\n'
+CANCELLED = b'{"result":{"header":{},"canceled":true,"compact_revision":"9"}}\n'
+LIMIT_S = 120
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [[CREATED + CANCELLED], [CREATED, CANCELLED[:30], CANCELLED[30:]], [CREATED, b'{"error":{"code":14}}\n']],
+    ids=["in one packet", "in two packets", "an error"],
+)
+async def test_a_watch_ends_at_a_cancellation_though_its_stream_stays_open(parts):
+    heard = asyncio.Queue()
+
+    async def stream(request):
+        await (response := web.StreamResponse()).prepare(request)
+        for part in parts:
+            await response.write(part)
+            await heard.get()
+        await asyncio.Event().wait()
+
+    app = web.Application()
+    app.router.add_post("/v3/watch", stream)
+    async with TestServer(app) as server:
+        client = Client(str(server.make_url("")), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        with pytest.raises(StoreUnavailable, match="cancelled"):
+            await asyncio.wait_for(client.watch(under("/a/"), lambda: heard.put_nowait(None)), LIMIT_S)
+        await client.close()
+
+
+@pytest.mark.cluster
+async def test_a_watch_reports_a_write_or_ends_after_its_member_catches_up_from_a_snapshot(tmp_path):
+    async with started_cluster(tmp_path, 3, snapshot_entries=100) as cluster:
+        changed, writer = asyncio.Event(), cluster.clients[0]
+        watch = asyncio.create_task(cluster.clients[2].watch(under("/watched/"), changed.set))
+        await asyncio.wait_for(changed.wait(), LIMIT_S)
+        await cluster.pause(2)
+        # More entries than etcd's log keeps, and than it queues for a silent member.
+        await asyncio.gather(*(cluster.write(number % 2, 240) for number in range(50)))
+        revision = (await answered(lambda: writer.txn((), [Put("/last", b"")]))).revision
+        await writer.call("kv/compaction", {"revision": revision, "physical": True}, dict, LIMIT_S)
+        await cluster.write(0, 250)  # so that the next snapshot is of the compacted store
+        cluster.signal(signal.SIGCONT, 2)
+        await cluster.check()
+        changed.clear()
+        await answered(lambda: writer.txn((), [Put("/watched/key", b"")]))
+        reported = asyncio.create_task(changed.wait())
+        done, _ = await asyncio.wait([watch, reported], timeout=LIMIT_S, return_when=asyncio.FIRST_COMPLETED)
+        for task in watch, reported:
+            task.cancel()
+        await asyncio.gather(watch, reported, return_exceptions=True)
+        assert done
