@@ -37,7 +37,7 @@ def test_a_proof_needs_a_majority_and_shows_any_edit(tmp_path):
         coop.stop_all()
 
         def check(key=key):
-            return coop.run("check-proof", table, "--key", key)
+            return coop.run("check-proof", table, "--key", key, "--replica-list", 1)
 
         assert (
             "1 over it" in check().stdout and "2026-03-10T12:00+00:00  import: 612.000 kW" in check().stdout

@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
+from lowmere.core.protocol.replica_list import verify_list
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
@@ -15,6 +18,7 @@ from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.provision.replicas import CoopFolder
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.checks import expiry_s
+from lowmere.runtime.pki.replica_list_cache import list_from_text
 from tests.deployment.coop import SITES, Coop, eventually, running_coop, until
 from tests.deployment.farms import connected, running_farms
 from tests.store.test_damage import flip
@@ -118,6 +122,10 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
+        # The old keys sign for no later round, by the list that the cluster itself now has.
+        first, listed = coop.keys.first_list(["replica-0"]), coop.ask("replicas", "list", "--wait", 120)
+        key, signed = public_key(coop.keys.signing), list_from_text(listed["replica_list"])
+        assert verify_list(signed, key).had_replaced(verify_list(first, key), time.time() + 3600)
 
 
 def test_replacements_that_overlap_with_no_quorum_both_revoke_their_keys(tmp_path: Path) -> None:
@@ -151,6 +159,7 @@ def test_a_change_does_not_shut_out_an_old_machine_that_came_back_after_its_repl
         for replica in coop.replicas[1:]:
             replica.start()
         settled(coop)
+        assert not CoopFolder(coop.operator).lists.list_cache.replicas.revocations
         assert "replica-1 was replaced while there was no quorum" in refused(coop, "remove", "replica-2")
 
         coop.replicas[1].stop()

@@ -15,9 +15,9 @@ from lowmere.replica.owner.roster_sync import RosterSync, refusal
 from lowmere.runtime.pki.authority import fingerprint, new_key
 from lowmere.store import layout
 from lowmere.store.after_theft import kept_enrolments
+from lowmere.store.client import Delete
 from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments, read_register
 from lowmere.store.latest_keys import LatestKeys, read_undisputed_claims
-from tests.open_bugs import still_open
 from tests.schedules.etcd import Etcd
 
 ENROLMENT_KEY, KEYS = bytes(32), layout.FeederKeys("north")
@@ -129,10 +129,24 @@ async def test_a_confirmation_keeps_only_a_farms_latest_keys(tmp_path, stored):
     assert await scene.is_kept() == (stored in own)
 
 
-@still_open("only a replica that saw the rotation knows of it")
-async def test_keys_that_are_put_back_before_any_other_replica_has_seen_the_rotation(tmp_path):
+@pytest.mark.parametrize("thief", ["puts them back", "rotates them", "deletes the claim first"])
+@pytest.mark.parametrize("has_restarted", [False, True])
+async def test_old_keys_are_shut_out_though_no_other_replica_saw_the_rotation(tmp_path, thief, has_restarted):
     scene, given_up = Remembering(tmp_path), Folder()
     await scene.store(given_up)
     await scene.store(Folder(given_up), is_seen=False)
-    await scene.store(given_up)
+    if has_restarted:
+        scene.replica = LatestKeys(scene, "a", scene.file)
+    if thief == "deletes the claim first":
+        scene.apply((), [Delete(KEYS.claim("hill"))], ())
+    await scene.store(Folder(given_up) if thief == "rotates them" else given_up)
+    assert not await scene.is_kept()
+    await scene.store(Folder())
+    assert await scene.is_kept()
+
+
+async def test_the_keys_of_an_earlier_invitation_that_are_put_back_are_shut_out(tmp_path):
+    scene, revoked = Remembering(tmp_path), Folder()
+    for folder in revoked, Folder(), revoked:
+        await scene.store(folder)
     assert not await scene.is_kept()

@@ -1,4 +1,4 @@
-"""`check-proof` passes no table on the word of one replica's key (PRF-3, P7)."""
+"""`check-proof` passes no table on replicas' keys alone, which may have been revoked (PRF-3, P7)."""
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -9,7 +9,6 @@ from lowmere.core.protocol.proof import countersign, sign_proof
 from lowmere.core.protocol.replica_list import Credentials, ListedReplica, ReplicaList, sign_list
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import UserError
-from tests.open_bugs import still_open
 
 COOP, *REPLICAS = (bytes([number]) * 32 for number in range(4))
 TABLE = b"feeder_id,constraint,start,over_cap\r\nnorth,import,2026-03-01T00:00+00:00,no\r\n"
@@ -38,7 +37,7 @@ def refusal(tmp_path):
 
 def test_the_key_of_a_replica_that_was_once_alone_proves_nothing(refusal):
     first = REPLICAS[:1]
-    assert "only one replica signed" in refusal(first, first)
+    assert "only replicas signed" in refusal(first, first)
     assert "not the co-op's" in refusal(first, first, countersigner=first[0])
     assert "older replica list 1" in refusal(first, first, replica_list=3)
 
@@ -48,11 +47,11 @@ def test_a_lone_replicas_proof_passes_with_the_coops_signature_or_its_word_on_th
     assert not refusal(REPLICAS[:1], REPLICAS[:1], replica_list=1)
 
 
-def test_a_majority_of_three_needs_no_countersignature(refusal):
-    assert not refusal(REPLICAS, REPLICAS[:2])
+def test_a_majority_of_three_passes_with_the_coops_signature_or_its_word_on_the_list(refusal):
+    assert not refusal(REPLICAS, REPLICAS[:2], countersigner=COOP)
+    assert not refusal(REPLICAS, REPLICAS[:2], replica_list=1)
     assert "older replica list" in refusal(REPLICAS, REPLICAS[:2], replica_list=2)
 
 
-@still_open("the co-op's key says nothing of later revocations")
 def test_two_revoked_keys_of_an_earlier_list_prove_nothing(refusal):
-    assert refusal(REPLICAS, REPLICAS[:2])
+    assert "give that as --replica-list" in refusal(REPLICAS, REPLICAS[:2])

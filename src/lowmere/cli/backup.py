@@ -88,6 +88,8 @@ def restore(
         resumes = "Rounds go on."
     if done.awaits_review:
         resumes = "It may hold what a thief wrote, so no round runs until `lowmere replicas confirm`."
+    if done.token:
+        resumes += f"\nNone of its logins is trusted. Put this new token in operator.toml: {done.token}"
     api.show(done, f"{what}\n{resumes}")
 
 
@@ -111,9 +113,11 @@ def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
 
 async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     """Restores through this machine's replica, whose certificate stands in for a login."""
+    from msgspec.structs import replace
+
     from lowmere.replica.config import read_replica_config
     from lowmere.replica.ownership.heartbeat import check_clock
-    from lowmere.store.after_theft import for_review
+    from lowmere.store.after_theft import add_login_if_none, for_review
     from lowmere.store.client import Client, StoreUnavailable
     from lowmere.store.etcd.member_list import current_peers
     from lowmere.store.etcd.recovery import found_again
@@ -129,9 +133,9 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     try:
         recovery_epoch = await found_again(member)
         await check_clock(client, len(current_peers(member)), WORKERS_START_S)
-        return await restore(
-            client, saved, f"replica {member.name}", time.time(), force=force, recovery_epoch=recovery_epoch
-        )
+        who = f"replica {member.name}"
+        done = await restore(client, saved, who, time.time(), force=force, recovery_epoch=recovery_epoch)
+        return replace(done, token=await add_login_if_none(client, who))
     except StoreUnavailable as error:
         raise Unavailable(f"{error}; run the restore again") from None
     finally:

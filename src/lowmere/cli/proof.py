@@ -57,7 +57,7 @@ def proof(
         write_atomically(_signatures_of(out), encode_json(signed))
         write_atomically(out, table)
     how = f"To check them: lowmere check-proof {out.name} --key {key.hex()}"
-    if _rests_on_one_key(found):
+    if not found["countersigned"]:
         how += f" --replica-list {found['replica_list']}"
     api.show(found | {"key": key.hex()}, "\n".join([*_lines(found), f"Wrote {out} and {out}.sig. {how}"]))
 
@@ -71,7 +71,8 @@ def check_proof(
         int | None,
         typer.Option(
             min=1,
-            help="The number of the co-op's replica list, which you had from it. Older lists are refused.",
+            help="The number of the co-op's replica list, which you had from it. Older lists are refused. "
+            "A proof that the co-op did not countersign needs it.",
         ),
     ] = None,
     json: Json = False,
@@ -96,17 +97,13 @@ def check_proof(
         raise UserError(
             f"{file} is NOT proved: it is signed by the older replica list {found['replica_list']}"
         )
-    if _rests_on_one_key(found) and not replica_list:
+    if not (found["countersigned"] or replica_list):
         raise UserError(
-            f"{file} is NOT proved: only one replica signed it, whose key may since have been stolen. "
+            f"{file} is NOT proved: only replicas signed it, whose keys may since have been revoked. "
             "Ask the co-op to write it again where its keys are kept, or for the number of its replica list "
             "when the proof was made, and give that as --replica-list"
         )
     show(found, json, "\n".join(_lines(found)))
-
-
-def _rests_on_one_key(found: dict[str, Any]) -> bool:
-    return len(found["signed_by"]) == 1 and not found["countersigned"]
 
 
 def _signatures_of(file: Path) -> Path:

@@ -8,7 +8,7 @@ import inspect
 import math
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -89,19 +89,26 @@ def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
     return run
 
 
+@contextlib.contextmanager
+def changing_folder(config: Path) -> Iterator[None]:
+    """Waits until no other command is changing the co-op's folder. Each replica list must follow the last."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):  # The command says what is wrong with the folder.
+            lock = stack.enter_context((config.parent / "keys/lock").open("a"))
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                typer.echo("Waiting for another command that is changing the co-op's folder.", err=True)
+                fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
 def one_at_a_time(command: Callable[..., None]) -> Callable[..., None]:
-    """The command, once no other is changing the co-op's folder. Each replica list must follow the last."""
+    """The command, run inside `changing_folder`."""
 
     @functools.wraps(command)
     def run(api: ApiClient, *given: Any, **named: Any) -> None:
-        with contextlib.ExitStack() as stack:
-            with contextlib.suppress(OSError):  # The command says what is wrong with the folder.
-                lock = stack.enter_context((api.config.parent / "keys/lock").open("a"))
-                try:
-                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                except BlockingIOError:
-                    typer.echo("Waiting for another command that is changing the co-op's folder.", err=True)
-                    fcntl.flock(lock, fcntl.LOCK_EX)
+        with changing_folder(api.config):
             command(api, *given, **named)
 
     return run

@@ -10,7 +10,16 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 import msgspec
 import typer
 
-from lowmere.cli.remote import IN_DOUBT, UNCHANGED, ApiClient, NoQuorum, ReplicaToml, one_at_a_time, segment
+from lowmere.cli.remote import (
+    IN_DOUBT,
+    UNCHANGED,
+    ApiClient,
+    NoQuorum,
+    ReplicaToml,
+    changing_folder,
+    one_at_a_time,
+    segment,
+)
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -64,11 +73,16 @@ def list_replicas(
         int, typer.Option(min=0, metavar="SECONDS", help="Seconds to wait for all to be ready.")
     ] = 0,
 ) -> None:
-    """Show each replica's state and software. Exits with 0 only if all vote, sign and have a worker."""
+    """Show each replica's state and software. Exits with 0 only if all vote, sign and have a worker.
+
+    With --wait, in the co-op's folder, it also finishes any replacement that was made without a quorum.
+    """
     until_s = time.monotonic() + wait
     while True:
         try:
             listed = _listed(api, is_patient=False)
+            if wait and listed["settled"] and _finish_revocation(api, listed):
+                continue
         except Unavailable:
             if time.monotonic() >= until_s:
                 raise
@@ -171,17 +185,18 @@ def replace(
         note, exit_code = NOT_RECORDED, 1
         # It has no date, since nobody knows when the cluster will hear of it.
         coop.adopt(coop.lists.draft(name, since, is_stolen=stolen))
+        coop.lists.note_undated()
     # After a move that was cut short, only the old folder still says where the replica was.
     if (was := coop.admitted_peer(name)) and was.peer_url not in {each.peer_url for each in peers.values()}:
         coop.point_at(server, instead_of=server_of(was, workers))
     coop.point_at(server, instead_of=old)
     folder = coop.write_folder(server, list(peers.values()), since)
     copy = " Its replica.toml is new, so add any `outside_copy` or `[openadr]` that the old one had."
-    held = (
-        " Once it runs, no farm charges until `lowmere replicas confirm`."
-        if stolen and note == NOT_RECORDED
-        else ""
-    )
+    held = ""
+    if note == NOT_RECORDED and stolen:
+        held = " Once it runs, no farm charges until `lowmere replicas confirm`."
+    elif note == NOT_RECORDED:
+        held = " Then run `lowmere replicas list --wait 600` here, which finishes revoking the old keys."
     _say(api, f"{note} Copy {folder} to {server.host} and start it there.{held}{copy}", folder)
     raise typer.Exit(exit_code)
 
@@ -311,6 +326,27 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
         raise UserError(f"the folder `keys` beside {api.config} is not this cluster's: {error}") from None
     _keep_member_list(coop, listed)
     return listed
+
+
+def _finish_revocation(api: ApiClient, listed: dict[str, Any]) -> bool:
+    """Dates a replacement that had no quorum, if the cluster now goes by it. Returns whether it did."""
+    from lowmere.cli.revoked_keys import private_cluster_key
+    from lowmere.provision.replicas import CoopFolder
+    from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
+
+    if not private_cluster_key(api.config) or not CoopFolder(api.config).lists.needs_a_date():
+        return False
+    with changing_folder(api.config):
+        coop, theirs = CoopFolder(api.config), list_from_text(listed["replica_list"])
+        coop.adopt(theirs)
+        # The old machine may have come back instead, and its signatures must then stay good.
+        if theirs != coop.lists.list_cache.signed or not coop.lists.needs_a_date():
+            return False
+        signed = _dated(coop, coop.lists.unchanged(), listed)
+        done = api.ask("POST", f"{PATH}/revocation-dates", {"replica_list": list_as_text(signed)})
+        coop.adopt(signed)
+    typer.echo(done["message"], err=True)
+    return True
 
 
 def _was_a_replica(coop: "CoopFolder", api: ApiClient, name: str) -> bool:

@@ -38,10 +38,11 @@ STORED_WITHIN_S = 600.0  # more than a command waits for a change, and than cloc
 
 
 class ListIssuer:
-    """Signs replica lists. Two files beside the keys hold the list in force and the last number used."""
+    """Signs replica lists. Files beside the keys hold the list in force and the last number used."""
 
     def __init__(self, keys: CoopKeys, folder: Path) -> None:
         self._keys, self._counter = keys, folder / "last-list-number"
+        self._undated = folder / "undated-list-number"
         self.list_cache = ReplicaListCache(public_key(keys.signing), folder / "replica-list")
 
     def entry_of(self, name: str) -> ListedReplica | None:
@@ -93,6 +94,25 @@ class ListIssuer:
         listed = verify_list(draft, public_key(self._keys.signing))
         revocations = *listed.revocations, (listed.number, now_s + STORED_WITHIN_S)
         return sign_list(replace(listed, revocations=revocations[-MOST_REVOCATIONS:]), self._keys.signing)
+
+    def note_undated(self) -> None:
+        """Notes that the list in force revoked keys while the cluster had no quorum, and so has no date."""
+        with writing(self._undated):
+            write_atomically(self._undated, b"%d\n" % self.list_cache.replicas.number)
+
+    def needs_a_date(self) -> bool:
+        """Whether keys that were revoked with no quorum can still sign for later rounds.
+
+        During a hold the confirmation gives the date.
+        """
+        last = self.list_cache.replicas
+        if not self._undated.exists() or last.holds_charging:
+            return False
+        return all(number < int(self._undated.read_text()) for number, _ in last.revocations)
+
+    def unchanged(self) -> SignedReplicaList:
+        """The next list, with nothing but its number changed."""
+        return sign_list(replace(self.list_cache.replicas, number=self.take_number()), self._keys.signing)
 
     def skip(self, last_round: int, timetable: Timetable, now_s: float) -> SignedReplicaList:
         """The next list: the same, with a timetable by which `last_round` is over."""

@@ -16,7 +16,9 @@ from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.replica_list import ReplicaList, verify_list
 from lowmere.errors import UserError
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.backup import Backup
+from lowmere.store.client import Client, Put, RevisionIs
 from lowmere.store.credentials import (
     NEW,
     SHARE_RELEASE_S,
@@ -25,6 +27,8 @@ from lowmere.store.credentials import (
     MeterEnrolment,
     Operator,
     Register,
+    new_operator,
+    read_operators,
     token_sha256,
 )
 from lowmere.store.layout import FeederKeys
@@ -82,11 +86,14 @@ def kept_gap(stored: RecoveryMarker, recovery_epoch: int, now_s: float) -> Recov
     )
 
 
-def for_review(backup: Backup, ours: ReplicaList, cluster_key: bytes, *, force: bool) -> Backup:
+def for_review(
+    backup: Backup, ours: ReplicaList, cluster_key: bytes, *, force: bool, caller: Operator | None = None
+) -> Backup:
     """The backup as it may be restored. One from before a theft's confirmation may hold what that dropped.
 
     That raises UserError, unless forced. It then holds the rounds until it is confirmed again, and brings
-    back only the login that confirmed. During a hold any backup will do: the confirmation is still to come.
+    back no login but the one that confirmed, or failing that the `caller`'s. During a hold any backup will
+    do: the confirmation is still to come.
     """
     if not ours.charge_from_s or ours.holds_charging:
         return backup
@@ -100,9 +107,20 @@ def for_review(backup: Backup, ours: ReplicaList, cluster_key: bytes, *, force: 
             "tokens that it saw. If there is no later one, add --force, and then confirm again. In an empty "
             "store it brings back the token in the co-op's operator.toml.before-NUMBER"
         )
-    marks = {layout.UNREVIEWED: b""}
+    kept = [caller] if caller else []
     with contextlib.suppress(Malformed):
         logins = decode(backup.values.get(layout.OPERATORS, b""), tuple[Operator, ...])
         if own := [each for each in logins if token_sha256(each.token_sha256) == ours.confirmed_by]:
-            marks[layout.OPERATORS] = encode([replace(own[0], role="operator")])
-    return replace(backup, values=backup.values | marks)
+            kept = [replace(own[0], role="operator")]
+    return replace(backup, values=backup.values | {layout.UNREVIEWED: b"", layout.OPERATORS: encode(kept)})
+
+
+async def add_login_if_none(client: Client, who: str) -> str:
+    """The token of a new operator, if a restore for review has left no login. Otherwise it is empty."""
+    logins, revision = await read_operators(client)
+    if logins:
+        return ""
+    login, token = new_operator("restorer", "operator")
+    event = AuditEvent(f"added {login.name} as operator", AuditKind.LOGIN, login.name)
+    writes = [Put(layout.OPERATORS, encode([login]))]
+    return token if await change(client, who, event, [RevisionIs(layout.OPERATORS, revision)], writes) else ""

@@ -234,15 +234,19 @@ async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[st
 
     A later pack of old digests is taken, since it may have replaced keys that were yet to be read.
     """
-    values: dict[str, bytes] = {}
+    items = await read_items(client, span)
+    return {item.key: item.value for item in items if item.revision <= revision or layout.is_pack(item.key)}
+
+
+async def read_items(client: Client, span: Get) -> list[Item]:
+    """The items in a range, read a page at a time."""
+    items: list[Item] = []
     first = span.key
     while True:
         (page,) = (await client.txn((), [Get(first, span.end, PAGE_KEYS)], deadline_s=DEADLINE_S)).items
-        values |= {
-            item.key: item.value for item in page if item.revision <= revision or layout.is_pack(item.key)
-        }
+        items += page
         if len(page) < PAGE_KEYS:
-            return values
+            return items
         first = page[-1].key + "\0"
 
 

@@ -4,6 +4,9 @@ A claim proves that keys came from a farm's invitation. But a copy of the farm's
 holds that too, so nothing in the store tells its keys from the latest. A replica therefore remembers the keys
 of each invitation, and takes others for the farm's only if the ones that it remembers have signed them. After
 a theft it disputes every other claim, and the confirmation shuts those keys out.
+
+It looks only now and then, but etcd counts each key's writes. A write that the replica did not see may have
+been a rotation, so it then disputes all keys of that invitation. So it does once a later invitation is used.
 """
 
 import asyncio
@@ -12,14 +15,14 @@ import hashlib
 import logging
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.key_changes import leads_to
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import read_span
-from lowmere.store.client import Client, Get, Put, StoreUnavailable, read_record, unchanged, under
+from lowmere.store.backup import read_items, read_span
+from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, read_record, unchanged, under
 from lowmere.store.credentials import KeyClaim
 
 log = logging.getLogger(__name__)
@@ -28,6 +31,15 @@ LOOK_S = 2.0
 REST_S_PER_CLAIM = 0.001  # that the last look read, if that is longer
 
 Keys = tuple[bytes, bytes]  # the TLS key's fingerprint, and the mask key
+UNKNOWN: Keys = b"", b""  # No keys follow from these.
+
+
+class _Seen(NamedTuple):
+    """One farm's stored claim, when it was last read."""
+
+    created: int  # as in `Item`
+    writes: int
+    invitation: bytes
 
 
 class LatestKeys:
@@ -38,7 +50,10 @@ class LatestKeys:
         self._latest: dict[bytes, Keys] = {}  # by invitation
         with contextlib.suppress(OSError, Malformed):
             self._latest = decode(file.read_bytes(), dict[bytes, Keys])
-        self._saved = dict(self._latest)
+        self._seen_file, self._seen = file.with_name(f"{file.name}-writes"), dict[str, _Seen]()  # by key
+        with contextlib.suppress(OSError, Malformed):
+            self._seen = decode(self._seen_file.read_bytes(), dict[str, _Seen])
+        self._saved = dict(self._latest), dict(self._seen)
         self._registers: dict[str, int] = {}  # their revisions, when their claims were last read
 
     async def follow(self, is_on_hold: Callable[[], bool]) -> NoReturn:
@@ -60,28 +75,35 @@ class LatestKeys:
         for keys in map(layout.FeederKeys, feeder_ids or ()):
             revision = registers.get(keys.register, 0)
             if is_on_hold or revision != self._registers.get(keys.register):
-                claims = await read_span(self._client, under(keys.claims))
-                disputed += await asyncio.to_thread(self._disputed, claims.values())
+                claims = await read_items(self._client, under(keys.claims))
+                disputed += await asyncio.to_thread(self._disputed, claims)
                 self._registers[keys.register], count = revision, count + len(claims)
         if is_on_hold:
             (stored,) = await self._client.read(Get(self._key))
             if (value := encode(disputed)) != (stored[0].value if stored else encode([])):
                 await self._client.txn([unchanged(self._key, stored)], [Put(self._key, value)])
-        if self._saved != self._latest:
+        if self._saved != (self._latest, self._seen):  # In this order, a crash between forgets no dispute.
             await asyncio.to_thread(write_atomically, self._file, encode(self._latest), 0o600)
-            self._saved = dict(self._latest)
+            await asyncio.to_thread(write_atomically, self._seen_file, encode(self._seen), 0o600)
+            self._saved = dict(self._latest), dict(self._seen)
         return count
 
-    def _disputed(self, claims: Iterable[bytes]) -> list[bytes]:
-        return [_name(each) for each in claims if not self._take(each)]
+    def _disputed(self, claims: Iterable[Item]) -> list[bytes]:
+        return [_name(each.value) for each in claims if not self._take(each)]
 
-    def _take(self, stored: bytes) -> bool:
+    def _take(self, stored: Item) -> bool:
         """Remembers a claim's keys, unless they don't follow from the last. Returns whether it did."""
         try:
-            claim = decode(stored, KeyClaim)
+            claim = decode(stored.value, KeyClaim)
         except Malformed:
             return False
         invitation, keys = claim.card.invitation_key, (claim.fingerprint, claim.card.key)
+        if seen := self._seen.get(stored.key):
+            if stored.created != seen.created or not 0 <= stored.writes - seen.writes <= 1:
+                self._latest[invitation] = UNKNOWN
+            if invitation != seen.invitation:
+                self._latest[seen.invitation] = UNKNOWN
+        self._seen[stored.key] = _Seen(stored.created, stored.writes, invitation)
         last = self._latest.get(invitation, keys)
         if last != keys and not leads_to(claim.changes, last[0], claim.fingerprint, claim.card):
             return False

@@ -74,6 +74,7 @@ class Restored(Struct, frozen=True):
     resumes: datetime  # when that round starts
     awaits_review: bool = False  # None does before `lowmere replicas confirm`.
     skips_rounds: bool = True  # None before it is run, since the store may have lost some.
+    token: str = ""  # of a new operator, where `--replica` could bring back none of the backup's logins
 
 
 class StoreChanged(UserError):

@@ -4,12 +4,14 @@ import asyncio
 
 from aiohttp import web
 
+from lowmere.replica.api.login import shown_digest
 from lowmere.replica.api.operators import store_revision
 from lowmere.replica.api.routes import Conflict, RequestContext, Routes, Stale
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
 from lowmere.store.backup import Backup, pack, read_store, unpack
 from lowmere.store.client import Get, NoneNewer, under
+from lowmere.store.credentials import Operator
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.restore import TURNED_BACK, Restored, StoreChanged, check_cluster, restore
 from lowmere.store.votes import VOTE_S
@@ -39,7 +41,8 @@ async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
     backup = await asyncio.to_thread(unpack, await call.request.read())
     check_cluster(backup, call.config.member.cluster_id)
     backup = backup.with_timetable_of(listed := call.config.replica_list_cache().replicas)
-    backup = for_review(backup, listed, bytes.fromhex(call.config.cluster_key), force=force)
+    caller = Operator(call.who, "operator", shown_digest(call.request))
+    backup = for_review(backup, listed, bytes.fromhex(call.config.cluster_key), force=force, caller=caller)
     # Nothing that it could undo may be stored once its caller may have given up.
     since = call.caller.since if call.caller else None
     since = await store_revision(call) if since is None else since

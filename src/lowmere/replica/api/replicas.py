@@ -238,6 +238,35 @@ async def record_theft(call: RequestContext, name: str, body: Theft) -> Done:
     return Done(f"{name} was removed already. {CHARGING_HELD}")
 
 
+class RevocationDate(Struct, frozen=True, forbid_unknown_fields=True):
+    """The replica list that dates a revocation which was made without a quorum."""
+
+    replica_list: str  # the next, in base64, with only its `revocations` changed
+
+
+@routes.post("/api/v1/replicas/revocation-dates", role="operator")
+async def date_revocation(call: RequestContext, body: RevocationDate) -> Done:
+    """Finish a replacement that was made without a quorum, so that the old keys sign for no later round."""
+    (signed, listed), kept = offered_list(call, body.replica_list), call.config.replica_list_cache()
+    (stored,) = await call.read(layout.REPLICA_LIST)
+    for item in stored:  # Our own file may not have it yet.
+        with contextlib.suppress(Malformed):
+            kept.offer(decode(item.value, SignedReplicaList))
+    last = kept.refresh()
+    if (
+        listed.number <= last.number
+        or replace(listed, number=last.number, revocations=last.revocations) != last
+    ):
+        raise Conflict(
+            f"replica list {listed.number} must follow the cluster's, {last.number}, "
+            "and only date its revocations; try again"
+        )
+    event = AuditEvent("finished revoking the keys of replicas that were replaced without a quorum")
+    await call.commit(event, Put(layout.REPLICA_LIST, encode(signed)))
+    kept.offer(signed)
+    return Done("The keys that were replaced without a quorum can sign for no later round.")
+
+
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
 async def record_renewal(call: RequestContext, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
