@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
@@ -19,12 +20,13 @@ from lowmere.errors import UserError
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.replica.api.login import SESSIONS
-from lowmere.replica.config import read_replica_config
+from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.runtime.pki.tokens import bind
 from lowmere.store import layout
 from lowmere.store.credentials import token_sha256
 from tests.deployment.test_alerts import FOLDER
 from tests.hostile.api import serving
+from tests.store.test_catching_up import configs_from_init
 
 
 @pytest.fixture
@@ -92,6 +94,30 @@ async def test_each_printed_token_works_at_its_own_replica_alone_and_until_its_l
     await scene.must("DELETE operators/prometheus")
     assert (await scene.ask("GET session", token=bound["a"]))[0] == 401
     assert (await scene.ask("GET session", token=await run(scene, "tokens", "a")))[1] == {"name": "engineer"}
+
+
+@pytest.mark.parametrize("request_line", ["GET session", "POST session", "POST to-share", "GET backup"])
+async def test_a_replica_that_serves_other_machines_refuses_an_unbound_token(
+    scene, monkeypatch, request_line
+):
+    monkeypatch.setattr(ReplicaConfig, "is_on_loopback", False)
+    status, answer = await scene.ask(request_line)
+    assert status == 401 and "`lowmere tokens`" in answer["error"]
+    assert (await scene.ask(request_line, token=await run(scene, "tokens", "a")))[0] == 200
+
+
+async def test_a_control_systems_unbound_token_is_refused(scene, monkeypatch):
+    added = await scene.must("POST feeders/feeder/meters", {"meter_id": "scada", "posts_to_api": True})
+    monkeypatch.setattr(ReplicaConfig, "is_on_loopback", False)
+    status, answer = await scene.ask("POST feeders/feeder/meters/scada/readings", {}, added["secret"])
+    assert status == 401 and "`lowmere tokens`" in answer["error"]
+
+
+def test_the_config_that_init_writes_for_a_server_takes_no_unbound_token(tmp_path):
+    config = configs_from_init(tmp_path, 3, "a.example")[0]
+    assert not config.takes_unbound_tokens
+    for setting in {"unbound_tokens": True}, {"certificate": "own.crt"}:
+        assert replace(config, api=replace(config.api, **setting)).takes_unbound_tokens
 
 
 async def test_a_replacement_does_not_take_what_was_bound_to_its_earlier_keys(scene):

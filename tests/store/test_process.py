@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from lowmere.store.etcd.config import SetupError
-from lowmere.store.etcd.process import find_etcd
+from lowmere.store.etcd.process import advice_on, find_etcd
 
 
 def program_of_version(folder: Path, version: str) -> str:
@@ -30,3 +30,14 @@ def test_the_path_comes_first_unless_its_etcd_is_bad(
     monkeypatch.setenv("PATH", str(tmp_path / "path"), prepend=os.pathsep)
     monkeypatch.setattr(sys, "executable", str(tmp_path / "venv" / "python"))
     assert find_etcd() == str(tmp_path / chosen / "etcd")
+
+
+def test_the_advised_release_comes_before_an_older_one_on_the_path(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    older = program_of_version(tmp_path / "path", "3.5.30")
+    advised = program_of_version(tmp_path / "venv", "3.5.37")
+    monkeypatch.setenv("PATH", str(tmp_path / "path"), prepend=os.pathsep)
+    monkeypatch.setattr(sys, "executable", str(tmp_path / "venv" / "python"))
+    assert (find_etcd(), advice_on(advised)) == (advised, "")
+    assert "--upgrade" in advice_on(older)

@@ -278,7 +278,7 @@ def add_meter(
             made["tokens"] = bound = bound_tokens(api, added["secret"])
             lines = "".join(f"\n  {name}  {token}" for name, token in bound.items())
             typer.echo(f"Send each replica its own token:{lines}", err=True)
-        typer.echo("Keep this one, which any replica takes, for `lowmere tokens --stdin`:", err=True)
+        typer.echo("Keep this one only for `lowmere tokens --stdin`:", err=True)
     else:
         known = known_replicas(api.config, operator)
         token = MeterToken(feeder, meter_id, added["secret"], operator.replicas, trusted_der(operator), known)

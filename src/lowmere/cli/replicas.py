@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import logging
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -57,12 +58,15 @@ def replica(config: ReplicaToml) -> None:
     from lowmere.replica.preflight import check_replica
     from lowmere.runtime.config import naming
     from lowmere.runtime.logs import log_to_stderr
+    from lowmere.store.etcd.process import advice_on, find_etcd
 
     parsed = read_replica_config(config)
     with naming(config):
         check_replica(parsed)
         log_to_stderr(parsed.member.name)
         parsed = with_a_witness(parsed)
+    if advice := advice_on(find_etcd(parsed.member.etcd)):
+        logging.getLogger(__name__).warning("%s", advice)
     run_replica(parsed)
 
 

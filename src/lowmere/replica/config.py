@@ -28,6 +28,10 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # journal entry covers the default; journal/fixes/keys/tls-at-the-api.md has the TLS version.
     certificate: str | None = None
     key: str | None = None
+    # On, a login's own token is taken as well as one that is bound to this replica; no gain was measured. Off
+    # by default, since a stolen replica could use it at the others. Turn it on behind a proxy that ends TLS,
+    # where commands can't bind theirs. See journal/decisions/a-token-for-each-replica.md.
+    unbound_tokens: bool | None = None
 
     def __post_init__(self) -> None:
         if bool(self.certificate) != bool(self.key):
@@ -121,10 +125,20 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     openadr: OpenAdrConfig | None = None  # only if the network operator sends caps that way
 
     @property
+    def is_on_loopback(self) -> bool:
+        """Whether its clients and the other replicas are all on this machine, as in a trial."""
+        return self.host == "localhost" or self.host.startswith("127.")
+
+    @property
+    def takes_unbound_tokens(self) -> bool:
+        """Only where binding protects nothing, or commands can't see which replica they are talking to."""
+        shows_its_key = self.api.certificate == self.member.tls.certificate
+        return bool(self.api.unbound_tokens) or self.is_on_loopback or not shows_its_key
+
+    @property
     def needs_its_copy(self) -> bool:
         """Whether it is alone and serves other machines, so that only `outside_copy` can vouch for it."""
-        is_on_loopback = self.host == "localhost" or self.host.startswith("127.")
-        return not is_on_loopback and len(current_peers(self.member)) == 1
+        return not self.is_on_loopback and len(current_peers(self.member)) == 1
 
     def replica_list_cache(self) -> ReplicaListCache:
         """The highest replica list that this replica has seen, kept in its folder."""

@@ -16,9 +16,11 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.replica.api.caller import REVISION_BASE, revision_base
+from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import fingerprint
+from lowmere.runtime.pki.tokens import can_be_bound
 from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, value_of
@@ -30,12 +32,24 @@ UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
 SESSIONS = web.AppKey("sessions", Sessions)
+CONFIG = web.AppKey("config", ReplicaConfig)
+UNBOUND = (
+    "this token would work at every replica, so none takes it. Use the one that `lowmere tokens` prints for "
+    "this replica; for another login's, pipe it to `lowmere tokens --stdin`"
+)
 NOT_OURS = "this token is bound to another replica's keys; `lowmere tokens` prints one for each"
 
 
 def bearer_token(request: web.Request) -> str:
     """The token in the request's `Authorization` header; empty if there is none."""
     return request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+def refuse_unbound(request: web.Request) -> None:
+    """Raises an HTTP 401 for a token that a stolen replica could use at the others (P7)."""
+    token = bearer_token(request)
+    if can_be_bound(token) and not request.app[CONFIG].takes_unbound_tokens:
+        raise web.HTTPUnauthorized(text=UNBOUND)
 
 
 def own_fingerprint(request: web.Request) -> bytes:
@@ -84,6 +98,7 @@ class Logins:
         """
         if not bearer_token(request) and not _cookie(request, role):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
+        refuse_unbound(request)
         try:
             logins, request[REVISION_BASE] = await self._read(self._own)
         except StoreUnavailable:

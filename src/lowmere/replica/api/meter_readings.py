@@ -17,7 +17,7 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.meter_monitor import LATE_S
 from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.errors import Unavailable, UserError
-from lowmere.replica.api.login import NOT_OURS, bearer_token, own_fingerprint
+from lowmere.replica.api.login import NOT_OURS, bearer_token, own_fingerprint, refuse_unbound
 from lowmere.replica.api.routes import Conflict, NoOwner, RequestContext, Routes
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.ownership.heartbeat import (
@@ -94,6 +94,7 @@ class Forwarder:
         """The name of the meter in the request's path, if the token is its own."""
         if not (token := bearer_token(request)):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
+        refuse_unbound(request)
         feeder_id, meter_id = request.match_info["feeder_id"], request.match_info["meter_id"]
         if not (key := holder_of(token, own_fingerprint(request))):
             raise web.HTTPUnauthorized(text=NOT_OURS)

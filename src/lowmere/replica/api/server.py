@@ -35,7 +35,7 @@ from lowmere.replica.api import (
 )
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
-from lowmere.replica.api.login import SESSIONS, TLS_KEY, Logins, bearer_token
+from lowmere.replica.api.login import CONFIG, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.replica.config import ReplicaConfig
@@ -111,6 +111,7 @@ class Api:
         app.router.add_get("/api/v1/openapi.json", _description)
         app[status.MONITOR] = self._monitor
         app[SESSIONS] = Sessions(Path(self._config.member.data_dir) / "sessions")
+        app[CONFIG] = self._config
         app[TLS_KEY] = load_key(Path(self._config.member.tls.key))
         log.addFilter(_is_our_fault)
         app.on_response_prepare.append(self._close_if_anonymous)

@@ -2,7 +2,7 @@
 
 A token is the seed of a signing key, and the store holds only that key's fingerprint. A *bound token* is the
 public key and its signature of one replica's TLS key. No other replica takes it, so what a thief collects at
-a revoked replica's address lets it in nowhere. Every replica also takes the token itself.
+a revoked replica's address lets it in nowhere. The token itself is refused: see `takes_unbound_tokens`.
 """
 
 import contextlib

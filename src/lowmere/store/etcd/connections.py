@@ -17,10 +17,13 @@ CONNECTIONS_PER_REPLICA = 64
 
 
 class ReplicaLimiter(ConnectionLimiter[InboundConnection]):
-    """Limits a supervisor's connections. `is_listed` is given the fingerprint of a peer's key."""
+    """Limits a supervisor's connections. `is_listed` is given a peer's key's fingerprint, and its address."""
 
     def __init__(
-        self, tls: ssl.SSLContext, http: Callable[[], asyncio.Protocol], is_listed: Callable[[bytes], bool]
+        self,
+        tls: ssl.SSLContext,
+        http: Callable[[], asyncio.Protocol],
+        is_listed: Callable[[bytes, str], bool],
     ) -> None:
         super().__init__(MAX_WAITING, MAX_WAITING, CONNECTIONS_PER_REPLICA)
         self._tls, self._http, self._is_listed = tls, http, is_listed
@@ -47,5 +50,5 @@ class ReplicaLimiter(ConnectionLimiter[InboundConnection]):
                 accepted.close()
             self._close(connection)
             return
-        if self._is_listed(key):
+        if self._is_listed(key, connection.address):
             self._identify(connection, key)

@@ -15,7 +15,7 @@ from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
 from lowmere.store.etcd.config import MemberConfig, SetupError
 from lowmere.store.etcd.disk import MemberDisk
 
-OLDEST_PATCH = 28  # of 3.5; scripts/install-etcd has the same rule
+OLDEST_PATCH, ADVISED_PATCH = 28, 37  # of 3.5; scripts/install-etcd has the same rules
 MAX_LOG_BYTES = 16 * 2**20
 # Go's monitor thread naps for 20 µs, many times, whenever etcd has run. With this slack the naps merge.
 TIMER_SLACK_NS = 1_000_000
@@ -23,33 +23,49 @@ _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
 
 
 def find_etcd(configured: str | None = None) -> str:
-    """The configured program, or else the first good one on the PATH or beside Python."""
+    """The configured program, or else a good one on the PATH or beside Python: an advised one first."""
     found = [shutil.which("etcd"), shutil.which("etcd", path=Path(sys.executable).parent)]
-    flaws = []
+    good, flaws = {}, []
     for program in [configured] if configured else filter(None, found):
-        if (flaw := _flaw(program)) is None:
-            return program
-        flaws.append(f"{program} {flaw}.")
+        try:
+            good[program] = _patch_of(program)
+        except SetupError as flaw:
+            flaws.append(f"{program} {flaw}.")
+    if good:
+        return max(good, key=lambda program: good[program] >= ADVISED_PATCH)
     raise SetupError(
         f"{' '.join(flaws) or 'No etcd was found.'} Lowmere needs etcd 3.5.{OLDEST_PATCH} or a later 3.5: "
         "put one on the PATH or name it in `member.etcd`. `lowmere-install-etcd` fetches one."
     )
 
 
-def _flaw(program: str) -> str | None:
+def advice_on(program: str) -> str:
+    """A warning about a good program that is older than the advised one; else empty."""
+    if (patch := _patch_of(program)) >= ADVISED_PATCH:
+        return ""
+    return (
+        f"{program} is etcd 3.5.{patch}, and 3.5.{ADVISED_PATCH} fixes bugs in its reads and connections. "
+        "`lowmere-install-etcd --upgrade` fetches that"
+    )
+
+
+def _patch_of(program: str) -> int:
+    """The last number of a good program's version. Raises SetupError with the flaw of any other."""
     try:
         output = subprocess.run([program, "--version"], capture_output=True, text=True, check=False).stdout
     except OSError as error:
-        return f"can't be run: {error.strerror}"
+        raise SetupError(f"can't be run: {error.strerror}") from None
     match = re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", output)
     if not match:
-        return "is not etcd"
+        raise SetupError("is not etcd")
     version = tuple(map(int, match.groups()[1:]))
     if version < (3, 5, OLDEST_PATCH):
-        return f"is version {match[1]}, which has known bugs that can give stale reads or lose writes"
+        raise SetupError(
+            f"is version {match[1]}, which has known bugs that can give stale reads or lose writes"
+        )
     if version >= (3, 6):
-        return f"is version {match[1]}, whose log format Lowmere has not been tested with"
-    return None
+        raise SetupError(f"is version {match[1]}, whose log format Lowmere has not been tested with")
+    return version[2]
 
 
 class Etcd:

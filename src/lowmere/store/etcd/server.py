@@ -44,6 +44,7 @@ class ListedKeys:
             self.list_cache is None
         )  # all the others once; enough have answered
         self._number = 0  # of the list behind `for_etcd`
+        self._key_at: dict[str, bytes] = {}  # by address, as this machine sees it after any translation
 
     def is_outdated(self) -> bool:
         """Whether there is a higher replica list than the one that etcd was started with."""
@@ -64,6 +65,19 @@ class ListedKeys:
     def is_listed(self) -> bool:
         """Whether this replica's own key is in the list, under its name."""
         return self.list_cache is None or self.list_cache.name_of(self.own_key) == self._config.name
+
+    def note_if_listed(self, key: bytes, address: str) -> bool:
+        """Whether a key that has just connected is a replica's. If so, its address is remembered."""
+        if is_listed := self._has(key):
+            self._key_at[address] = key
+        return is_listed
+
+    def addresses(self) -> set[str]:
+        """Those from which the replicas that are still listed have connected."""
+        return {address for address, key in self._key_at.items() if self._has(key)}
+
+    def _has(self, key: bytes) -> bool:
+        return not self.list_cache or self.list_cache.name_of(key) is not None
 
     def heard_from(self, others: Collection[str]) -> None:
         """Notes which other replicas answered, and sets `is_informed` once enough have.
@@ -122,9 +136,6 @@ async def serve(
             return web.Response(status=400, text=str(error))
         return await answer(request)
 
-    def is_listed(key: bytes) -> bool:
-        return not keys.list_cache or keys.list_cache.name_of(key) is not None
-
     async def stop_listening(_: web.Application) -> None:
         listening.cancel()
         await asyncio.wait([listening])
@@ -136,7 +147,7 @@ async def serve(
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     assert runner.server
-    limiter = ReplicaLimiter(config.tls.server(), runner.server, is_listed)
+    limiter = ReplicaLimiter(config.tls.server(), runner.server, keys.note_if_listed)
     listening = asyncio.create_task(limiter.serve(config.listen_host, config.supervisor_port))
     await asyncio.sleep(0)
     if listening.done():

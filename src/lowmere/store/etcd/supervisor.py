@@ -32,6 +32,7 @@ from lowmere.store.etcd.restart_policy import known_commit
 from lowmere.store.etcd.resume import HeldProofs, HoldProof, SpendProof, claim_proof, void_proofs
 from lowmere.store.etcd.server import serve
 from lowmere.store.etcd.slow_leader import pass_on_a_slow_lead
+from lowmere.store.etcd.sockets import limit_sockets
 from lowmere.store.etcd.start_policy import Observation, awaited_by_best_log, blocker, decide
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.steps import Action, NextStep
@@ -91,6 +92,8 @@ class Supervisor:
             stack.callback(asyncio.create_task(self._teach(link)).cancel)
             stack.callback(asyncio.create_task(pass_on_a_slow_lead(config, own.admin)).cancel)
             stack.callback(asyncio.create_task(own.keys.spread(link, lambda: own.member_list.peers)).cancel)
+            limits = limit_sockets(lambda: own.status.etcd_pid, config.peer_port, own.keys.addresses)
+            stack.callback(asyncio.create_task(limits).cancel)
             self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
             while not upkeep.done():
                 async with self._turn_lock:
