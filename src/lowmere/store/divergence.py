@@ -85,8 +85,8 @@ def keep_if_it_has_more(file: Path, read: Callable[[], Backup | None], new: Back
     except (UserError, Malformed, ValueError) as error:
         reason = str(error)
     kept = Path(f"{file}.kept-{time.time_ns()}")
-    with file.open("rb") as old, replacing(kept, 0o600) as new_file:
-        shutil.copyfileobj(old, new_file)  # not moved, so that no crash leaves the place empty
+    with file.open("rb") as source, replacing(kept, 0o600) as target:
+        shutil.copyfileobj(source, target)  # not moved, so that no crash leaves the place empty
     return f"{file} is kept as {kept}, since {reason}; see `lowmere restore`"
 
 
