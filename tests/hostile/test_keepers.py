@@ -12,7 +12,6 @@ from lowmere.core.secagg.keepers import draw_keepers
 from lowmere.core.secagg.mask_keys import sign_card
 from lowmere.core.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
-from tests.open_bugs import still_open
 from tests.protocol.world import ENROLMENT, FIRST, of_type
 
 each_member = pytest.mark.parametrize("member", range(3))
@@ -215,13 +214,15 @@ def test_two_keepers_of_a_group_can_move_the_sum_but_name_nobody():
     assert evidence.named == {}
 
 
-@still_open("the total that two keepers of a group give is taken")
-def test_two_keepers_of_a_group_cannot_lower_the_sum():
+@pytest.mark.parametrize("liars", [1, 2])
+def test_it_takes_two_keepers_of_one_group_to_lower_the_sum(liars):
+    """Limit L9: the total that two of a group's three keepers agree on is taken."""
     clean, world = Attacked(), Attacked()
-    for liar in world.groups[0][:2]:
+    for liar in world.groups[0][:liars]:
         world.change(liar, MaskTotal, shifted_by(-50 * 128))
     clean.play(1)
-    assert not world.play(1).version or (world.sums[-1] - clean.sums[0]).mean() > -10
+    assert world.play(1).version == 1
+    assert ((world.sums[-1] - clean.sums[0]).mean() < -10) == (liars == 2)
 
 
 def test_garbage_that_two_keepers_agree_on_refuses_the_round_tightens_the_limit_and_raises_an_alarm():

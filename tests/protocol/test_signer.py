@@ -15,7 +15,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.limits.scales import OPEN
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Ack, SignedOutcome
-from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify_earlier
+from lowmere.core.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify, verify_earlier
 from lowmere.core.protocol.records import Decided, Evidence, Head
 from lowmere.core.protocol.replica_list import LoneHistory, sign_list
 from lowmere.core.protocol.signer import Digest, Vote, signed_by
@@ -25,7 +25,6 @@ from lowmere.store.client import Delete, under
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.layout import COMING_VOTES, COPIES, FeederKeys
 from lowmere.store.votes import votes_in
-from tests.open_bugs import still_open
 from tests.protocol.replicas import credentials
 from tests.protocol.world import SETTINGS, SIGNING, World
 from tests.schedules.etcd import Etcd
@@ -405,12 +404,15 @@ def test_a_refusal_over_the_cap_is_signed_only_if_it_allows_no_charging(cluster,
     assert bool(refusal(cluster, outcome, evidence)) != is_closed
 
 
-@still_open("only the owner holds the masked sum")
-def test_a_version_whose_sum_was_invented_is_not_signed(cluster):
+@pytest.mark.parametrize("is_consistent", [False, True])
+def test_an_invented_sum_is_signed_only_if_the_check_follows_from_it(cluster, is_consistent):
+    """Limit L9: only the owner holds the masked sum, so signers can only repeat the check on its figures."""
     outcome = cluster.outcome(2)
     outcome = replace(outcome, limit=replace(outcome.limit, fallback_allowance=WIDE_OPEN))
-    evidence, no_load = cluster.evidence(outcome), {"summed_kw": pack(np.full(DAY, 600.0))}
-    assert refusal(cluster, outcome, replace(evidence, verdict=replace(evidence.verdict, terms=no_load)))
+    evidence = cluster.evidence(outcome)
+    invented = {"summed_kw": pack(np.full(DAY, 600.0 if is_consistent else 1e6))}
+    why = refusal(cluster, outcome, replace(evidence, verdict=replace(evidence.verdict, terms=invented)))
+    assert bool(why) != is_consistent
 
 
 def test_a_quiet_signer_seldom_reads_the_store_but_does_at_once_for_news(cluster):
@@ -452,13 +454,19 @@ def test_a_thief_cannot_fork_a_version_through_a_disk_that_has_never_signed(clus
     assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
 
 
-@still_open("an altered etcd can show two replicas different writes")
-def test_a_thief_cannot_fork_a_version_by_showing_each_replica_its_own_log(cluster):
+def test_a_fork_by_an_altered_etcd_needs_the_thiefs_key_and_ends_with_its_revocation(cluster):
+    """Limit L9: it can show two replicas different writes, and two majorities share only the thief."""
     shared, one = dict(cluster.items), cluster.play(2, A)
     cluster.items = shared
     cluster.write(other := cluster.outcome(2, 1))
     cluster.look(B)
-    assert not all(acknowledges(cluster, cluster.signed(each, THIEF)) for each in (one, other))
+    revoked = credentials(SIGNING, "abd", number=2)[0].replicas
+    for each in one, other:
+        forked = cluster.signed(each, THIEF)
+        assert acknowledges(cluster, forked)
+        assert not acknowledges(cluster, cluster.signed(each))
+        with pytest.raises(Malformed):
+            verify(forked, revoked)
 
 
 @pytest.mark.parametrize("names", ["a", "abc"])

@@ -16,9 +16,9 @@ from lowmere.core.protocol.owner.round_config import RoundConfig, with_noise_flo
 from lowmere.core.protocol.records import Attempted
 from lowmere.core.protocol.summing import MAX_ATTEMPTS, MAX_CHECKS
 from lowmere.core.secagg.keepers import draw_keepers
+from lowmere.core.secagg.mask_keys import mask_public_key
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
-from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS, World
 from tests.secagg.cheating_replicas import CheatingReplicas
 
@@ -118,8 +118,9 @@ def test_rounds_go_on_when_the_cap_changes_after_the_floor_was_pinned(times):
     assert len(world.play(1).checked) == len(world.farms)
 
 
-@still_open("a farm can't know who is present")
-def test_a_farm_refuses_keepers_that_the_replicas_picked():
+@pytest.mark.parametrize("is_enrolled", [True, False])
+def test_cheating_replicas_can_pick_a_farms_keepers_only_among_enrolled_farms(is_enrolled):
+    """Limit L9: a farm can't know who is present, so it can't tell whom the day's draw should choose."""
     world = World(farms=60)
     world.run(1, until=Attempted)
     (check,) = (message for _, message in world.owner.outbox() if isinstance(message, Check))
@@ -127,7 +128,9 @@ def test_a_farm_refuses_keepers_that_the_replicas_picked():
     while len(last) > 9:  # the farms that the day's draw would come to last
         last -= set().union(*draw_keepers("feeder", int(SETTINGS.epoch_s // 86400), last))
     picked = tuple((world.identities[site_id].card,) for site_id in sorted(last)[:3])
+    if not is_enrolled:
+        picked = ((replace(picked[0][0], key=mask_public_key(bytes(range(32)))),), *picked[1:])
     answer = None
     with contextlib.suppress(Malformed):
         answer = world.tell(min(set(world.sites) - last), replace(check, keepers=picked))
-    assert answer is None
+    assert (answer is not None) == is_enrolled

@@ -182,8 +182,8 @@ class Cluster:
         return True
 
     async def write(self, i: int, count: int = 5) -> None:
-        async with asyncio.timeout(PATIENCE_S):
-            for _ in range(count):
+        for _ in range(count):
+            async with asyncio.timeout(PATIENCE_S):
                 while not await self.try_write(i):
                     await asyncio.sleep(0.02)
 

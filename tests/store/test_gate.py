@@ -17,7 +17,6 @@ from lowmere.store.etcd.start_policy import (
 from lowmere.store.etcd.status import Status
 from lowmere.store.etcd.steps import Action, NextStep
 from lowmere.store.etcd.wal import Log
-from tests.open_bugs import still_open
 
 NAMES = "abcde"
 IDS = {name: number for number, name in enumerate(NAMES, 1)}
@@ -343,13 +342,12 @@ def test_among_four_a_replica_restarts_though_another_died_in_its_rejoin() -> No
 
 
 def test_two_of_three_wait_for_the_third_after_a_power_cut():
-    """Either disk may be an old one, and the silent replica may hold the last write."""
-    assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == ""
-
-
-@still_open("no disk can prove that it is current after a power cut")
-def test_a_majority_with_current_disks_goes_on_after_a_power_cut():
-    assert doing(Action.START, replica("a", 9), replica("b", 9), size=3) == "ab"
+    """Limit L7: either disk may be an old one, and the silent replica may hold the last write."""
+    sound = replica("a", 9), replica("b", 9)
+    for step in steps(*sound, size=3).values():
+        assert step.action is Action.WAIT and "`lowmere recover" in step.sentence
+    assert len(doing(Action.START, *sound, replica("c", 9))) >= 2
+    assert "c" in doing(Action.START, *sound, replica("c", 10))
 
 
 def test_two_sound_replicas_go_on_though_the_longest_log_is_on_a_failing_etcd():

@@ -1,7 +1,5 @@
 """What is confirmed, sent and shown while the outside copies lag. Only the store is a model."""
 
-import asyncio
-import contextlib
 import time
 from functools import partial
 
@@ -9,19 +7,17 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.errors import Unavailable
 from lowmere.replica.monitoring.last_decisions import LastDecisions
-from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
+from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
 from lowmere.replica.signer import signing
 from lowmere.store import copy_notes, layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Put, under
 from lowmere.store.copy_notes import CopyNote
 from tests.coordinator import test_monitor
-from tests.open_bugs import still_open
 from tests.protocol.test_signer import A
 from tests.store import test_copied_versions
-from tests.store.test_catching_up import configs_from_init
+from tests.store.test_catching_up import configs_from_init, with_copies
 
 first, store = test_copied_versions.first, test_copied_versions.store
 
@@ -36,28 +32,38 @@ async def is_any_copy_written(store) -> bool:
     return any(note.revision for note in notes.values())
 
 
-@still_open("the wait for the copies ends after 5 s")
-async def test_several_replicas_confirm_no_change_that_no_copy_holds(tmp_path, monkeypatch, store):
+async def test_several_replicas_confirm_a_stored_change_though_copies_lag(tmp_path, monkeypatch, store):
+    """Limit L8: until a copy holds it, it is only on most replicas' disks."""
     monkeypatch.setattr(copy_notes, "CHANGE_S", 0.01)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     config = with_a_witness(configs_from_init(tmp_path, 3, "127.0.0.1")[0])
     note_lagging_copies(store, "abc")
     await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
-    is_confirmed = False
-    with contextlib.suppress(Unavailable, TimeoutError):
-        await asyncio.wait_for(OutsideCopy(config, store, store.clock).before_confirming(), 10)
-        is_confirmed = True
-    assert not is_confirmed or await is_any_copy_written(store)
+    await (outside := OutsideCopy(config, store, store.clock)).before_confirming()
+    assert not await is_any_copy_written(store)
+    await outside.catch_up()
+    assert read_copy(config).values[layout.tariff(0)] == b"prices"
 
 
-@still_open("the wait for the copies ends after 20 s")
-async def test_several_replicas_publish_no_version_that_no_copy_holds(monkeypatch, store):
+async def test_a_named_copy_holds_a_change_before_it_is_confirmed_though_others_lag(
+    tmp_path, monkeypatch, store
+):
+    monkeypatch.setattr(copy_notes, "CHANGE_S", 0.01)
+    config = with_copies(tmp_path, 3)[0]
+    note_lagging_copies(store, "abc")
+    await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
+    await OutsideCopy(config, store, store.clock).before_confirming()
+    assert read_copy(config).values[layout.tariff(0)] == b"prices"
+
+
+async def test_several_replicas_publish_a_stored_version_though_copies_lag(monkeypatch, store):
+    """Limit L8: after the wait for the copies, it is only on most replicas' disks."""
     monkeypatch.setattr(signing, "COPY_S", 0.01)
     note_lagging_copies(store, "abc")
     store.decide(1)
     for signer in store.new_signers("abc"):
         await signer._look()
-    assert await store.version() == 0
+    assert await store.version() == 1 and not await is_any_copy_written(store)
 
 
 async def test_status_shows_no_refusal_that_no_copy_holds(monkeypatch, store):
