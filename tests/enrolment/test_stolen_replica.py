@@ -10,6 +10,7 @@ from collections import defaultdict
 from datetime import timedelta
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -57,6 +58,7 @@ from tests.meter.test_cluster import refusal
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["names"]
 LAST = 2**31 - 1
+PATIENCE_S = 300
 
 
 class IdleBattery:
@@ -88,6 +90,22 @@ def steal(coop, name):
     return Thief(coop.configs[name], coop.folder / f"thief-{time.monotonic_ns()}")
 
 
+@contextlib.contextmanager
+def owners_paused(coop):
+    """Stops every worker, so that the thief need not race the true owner. The signers go on."""
+    processes = []
+    for pid in (pid for each in coop.replicas.values() for pid in each.group.pids()):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if (process := psutil.Process(pid)).name() == "lowmere-worker":
+                process.suspend()
+                processes.append(process)
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
 async def revoke(coop, name):
     """Replaces the replica at its old address, and waits for the new one. Charging is then on hold."""
 
@@ -105,6 +123,10 @@ async def confirm(coop, controllers):
     review = await asyncio.to_thread(coop.ask, "replicas", "confirm")
     await asyncio.to_thread(coop.ask, "replicas", "confirm", "--digest", review["digest"])
     await until(lambda: not any(each.machine.limits.is_charging_held for each in controllers))
+
+
+def has_greeted(thief, farm):
+    return any(isinstance(each, Hello) and each.card.site_id == farm.site.site_id for each in thief.heard)
 
 
 def send_to(thief, controller):
@@ -140,20 +162,21 @@ async def test_no_version_gets_two_policies(coop):
 
         # Through the store, ahead of the true owner: two policies for one round, and one for an old version.
         stolen = []
-        async with asyncio.timeout(120):
+        async with asyncio.timeout(PATIENCE_S):
             while len(stolen) < 3:
-                round = timetable.round_at(time.time()) + 2
-                await asyncio.sleep(timetable.start_of(round) - 0.45 - time.time())
-                tries = [
-                    (round, 0.1, 0),
-                    (round, 0.2, 0),
-                    (round + 1, 0.3, round),
-                    (round + 2, 0.4, true.version),
-                ]
-                for each in tries:
-                    await asyncio.sleep(timetable.start_of(each[0]) - 0.45 - time.time())
-                    if signed := await thief.have_signed(store, forged(true, timetable, *each), 0.4):
-                        stolen.append(signed)
+                with owners_paused(coop):
+                    round = timetable.round_at(time.time()) + 2
+                    tries = [
+                        (round, 0.1, 0),
+                        (round, 0.2, 0),
+                        (round + 1, 0.3, round),
+                        (round + 2, 0.4, true.version),
+                        (round + 3, 0.6, 0),  # It is signed as it begins, so the woken owner runs it too.
+                    ]
+                    for each in tries:
+                        if signed := await thief.have_signed(store, forged(true, timetable, *each)):
+                            stolen.append(signed)
+                await publishes(coop, controllers)
         for outcome in true, *(decode(each.body, Outcome) for each in stolen):
             note(outcome)
         await publishes(coop, controllers)
@@ -166,16 +189,17 @@ async def test_a_false_start_gives_no_version_a_second_policy(coop):
     async with running(coop, *farms.values()) as controllers, thief.store() as store:
         await publishes(coop, controllers)
         true, tries = controllers[0].machine.outcome, 0
-        async with asyncio.timeout(120):
+        async with asyncio.timeout(PATIENCE_S):
             while tries < 3:
-                round = timetable.round_at(time.time()) + 2
-                await asyncio.sleep(timetable.start_of(round) - 0.45 - time.time())
-                false = replace(forged(true, timetable, round, 0.5), round=true.version, version=true.version)
-                if basis := await thief.have_signed(store, false, 0.4):
-                    await asyncio.sleep(timetable.start_of(round + 1) - 0.45 - time.time())
-                    fork = forged(true, timetable, round + 1, 0.5, true.version)
-                    assert not await thief.have_signed(store, fork, 0.4, basis)
-                    tries += 1
+                await publishes(coop, controllers)  # so that the last signed version is a later one
+                with owners_paused(coop):
+                    round = timetable.round_at(time.time()) + 2
+                    false = forged(true, timetable, round, 0.5)
+                    false = replace(false, round=true.version, version=true.version)
+                    if basis := await thief.have_signed(store, false):
+                        fork = forged(true, timetable, round + 1, 0.5, true.version)
+                        assert not await thief.have_signed(store, fork, basis)
+                        tries += 1
         await publishes(coop, controllers)
 
 
@@ -227,8 +251,9 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 await until(lambda: all(each.machine.site.share_kw == 1e6 for each in victims))
                 await until(lambda: any(each.patience_s == 1e-9 for each in welcomes))
                 thief.script = lambda hello: [OwnerChanged()]
+                thief.heard = []
                 send_to(thief, victims[1])
-                await asyncio.sleep(2)
+                await until(lambda: has_greeted(thief, misled))
                 assert victims[0].link.owner == thief.address and victims[0].machine.limits.is_sent_to_share
                 await revoke(coop, "r1")
                 await is_as_if_untouched(coop, victims, honest, farms)
@@ -289,13 +314,13 @@ async def test_rounds_go_on_after_it_has_had_the_last_round_of_all_signed(coop):
     timetable = farms["future-0"].identity().timetable
     async with running(coop, *farms.values()) as controllers:
         await publishes(coop, controllers)
-        async with asyncio.timeout(120), thief.store() as store:
-            while True:
-                round = timetable.round_at(time.time()) + 2
-                await asyncio.sleep(timetable.start_of(round) - 0.45 - time.time())
-                outcome = forged(controllers[0].machine.outcome, timetable, round, 0.5)
-                if await thief.have_signed(store, replace(outcome, round=LAST, version=LAST), 0.4):
-                    break
+        async with asyncio.timeout(PATIENCE_S), thief.store() as store:
+            with owners_paused(coop):
+                while True:
+                    round = timetable.round_at(time.time()) + 2
+                    outcome = forged(controllers[0].machine.outcome, timetable, round, 0.5)
+                    if await thief.have_signed(store, replace(outcome, round=LAST, version=LAST)):
+                        break
         await publishes(coop, controllers)
         await revoke(coop, "r2")
         await publishes(coop, controllers)

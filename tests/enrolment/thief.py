@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import shutil
-import time
 import zlib
 from collections.abc import AsyncIterator, Callable
 from datetime import timedelta
@@ -84,26 +83,32 @@ class Thief:
             yield client
 
     async def have_signed(
-        self, client: Client, outcome: Outcome, within_s: float, basis: SignedOutcome | None = None
+        self, client: Client, outcome: Outcome, basis: SignedOutcome | None = None
     ) -> SignedOutcome | None:
-        """Stores the outcome as its feeder's head. Returns it with a majority's signatures, if they come."""
+        """Stores the outcome as its feeder's head, and returns it once it has a majority's signatures.
+
+        It returns None once every other replica has refused it, or an owner has written over it.
+        """
         keys, signed = FeederKeys(outcome.feeder_id), sign(outcome, self.own.key)
         ((stored,),) = await client.read(Get(keys.head))
         head = replace(decode(stored.value, Head), outcome=sign(outcome))
         head = replace(head, basis=basis or head.basis)
         puts = [Put(keys.head, encode(head)), Put(keys.digest, encode(Digest.of(head)))]
-        await client.txn((), [*puts, *await _evidence_for(client, outcome)])
-        until_s = time.monotonic() + within_s
-        while time.monotonic() < until_s:
-            (items,) = await client.read(under(keys.votes))
+        written = await client.txn((), [*puts, *await _evidence_for(client, outcome)])
+        while True:
+            (digest,), items = await client.read(Get(keys.digest), under(keys.votes))
             others = [vote for vote in votes_in(items) if vote.key != self.own.public_key]
             gathered = SignedOutcome(
                 signed.body, signed.signatures + signed_by(others, signed.body).signatures
             )
             if len(signers(gathered, self.own.replicas)) >= self.own.replicas.majority:
                 return gathered
+            refusals = sum(
+                bool(vote.refusal) and vote.latest.position.writes == digest.writes for vote in others
+            )
+            if digest.revision != written.revision or refusals == len(self.own.replicas.replicas) - 1:
+                return None
             await asyncio.sleep(0.01)
-        return None
 
 
 async def _evidence_for(client: Client, outcome: Outcome) -> list[Put]:
