@@ -223,7 +223,8 @@ async def test_the_review_lists_a_farm_whose_keys_a_thief_took_out_or_put_back(t
         await revoke(coop, "r2")
         (feeder,) = (await coop.command("replicas", "confirm"))["feeders"]
     assert feeder.get("farms_with_no_keys") == [emptied]
-    assert feeder.get("farms_not_on_their_latest_invitation") == [put_back]
+    # It is shut out if another replica had already read its first claim, and is otherwise named.
+    assert feeder["farms_to_shut_out"] + feeder["farms_not_on_their_latest_invitation"] == [put_back]
 
 
 async def test_keys_that_a_farm_had_rotated_are_shut_out_if_a_thief_puts_them_back(tmp_path):

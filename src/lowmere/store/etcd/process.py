@@ -44,7 +44,7 @@ def advice_on(program: str) -> str:
     if (patch := _patch_of(program)) >= ADVISED_PATCH:
         return ""
     return (
-        f"{program} is etcd 3.5.{patch}, and 3.5.{ADVISED_PATCH} fixes bugs in its reads and connections. "
+        f"{program} is etcd 3.5.{patch}, and 3.5.{ADVISED_PATCH} fixes known bugs in it. "
         "`lowmere-install-etcd --upgrade` fetches that"
     )
 
