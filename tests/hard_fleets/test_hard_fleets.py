@@ -81,13 +81,13 @@ def test_no_breach_on_a_small_feeder_whose_farms_are_cut_off(name, tmp_path):
 
 
 @pytest.mark.parametrize("is_listed", [False, True])
-def test_a_spike_on_every_meter_refuses_rounds_only_if_it_could_be_true(is_listed, tmp_path):
+def test_a_spike_on_every_meter_refuses_no_round(is_listed, tmp_path):
     """If it is listed, each connection is four times the cap, and the guard leaves no room."""
     case = ordinary()
     case.fleet = case.fleet if is_listed else with_connections(case.fleet)
     case.meters(case.everyone, at(-1, 18), at(-1, 18.25), 5000.0)
     result = Result(case, tmp_path, must_charge=not is_listed)
-    assert (result.published == 0 if is_listed else result.published >= 0.8) and result.savings.min() > -1
+    assert result.published >= 0.8 and result.savings.min() > -1
 
 
 SPIKY = {

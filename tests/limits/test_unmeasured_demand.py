@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits import check
+from lowmere.core.limits import usable_sums
 from lowmere.core.limits.export import needed_share_of, share_of
 from lowmere.core.limits.gaps import BLOCKS
 from lowmere.core.limits.inequality import Terms
@@ -83,5 +83,5 @@ def test_an_unproved_farm_counts_at_its_connection_with_an_owner_of_either_relea
 
     if not is_upgraded:
         monkeypatch.setattr(attempts, "Check", lambda *fields, reserves_unmeasured: Check(*fields))
-        monkeypatch.setattr(check, "unmeasured_kw", lambda gaps: np.zeros((len(gaps), BLOCKS)))
+        monkeypatch.setattr(usable_sums, "unmeasured_kw", lambda gaps: np.zeros((len(gaps), BLOCKS)))
     assert 150 < worst_day_kw(True) - worst_day_kw(False) < 210

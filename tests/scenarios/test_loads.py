@@ -163,10 +163,10 @@ def test_with_two_meters_batteries_fill_the_feeder_and_no_more(night):
 
 
 @pytest.mark.parametrize("spike_kw", [800, 5000])
-def test_a_spike_on_every_meter_a_day_ago_refuses_rounds_only_if_it_could_be_true(spike_kw):
+def test_a_false_spike_on_every_meter_a_day_ago_refuses_no_round(spike_kw):
     night = added(spike_kw, COLUMNS == NOW + 1 - DAY, np.ones(FARMS))
     night.assert_safe()
-    assert set(night.outcomes) == {"refused" if spike_kw < 900 else "published"}
+    assert set(night.outcomes) == {"published"}
     assert night.charging_kw[-3] > 0.05 * night.cap_kw or spike_kw < 900
 
 

@@ -3,17 +3,15 @@
 import numpy as np
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Bools, Floats, slots_from
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds
-from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.summed import LAYOUT, Summed
+from lowmere.core.limits.summed import Summed
 
 OVER_LISTING = "it reports more load than its listed connection"  # why such a farm is named
 MOST_TOLD = 3  # farms beyond their connections that get an alarm each
-NOISE_TAIL = 30.0  # times the noise's deviation: more than it ever adds to a value
 HOURS_NOISE_TAIL = 3.5  # The mean of an hour's values is further above its own mean once in 100,000.
 OVERSTATED = 2.0  # times all farms' highest demand together: more than rounding and a day's change explain
 
@@ -91,30 +89,6 @@ def beyond_connections(farms: FarmBounds) -> tuple[Alarm, ...]:
     return tuple(Alarm(AlarmKind.BEYOND_CONNECTION, text) for text in texts)
 
 
-def implausible_sum(
-    summed_kw: Floats,
-    unmeasured_kw: Floats,
-    farms: FarmBounds,
-    checked: Bools,
-    outlook: RoundInputs,
-    noise_kw: float,
-) -> Alarm | None:
-    """Why the `checked` farms can't have made this sum, even with one liar among them; None if they can."""
-    if summed_kw.shape != (LAYOUT.length,) or not np.isfinite(summed_kw).all():
-        return _implausible("it is not a row of finite values of the right length")
-    load_kw, days_kw, bid_kw, *_ = Summed(**LAYOUT.unpack(summed_kw))
-    slack_kw = NOISE_TAIL * noise_kw + (farms.import_kw + farms.export_kw).max(initial=0)
-    if np.abs(load_kw).max() > 5 * outlook.nominal_cap_kw + slack_kw:
-        return _implausible("the load is many times the cap")
-    if min((bid_kw - load_kw[slots_from(outlook.now)[:BID_SPAN]]).min(), days_kw.min()) < -slack_kw:
-        return _implausible("it falls as charging rises, or holds a negative amount")
-    # A liar can overstate its own peak. It can't take the others' demand out of the sum.
-    declared_kw = farms.usual_kw[checked & ~farms.is_unheard]
-    if (days_kw + unmeasured_kw).max() < 0.1 * (declared_kw.sum(0).max() - declared_kw.max(initial=0)):
-        return _implausible("the load is far below the peaks that the same farms declared")
-    return None
-
-
 def on_branch(branch_id: str, alarm: Alarm) -> Alarm:
     """The alarm, as one about this branch."""
     return Alarm(alarm.kind, f"on branch {branch_id}, {alarm.text}")
@@ -123,10 +97,6 @@ def on_branch(branch_id: str, alarm: Alarm) -> Alarm:
 def slot_in_words(slot: int) -> str:
     """The time of day at which a slot starts."""
     return f"{slot // 4:02}:{slot % 4 * 15:02} UTC"
-
-
-def _implausible(why: str) -> Alarm:
-    return Alarm(AlarmKind.SUM_IMPLAUSIBLE, f"the sum is implausible: {why}")
 
 
 def _most(over_kw: Floats) -> str:

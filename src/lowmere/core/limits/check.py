@@ -40,7 +40,7 @@ from lowmere.core.limits.export import (
     with_export_shares,
     with_issued_shares,
 )
-from lowmere.core.limits.gaps import NO_GAPS, Gaps, unmeasured_kw
+from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.inequality import Terms
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
@@ -48,6 +48,7 @@ from lowmere.core.limits.sections import Sections
 from lowmere.core.limits.state import CheckState, LastSum
 from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.limits.unsummed import Lacking, Unsummed, unsummed_load
+from lowmere.core.limits.usable_sums import UsableSums, usable_sums
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 # Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
@@ -124,20 +125,12 @@ def check_round(
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
     farms = farm_bounds(feeder, state)
     inside, gaps = np.isin(farms.site_ids, checked), gaps or {}
-    stated_kw = unmeasured_kw([gaps.get(each, NO_GAPS) for each in farms.site_ids])
-    stated_kw = np.minimum(stated_kw, farms.import_kw[:, None])
-    sums_kw, doubt = np.zeros((feeder.section_count, LAYOUT.length)), None
-    if summed_kw is not None:
-        given_kw = np.atleast_2d(summed_kw)
-        total_kw = given_kw.sum(0) if len(given_kw) == len(sums_kw) else np.zeros(0)
-        doubt = alarms.implausible_sum(
-            total_kw, stated_kw[inside].sum(0), farms, inside, outlook, len(sums_kw) * noise_kw
-        )
-        sums_kw = sums_kw if doubt or not inside.any() else given_kw
+    sums = usable_sums(feeder, farms, inside, outlook, summed_kw, noise_kw, gaps)
+    doubt = sums.doubt
     inside &= summed_kw is not None and not doubt
 
     sections = Sections(feeder, state, farms, inside, outlook.now)
-    parts = _parts(feeder, state, outlook, farms, inside, sums_kw, stated_kw, gaps, sections)
+    parts = _parts(feeder, state, outlook, farms, inside, sums, gaps, sections)
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
     fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
@@ -175,7 +168,7 @@ def check_round(
     state, short = with_export_shares(state, feeder, farms, inside, needed_kw), tuple[Alarm, ...]()
     if feeder.export_cap_kw is not None:
         limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state)
-    loads_kw = np.array([LAYOUT.unpack(kw)["load_kw"] for kw in sums_kw])
+    loads_kw = np.array([LAYOUT.unpack(kw)["load_kw"] for kw in sums.read_kw])
     state = replace(
         state.issuing(outlook.now, allowance),
         last_sums={each: own.last_sum for each, own in ({"": whole} | branches).items()},
@@ -201,6 +194,7 @@ def check_round(
             on_branch(each, alarm) for each, own in results.items() for alarm in own.alarms if alarm != doubt
         )
         + alarms.beyond_connections(farms)
+        + sums.notices
         + short,
         over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.is_over_listing)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
@@ -214,20 +208,19 @@ def _parts(
     outlook: RoundInputs,
     farms: FarmBounds,
     inside: Bools,
-    sums_kw: Floats,
-    stated_kw: Floats,
+    sums: UsableSums,
     gaps: Mapping[str, Gaps],
     sections: Sections,
 ) -> list[_Part]:
-    """The whole feeder, and then each branch. `stated_kw` is the unmeasured demand, as farm x block."""
+    """The whole feeder, and then each branch."""
     held, lacking = state.held_allowance(), Lacking.of(farms.site_ids, inside, gaps, state, outlook.now)
 
     def part(
         own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
     ) -> _Part:
         members, last_sum = np.isin(sections.numbers, numbers), state.last_sums.get(name)
-        read, is_in = Summed(**LAYOUT.unpack(sums_kw[list(numbers)].sum(0))), inside[members]
-        summed = read.with_unmeasured(stated_kw[members & inside].sum(0))
+        read, is_in = Summed(**LAYOUT.unpack(sums.read_kw[list(numbers)].sum(0))), inside[members]
+        summed = read.with_unmeasured(sums.unmeasured_kw[list(numbers)].sum(0))
         limit, overstated_kw = import_cap(own, caps, meters), sections.overstated_kw(members, bounds)
         unsummed = unsummed_load(bounds, lacking.among(members), summed, last_sum, limit.cap_kw)
         if not inside.any():  # No version can be published, and the live loop keeps room for that one farm.
