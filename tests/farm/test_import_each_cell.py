@@ -11,7 +11,7 @@ from tests.fields import changed
 
 ESB = "MPRN", "Meter Serial Number", "Read Value", "Read Type", "Read Date and End Time"
 FILES = {
-    "solar": table(["Consumption (kWh)", "Solar (kWh)", "Volts"], USE, SUN, [230] * 96),
+    "solar": table(["Demand (kWh)", "Solar (kWh)", "Volts"], USE, SUN, [230] * 96),
     "export": table(["End", "Import (kW)", "Export (kW)"], [time + HOUR for time in TIMES], USE, SUN),
     "esb": [
         ESB,

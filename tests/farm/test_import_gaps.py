@@ -1,6 +1,5 @@
 """In every layout, days for which one part of a farm's flow has no figures are gaps, and not zeros."""
 
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -11,7 +10,6 @@ from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.farm.meter_files.suppliers import NEM_TIME
-from tests.open_bugs import still_open
 
 HOURS = range(7 * 24)
 TIMES = [datetime(2024, 1, 8, tzinfo=NEM_TIME) + timedelta(hours=n) for n in HOURS]
@@ -117,7 +115,7 @@ def test_a_column_of_import_that_is_given_as_demand_beside_solar_is_asked_about(
             tmp_path,
             columns(Import=IMPORT, Solar=SUN),
             demand_columns=("Import kWh",),
-            solar_column="Solar kWh",
+            solar_columns=("Solar kWh",),
         )
 
 
@@ -187,27 +185,46 @@ def test_a_sensor_that_is_lost_is_not_taken_for_0(tmp_path, loss):
     )
 
 
-def test_a_consumption_that_vanishes_in_the_sun_is_asked_about(tmp_path):
-    with pytest.raises(UserError, match="as an import does"):
-        read(tmp_path, columns(Consumption=IMPORT, Export=EXPORT, Generation=SUN))
-    assert list(read(tmp_path, columns(Consumption=USE, Export=EXPORT, Generation=SUN)).values()) == approx(
-        NET, abs=0.01
-    )
+@pytest.mark.parametrize("name", ["Consumption", "Usage", "Total consumption"])
+@pytest.mark.parametrize("panels", [1, 1 / 6])
+@pytest.mark.parametrize("is_import", [False, True])
+def test_a_consumption_beside_solar_is_asked_about_and_then_read_as_stated(tmp_path, name, panels, is_import):
+    sun = [panels * kw for kw in SUN]
+    net = [use - kw for use, kw in zip(USE, sun, strict=True)]
+    figures = [max(kw, 0) for kw in net] if is_import else USE
+    lines = columns(**{name: figures}, Export=[max(-kw, 0) for kw in net], Generation=sun)
+    for insist in False, True:
+        with pytest.raises(UserError, match=f"--demand-column '{name} kWh' .* --import-column '{name} kWh'"):
+            read(tmp_path, lines, insist=insist)
+    stated = {"import_columns" if is_import else "demand_columns": (f"{name} kWh",)}
+    assert list(read(tmp_path, lines, **stated).values()) == approx(net, abs=0.01)
 
 
-def test_a_consumption_that_only_dwindles_in_the_sun_is_asked_about(tmp_path):
-    sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
-    with pytest.raises(UserError, match="as an import does"):
-        read(tmp_path, columns(Consumption=[kw + 2 for kw in IMPORT], Generation=sun))
+@pytest.mark.parametrize(
+    "named",
+    [
+        {"Load": USE, "Export": EXPORT, "Solar": SUN},
+        {"Grid consumption": IMPORT, "Export": EXPORT, "Solar": SUN},
+        {"Grid consumption": IMPORT, "Export": EXPORT},
+        {"Consumption": USE, "Import": IMPORT, "Export": EXPORT, "Solar": SUN},
+    ],
+    ids=", ".join,
+)
+def test_a_column_that_is_plainly_demand_or_import_needs_no_option(tmp_path, named):
+    assert list(read(tmp_path, columns(**named)).values()) == approx(NET, abs=0.01)
 
 
-@still_open("an import that is called consumption is read as demand, if the sun changes less than the load")
-def test_a_consumption_that_is_import_does_not_count_very_small_panels_twice(tmp_path):
-    sun = [kw / 6 * (1 + n / 1000) for n, kw in enumerate(SUN)]
-    drawn = [use - kw for use, kw in zip(USE, sun, strict=True)]
-    with suppress(UserError):  # Asking about it would do too.
-        found = read(tmp_path, columns(Consumption=drawn, Export=[0] * len(HOURS), Generation=sun))
-        assert list(found.values()) == approx(drawn, abs=0.01)
+def test_a_consumption_beside_columns_with_no_figures_needs_no_option(tmp_path):
+    lines = columns(Consumption=USE, Export=[0] * len(HOURS), Solar=[""] * len(HOURS))
+    assert list(read(tmp_path, lines).values()) == approx(USE, abs=0.01)
+
+
+def test_an_import_beside_solar_with_no_export_is_read_only_if_the_farm_is_said_to_use_it_all(tmp_path):
+    drawn = [use - kw / 6 for use, kw in zip(USE, SUN, strict=True)]
+    lines, stated = columns(Usage=drawn, Solar=[kw / 6 for kw in SUN]), {"import_columns": ("Usage kWh",)}
+    with pytest.raises(UserError, match="import and solar, but no export"):
+        read(tmp_path, lines, **stated)
+    assert list(read(tmp_path, lines, **stated, insist=True).values()) == approx(drawn, abs=0.01)
 
 
 def test_a_meter_that_begins_days_after_another_was_lost_is_not_its_replacement(tmp_path):
@@ -226,22 +243,11 @@ def warnings(folder):
     return read_meter_file(folder / "meter.csv", ImportOptions(), 1000).ignored
 
 
-@pytest.mark.parametrize("name", ["Demand", "Consumption"])
-def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path, name):
+def test_the_true_demand_of_a_farm_that_works_by_night_is_read_beside_its_solar(tmp_path):
     use = [(6 if kw else 35) + n * 3 % 7 / 10 for n, kw in enumerate(SUN)]
-    sun = [kw * (1 + n / 1000) for n, kw in enumerate(SUN)]
-    found = read(tmp_path, columns(**{name: use}, Solar=sun))
-    assert list(found.values()) == approx([kw - sun[n] for n, kw in enumerate(use)], abs=0.01)
-    assert "low by day" in warnings(tmp_path)
-
-
-@pytest.mark.parametrize(("by_day_kw", "panels"), [(6, 1), (35, 0.3)])
-def test_under_changing_weather_an_import_is_told_from_the_same_farms_demand(tmp_path, by_day_kw, panels):
-    use = [(by_day_kw if kw else 35) + n * 3 % 11 / 10 for n, kw in enumerate(SUN)]
-    sun = [panels * kw * (1, 0.3, 0.9, 0.4, 1, 0.2, 0.8)[n // 24] for n, kw in enumerate(SUN)]
-    assert len(read(tmp_path, columns(Consumption=use, Solar=sun))) == len(HOURS)
-    with pytest.raises(UserError, match="as an import does"):
-        read(tmp_path, columns(Consumption=[max(kw - sun[n], 0) for n, kw in enumerate(use)], Solar=sun))
+    found = read(tmp_path, columns(Demand=use, Solar=SUN))
+    assert list(found.values()) == approx([kw - SUN[n] for n, kw in enumerate(use)], abs=0.01)
+    assert not warnings(tmp_path)
 
 
 def in_turn(kind, values, *spans):

@@ -10,7 +10,6 @@ from pytest import approx
 from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
-from tests.open_bugs import still_open
 
 HOUR = timedelta(hours=1)
 TIMES = [datetime(2024, 10, 25, tzinfo=UTC) + n * HOUR for n in range(96)]  # across a change of the clocks
@@ -104,10 +103,16 @@ def by_day(kwh, days):
     ]
 
 
-@pytest.mark.parametrize("days", [range(4), [0], [1, 2], [3]])
+def test_a_download_of_days_totals_is_refused(read):
+    with pytest.raises(UserError, match="total of the empty cells or zeros beside it"):
+        read(download(TIMES, grid_consumption=by_day(USE, range(4))))
+
+
+@pytest.mark.parametrize("days", [[0], [1, 2], [3]])
 def test_a_days_total_in_home_assistants_download_is_not_taken_for_an_hours(read, days):
-    with pytest.raises(UserError, match="total of the empty cells beside it"):
-        read(download(TIMES, grid_consumption=by_day(USE, days)))
+    found = read(download(TIMES, grid_consumption=by_day(USE, days)))
+    assert hourly(found)[0] == approx([kw for n, kw in enumerate(USE) if n // 24 not in days])
+    assert f"{len(days)} figure(s) hold the energy of a gap" in found.ignored
 
 
 def test_a_gap_and_empty_nights_in_home_assistants_download_are_read(read):
@@ -187,7 +192,9 @@ def test_rates_of_import_that_meet_in_a_row_add_up_beside_export_and_solar(read)
     )
     names = "Import day (kW)", "Import night (kW)", "Export (kW)", "Solar (kW)", "Report ID"
     found = read(
-        table(names, day, night, [0] * 96, SUN, ["r17"] * 96), demand_columns=names[:2], solar_column=names[3]
+        table(names, day, night, [0] * 96, SUN, ["r17"] * 96),
+        demand_columns=names[:2],
+        solar_columns=names[3:4],
     )
     assert hourly(found)[0] == approx([10 + 10 * (n % 24 == 7) + SUN[n] for n in range(96)])
 
@@ -260,21 +267,15 @@ def test_all_that_the_farm_used_is_not_taken_for_its_import_beside_export(read, 
         {"demand_columns": (name,) * is_chosen},
     )
     drawn, exported = [max(kw, 0) for kw in net], [max(-kw, 0) for kw in net]
-    with pytest.raises(UserError, match="all that the farm used"):
+    with pytest.raises(UserError, match=r"all that the farm used.*--import-column"):
         read(table([name, "Export kW"], USE, exported), **options)
-    found = read(table([name, "Export kW"], drawn, exported), **options)
+    found = read(table([name, "Export kW"], drawn, exported), import_columns=(name,))
     assert hourly(found) == [approx(drawn, abs=0.01), approx(exported)]
-    assert "read as the import" in found.ignored
 
 
-@pytest.mark.parametrize(
-    "name", ["Import kW", pytest.param("Consumption kW", marks=still_open("it looks like all that was used"))]
-)
-def test_an_import_that_shares_its_hours_with_export_is_read(read, name):
+@pytest.mark.parametrize(("name", "is_stated"), [("Import kW", False), ("Consumption kW", True)])
+def test_an_import_that_shares_its_hours_with_export_is_read(read, name, is_stated):
     """The load runs for half of each hour, and the sun is exported in the other half."""
     drawn = [kw - 1.5 * sun for kw, sun in zip(USE, SUN, strict=True)]
-    try:
-        found = hourly(read(table([name, "Export kW"], drawn, [1.5 * sun for sun in SUN])))[0]
-    except UserError as error:
-        found = str(error)
-    assert found == approx(drawn, abs=0.01)
+    lines = table([name, "Export kW"], drawn, [1.5 * sun for sun in SUN])
+    assert hourly(read(lines, import_columns=(name,) * is_stated))[0] == approx(drawn, abs=0.01)

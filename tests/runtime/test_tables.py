@@ -27,7 +27,7 @@ def read(path):
     ]
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(120))
 def test_any_spelling_gives_the_same_rows(tmp_path, seed):
     rng = random.Random(seed)
     start = datetime(2026, rng.randint(1, 12), rng.randint(1, 28), 21, tzinfo=UTC)
@@ -35,8 +35,8 @@ def test_any_spelling_gives_the_same_rows(tmp_path, seed):
     rows = [
         (name, rng.randint(1, 400_000) / 100, start + timedelta(hours=row)) for row, name in enumerate(names)
     ]
-    delimiter, form, pad = rng.choice(",;\t|"), rng.choice(FORMS), rng.choice(["", " "])
-    marks = str.maketrans(*rng.choice([(",.", ",."), (",.", ".,"), (",.", " ,")]))
+    delimiter, form, pad = rng.choice(",;\t|"), rng.choice(FORMS), rng.choice(["", " ", "\xa0"])
+    marks = str.maketrans(*rng.choice([(",.", ",."), (",.", ".,"), (",.", " ,"), (",.", "\xa0,")]))
     lines = [[f"{name}{pad}", f"{kw:,.2f}".translate(marks), f"{time:{form}}"] for name, kw, time in rows]
     lines.insert(rng.randrange(5), rng.choice([[], ["", "", ""], ["# checked"]]))
     lines.insert(0, rng.choice([COLUMNS, ("Site ID", "Share (kW)", "TIME")]))
@@ -44,7 +44,7 @@ def test_any_spelling_gives_the_same_rows(tmp_path, seed):
     csv.writer(
         text := io.StringIO(), delimiter=delimiter, lineterminator=rng.choice(["\n", "\r\n", "\r"])
     ).writerows(lines)
-    encoding = rng.choice(["utf-8", "utf-8-sig", "utf-16", "cp1252"])
+    encoding = rng.choice(["utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "cp1252"])
     (path := tmp_path / "sites.csv").write_bytes(text.getvalue().encode(encoding))
     assert read(path) == [(name, kw, time.timestamp()) for name, kw, time in rows]
 
@@ -98,3 +98,54 @@ def test_a_month_long_event_is_not_taken_for_two_days_in_a_row(tmp_path):
     (row,) = cells.rows_of(found)
     with pytest.raises(BadInput, match="may have the day or the month first"):
         row.text("start", cells.time_reader(found, "start", "end"))
+
+
+START = datetime(2026, 3, 2, 23, tzinfo=UTC)
+CLEAN = [(f"Cúil Mhór {n}", 1500.5 + n, (START + timedelta(minutes=15 * n)).timestamp()) for n in range(8)]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
+@pytest.mark.parametrize("space", "\u00a0\u202f\u2009\u2007")
+def test_any_kind_of_space_is_a_plain_one_in_names_numbers_times_and_headings(tmp_path, space, encoding):
+    lines = [
+        f"{name};1 {kw - 1000} kW;\u200e{datetime.fromtimestamp(at, UTC):%d %b %Y %I:%M %p}"
+        for name, kw, at in CLEAN
+    ]
+    text = "\n".join(["Site ID;Share (kW);Time ", *lines]).replace(" ", space)
+    (path := tmp_path / "sites.csv").write_bytes(text.encode(encoding))
+    assert read(path) == CLEAN
+
+
+@pytest.mark.parametrize("decimals", [3, 4, 5, 6, 10])
+@pytest.mark.parametrize("mark", ".,")
+def test_a_spreadsheets_count_of_days_is_a_time(tmp_path, decimals, mark):
+    lines = (f"{name};{kw};{25569 + at / 86400:.{decimals}f}".replace(".", mark) for name, kw, at in CLEAN)
+    (path := tmp_path / "sites.csv").write_text("\n".join(["site_id;share_kw;time", *lines]), "utf-8")
+    assert read(path) == CLEAN
+
+
+@pytest.mark.parametrize("stamp", ["46083.25", "46083 0.25", "46083 0,25", "46083 06:00"])
+def test_a_count_of_days_may_have_its_time_of_day_apart(stamp):
+    assert cells.unix_s(stamp) == datetime(2026, 3, 2, 6, tzinfo=UTC).timestamp()
+
+
+@pytest.mark.parametrize("late_s", [-5, -1, 1, 5])
+def test_a_time_a_few_seconds_from_a_quarter_hour_starts_it(late_s):
+    assert cells.interval(str(START + timedelta(seconds=late_s))) == START.timestamp() // 900
+    with pytest.raises(ValueError, match="not the start of a quarter"):
+        cells.interval(str(START + timedelta(seconds=10 * late_s)))
+
+
+@pytest.mark.parametrize("last", ["Total,7,", "Summe:,7,", ",3.5,Average", ",7,"])
+def test_a_series_row_of_totals_is_passed_over(tmp_path, last):
+    (path := tmp_path / "a.csv").write_text(f"site_id,share_kw,time\na,3,2026-01-01\nb,4,2026-01-02\n{last}")
+    assert [kw for _, kw, _ in read(path)] == [3, 4]
+
+
+@pytest.mark.parametrize(
+    ("last", "is_total"),
+    [("Total,,7", True), (",,7", True), ("TOTAL,,8", False), ("Total,north,7", False), ("c,,7", False)],
+)
+def test_a_rosters_last_row_is_passed_over_only_if_it_is_a_bare_total_of_the_others(tmp_path, last, is_total):
+    (path := tmp_path / "a.csv").write_text(f"site_id,feeder_id,share_kw\na,north,3\nb,north,4\n{last}")
+    assert len(list(cells.read_rows(path, ["site_id"]))) == 3 - is_total

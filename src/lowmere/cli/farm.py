@@ -4,10 +4,11 @@ import os
 import sys
 import time
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
+from lowmere.cli import meter_options
 from lowmere.cli.inputs import Insist, Timezone
 from lowmere.cli.remote import Json, show
 from lowmere.core.grid.plausibility import LIKELY_PEAK
@@ -252,30 +253,16 @@ def rotate(
 def import_history(
     config: FarmToml,
     csv: Annotated[Path, typer.Argument(help="The meter's history: CSV with named columns, or NEM12.")],
-    time_column: Annotated[
-        str | None, typer.Option(help="The column of times, if its name doesn't say so.")
-    ] = None,
-    demand_column: Annotated[
-        list[str] | None,
-        typer.Option(
-            help="The column of all that the farm used, from its panels too. Repeat it to add up several."
-        ),
-    ] = None,
-    solar_column: Annotated[str | None, typer.Option(help="By default solar_kw, if there is one.")] = None,
-    unit: Annotated[
-        str | None, typer.Option(help="kW, kWh, W or Wh, if the columns' names don't say.")
-    ] = None,
+    time_column: meter_options.TimeColumns = None,
+    demand_column: meter_options.DemandColumns = None,
+    import_column: meter_options.ImportColumns = None,
+    solar_column: meter_options.SolarColumns = None,
+    export_column: meter_options.ExportColumns = None,
+    header_row: meter_options.HeaderRow = None,
+    unit: meter_options.Unit = None,
     timezone: Timezone = None,
-    time_format: Annotated[
-        str | None,
-        typer.Option(help="The form of the times, if it is not recognised, such as '%d-%b-%y %H:%M'."),
-    ] = None,
-    stamp: Annotated[
-        Literal["start", "end"] | None,
-        typer.Option(
-            help="Which end of a row its time is. By default the column's name says, or else start."
-        ),
-    ] = None,
+    time_format: meter_options.TimeFormat = None,
+    stamp: meter_options.Stamp = None,
     peak_kw: Annotated[
         float | None,
         typer.Option(
@@ -299,8 +286,10 @@ def import_history(
     settings = read_farm_config(config)
     database, site = FarmDatabase(Path(settings.data_dir)), settings.site
     peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
-    columns, at_end = (time_column, tuple(demand_column or ()), solar_column), stamp and stamp == "end"
-    options = ImportOptions(*columns, unit, timezone, time_format, at_end, insist)
+    given = time_column, demand_column, import_column, solar_column, export_column
+    times, demands, imports, solars, exports = (tuple(each or ()) for each in given)
+    how = header_row, unit, timezone, time_format, stamp and stamp == "end", insist
+    options = ImportOptions(times, demands, imports, solars, exports, *how)
     found, now = read_meter_file(csv, options, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")

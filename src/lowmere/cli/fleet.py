@@ -3,16 +3,15 @@
 import json
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import typer
 from typer.core import TyperGroup
 
+from lowmere.cli import meter_options
 from lowmere.cli.inputs import Insist, Timezone
 
 LONG_DAYS = 60  # beyond which a study takes long enough to mention
-
-AS_FOR_A_FARM = typer.Option(help="As for `lowmere farm import`. It applies to each file that it fits.")
 
 
 class _GeneratesByDefault(TyperGroup):
@@ -97,21 +96,31 @@ def import_files(
         int | None, typer.Option(min=8, help="Days to use. The first 7 are history.", show_default="all")
     ] = None,
     timezone: Timezone = None,
-    time_column: Annotated[str | None, AS_FOR_A_FARM] = None,
-    demand_column: Annotated[list[str] | None, AS_FOR_A_FARM] = None,
-    solar_column: Annotated[str | None, AS_FOR_A_FARM] = None,
-    unit: Annotated[str | None, AS_FOR_A_FARM] = None,
-    time_format: Annotated[str | None, AS_FOR_A_FARM] = None,
-    stamp: Annotated[Literal["start", "end"] | None, AS_FOR_A_FARM] = None,
-    peak_kw: Annotated[float | None, typer.Option(min=0, help=AS_FOR_A_FARM.help)] = None,
+    time_column: meter_options.TimeColumns = None,
+    demand_column: meter_options.DemandColumns = None,
+    import_column: meter_options.ImportColumns = None,
+    solar_column: meter_options.SolarColumns = None,
+    export_column: meter_options.ExportColumns = None,
+    header_row: meter_options.HeaderRow = None,
+    unit: meter_options.Unit = None,
+    time_format: meter_options.TimeFormat = None,
+    stamp: meter_options.Stamp = None,
+    peak_kw: Annotated[
+        float | None, typer.Option(min=0, help="Refuse a row above this, as `lowmere farm import` does.")
+    ] = None,
     insist: Insist = False,
 ) -> None:
-    """Make a fleet from farms' own meter files, and suggest shares, for a trial on this machine alone."""
+    """Make a fleet from farms' own meter files, and suggest shares, for a trial on this machine alone.
+
+    An option for reading the files applies to each file that it fits.
+    """
     from lowmere.farm.meter_files.rows import ImportOptions
     from lowmere.lab.fleet.importer import TrialOptions, import_fleet
 
-    columns, at_end = (time_column, tuple(demand_column or ()), solar_column), stamp and stamp == "end"
-    files = ImportOptions(*columns, unit, timezone, time_format, at_end, insist)
+    given = time_column, demand_column, import_column, solar_column, export_column
+    times, demands, imports, solars, exports = (tuple(each or ()) for each in given)
+    how = header_row, unit, timezone, time_format, stamp and stamp == "end", insist
+    files = ImportOptions(times, demands, imports, solars, exports, *how)
     made = import_fleet(source, out, TrialOptions(start and start.date(), days, peak_kw, files))
     for warning in made.warnings:
         typer.echo(f"Warning: {warning}", err=True)

@@ -19,10 +19,9 @@ from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import TimeReader, steps_s, zone_named
 
 TYPES = ("grid_consumption", "grid_return", "solar_production", "battery_in", "battery_out")
+FLOWS = {"grid_consumption": "import", "solar_production": "solar"}
 OVERLAP_S = 86_400  # for which a sensor and its replacement may both count energy, or neither
 ALIKE = 2 / 3  # of a sensor's highest figures. After a longer gap, a smaller one is no replacement.
-LONG_GAP = 2  # empty cells, whose energy a figure beside them may hold
-TIMES_HIGHEST = 2  # Such a figure is doubted if it is this many times the highest of the others.
 
 
 def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
@@ -53,20 +52,14 @@ def read_home_assistant(table: Table, options: ImportOptions) -> MeterRows:
             kwh[cells[1]] += np.where(
                 cells[1] == "grid_consumption" or is_lost, values, np.nan_to_num(values)
             )
-            if cells[1] != "grid_consumption":
-                for column, figure in zip(columns, values.tolist(), strict=True):
-                    rows.note_flow(cells[1].removesuffix("_production"), column + 1, figure, sensor)
+            for column, figure in zip(columns, values.tolist(), strict=True):
+                rows.note_flow(FLOWS.get(cells[1], cells[1]), column + 1, figure, sensor)
         load = kwh["grid_consumption"] - kwh["grid_return"] + kwh["battery_out"] - kwh["battery_in"]
         solar = np.fmax(kwh["solar_production"], -load)
         for at, column in enumerate(columns):
             rows.add(column + 1, times[at], load[at] + solar[at], solar[at])
     except ValueError as error:
         raise unreadable(f"column {column + 1}", error) from None
-    for sensor, at in _likely_totals(figures)[:1]:
-        rows.doubt = (
-            f"column {columns[at] + 1}: the {figures[sensor, at]:g} of {shortened(sensors[sensor][0])} "
-            "may be the total of the empty cells beside it; download a shorter time, which comes by hours"
-        )
     return rows
 
 
@@ -113,15 +106,3 @@ def _spread(values: Floats, times_s: Floats) -> None:
         covered = values[at : at + count]
         if count > 1 and np.isnan(covered[1:]).all() and np.ptp(times_s[at : at + count]) < LONGEST_STEP_S:
             covered[:] = values[at] / count
-
-
-def _likely_totals(figures: Floats) -> list[list[int]]:
-    """The sensor and column of each figure that is beside a long gap, and far above all that are not."""
-    is_beside = np.zeros(figures.shape, bool)
-    for beside, values in zip(is_beside, figures, strict=True):
-        known = np.flatnonzero(~np.isnan(values))
-        is_gap = np.diff(known, prepend=-1, append=len(values)) > LONG_GAP
-        beside[known] = is_gap[:-1] | is_gap[1:]
-    highest = np.fmax.reduce(figures[~is_beside], initial=0.0)
-    found: list[list[int]] = np.argwhere(is_beside & (figures > TIMES_HIGHEST * highest)).tolist()
-    return found

@@ -1,5 +1,6 @@
 """A meter's rows as quarter-hour means, with the checks that catch a wrong unit or a running total."""
 
+from array import array
 from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
@@ -8,11 +9,13 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
+from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.measured import ENOUGH_S, Readings
-from lowmere.farm.meter_files.columns import likeness, listed, read_columns
-from lowmere.farm.meter_files.net_demand import goes_on_during_export, is_low_in_sun, is_net_of_solar
+from lowmere.farm.meter_files.catch_up import Column
+from lowmere.farm.meter_files.choosing import columns_called, listed
+from lowmere.farm.meter_files.columns import likeness, read_columns
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
     LONGEST_STEP_S,
@@ -23,10 +26,9 @@ from lowmere.farm.meter_files.rows import (
     UnfitOption,
 )
 from lowmere.farm.meter_files.suppliers import reader_for
-from lowmere.runtime.tables.table import BadInput, Table, column_key
-from lowmere.runtime.tables.times import by_row_order, steps_s
+from lowmere.runtime.tables.table import BadInput, Table
+from lowmere.runtime.tables.times import JITTER_S, by_row_order, steps_s
 
-JITTER_S = 5  # a time this near to a whole minute is meant for it
 END_SLACK_S = 60  # Some meters end a half-hour at 00:29.
 # Real use falls about as often as it rises. A total falls only when it is reset: daily, or every hour.
 RISES_PER_RESET = 4
@@ -37,6 +39,15 @@ LONGEST_NIGHT_S = 20 * HOUR_S
 FAINT = 0.05  # of a column's usual or highest figure: next to nothing
 TWILIGHT = 0.25  # of the highest solar figure: the most beside a night
 STANDBY_KW = 1.0  # that a solar inverter may draw at night
+_DRAWS = "demand", "import"  # the flows that a missing figure never shows to be idle
+# While one of these flows, the other is truly idle.
+_OPPOSITES = {
+    "import": ("export", "grid_return", "battery_out"),
+    "grid_return": ("import", "battery_in"),
+    "export": ("import", "battery_in"),
+    "battery_in": ("battery_out",),
+    "battery_out": ("battery_in",),
+}
 _INSIST = "If the file is right, add --insist"
 
 
@@ -75,16 +86,25 @@ def read_meter_file(
         columns = list(zip(names, series.values, rows.units, strict=False))
         for name, values, _ in columns:
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
-        for (kind, _), flow in rows.flows.items():
-            _mark_gaps(series, kind, *np.frombuffer(flow).reshape(-1, 2).T)
+        step_s = float(np.nanmedian(lengths_s))
+        if rows.is_stamp_assumed and rows.runs_from_a_step_after_midnight_to_midnight(step_s):
+            raise BadMeterFile(
+                "its times run from just after midnight to midnight, so each may be its row's end; "
+                "give --stamp end, or --stamp start"
+            )
+        starts_s = series.times_s - np.nan_to_num(lengths_s) * rows.stamped_at_end
+        flows = {key: _in_rows(series, flow) for key, flow in rows.flows.items()}
+        if not options.insist:
+            _refuse_lone_totals(series, starts_s, lengths_s, rows.units)
+        for (kind, _), values in flows.items():
+            if kind not in _DRAWS:
+                _mark_gaps(series, kind, values)
+        warnings = [_leave_out_catch_ups(series, starts_s, lengths_s, flows, rows.units)]
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
-        readings = _means(series.times_s - lengths_s * rows.stamped_at_end, lengths_s, kw)
+        readings = _means(starts_s, lengths_s, kw)
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
             raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
-        warnings = [_doubt_import(rows, kw)] if readings and not options.insist else []
-        if rows.is_demand_stated and not options.insist:
-            warnings.append(_doubt_net_demand(kw, readings))
         warnings += [*rows.assumptions, *(_doubt_short_total(*column) for column in columns)]
         if (lost_h := (min(readings, default=0) * INTERVAL_S - series.times_s[0]) / HOUR_S) > 24:
             warnings.append(f"its first {lost_h:.0f} hours were left out, since each lacks a figure.")
@@ -96,15 +116,16 @@ def read_meter_file(
         raise UserError(f"{error}; nothing was imported") from None
     ignored = f"these columns were not read: {listed(rows.ignored)}." if rows.ignored else ""
     ignored = " ".join(filter(None, [ignored, *warnings]))
-    step_s = float(np.nanmedian(lengths_s))
     return MeterFile(readings, step_s, rows.has_solar, rows.stamped_at_end, unfit, ignored)
 
 
 def _read_rows(path: Path, options: ImportOptions, are_shared: bool) -> tuple[MeterRows, tuple[str, ...]]:
-    table = Table.read(path, lambda names: 100 if reader_for(names) else likeness(names, options))
+    table = Table.read(
+        path, lambda names: 1000 if reader_for(names) else likeness(names, options), options.header_row
+    )
     supplier, unfit = reader_for(table.header), []
     for option, name in options.columns() if are_shared else ():
-        if supplier or column_key(name) not in map(column_key, table.header):
+        if supplier or not columns_called(table.header, name):
             options = options.without(option, name)
             unfit.append(f"{option} {name!r}")
     while True:
@@ -160,9 +181,15 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
         )
 
 
-def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> None:
+def _in_rows(series: _Series, flow: "array[float]") -> Floats:
+    """A flow's figure in each row of the series."""
+    numbers, figures = np.frombuffer(flow).reshape(-1, 2).T
+    found: Floats = figures[np.searchsorted(numbers, series.numbers)]
+    return found
+
+
+def _mark_gaps(series: _Series, kind: str, values: Floats) -> None:
     """Makes a gap of each row that lacks this flow, but for nights and before its first figure."""
-    values = figures[np.searchsorted(numbers, series.numbers)]
     is_missing = np.isnan(values) & (np.cumsum(~np.isnan(values)) > 0)
     if kind != "solar" and (values == 0).sum() < OFTEN * is_missing.sum():
         return  # This meter leaves a cell empty where nothing flowed.
@@ -180,30 +207,47 @@ def _mark_gaps(series: _Series, kind: str, numbers: Floats, figures: Floats) -> 
     series.values[0, np.flatnonzero(is_missing)[is_usual]] = np.nan
 
 
-def _doubt_import(rows: MeterRows, kw: Floats) -> str:
-    """A warning for a demand that was read as the import. One that goes on during export is refused."""
-    if not (rows.taken_for_import and kw[1].any()):
-        return ""
-    name, export = rows.taken_for_import
-    if goes_on_during_export(kw):
-        raise BadMeterFile(
-            f"`{name}` stays up during `{export}`, so it may be all that the farm used, and not its import; "
-            f"give the panels' output with --solar-column, or the import with --demand-column. {_INSIST}"
-        )
-    return f"`{name}` was read as the import, beside `{export}`."
+def _column(
+    starts_s: Floats, lengths_s: Floats, values: Floats, unit: str, opposite: Floats | float = 0.0
+) -> Column:
+    power = values / lengths_s if unit.endswith("h") else np.where(np.isnan(lengths_s), np.nan, values)
+    return Column(starts_s, np.nan_to_num(lengths_s), np.where(np.isinf(power), np.nan, power), opposite)
 
 
-def _doubt_net_demand(kw: Floats, readings: Readings) -> str:
-    """A warning for a demand that may be the import. One that can hardly be anything else is refused."""
-    if not readings:
-        return ""
-    if is_net_of_solar(kw, readings):
-        raise BadMeterFile(
-            "demand falls as the sun rises, as an import does; give a column with all that the farm used, "
-            f"or name this one `import`, beside one for export. {_INSIST}"
+def _refuse_lone_totals(series: _Series, starts_s: Floats, lengths_s: Floats, units: tuple[str, str]) -> None:
+    for name, values, unit in zip(("demand", "solar"), series.values, units, strict=True):
+        row = _column(starts_s, lengths_s, values, unit).first_of_lone_figures(unit.endswith("h"))
+        if row is not None:
+            raise BadMeterFile(
+                f"from {when(int(starts_s[row] // INTERVAL_S))}, each figure for {name} stands alone, and "
+                "may be the total of the empty cells or zeros beside it; delete those rows, or download a "
+                f"shorter time, which may come in shorter steps. {_INSIST}"
+            )
+
+
+def _leave_out_catch_ups(
+    series: _Series,
+    starts_s: Floats,
+    lengths_s: Floats,
+    flows: dict[tuple[str, int], Floats],
+    units: tuple[str, str],
+) -> str:
+    """Makes a gap of each figure that holds a gap's energy, and of that gap. Returns a sentence on them."""
+    found = set[int]()
+    for (kind, _), values in flows.items():
+        opposite = sum(
+            np.nan_to_num(each) for key, each in flows.items() if key[0] in _OPPOSITES.get(kind, ())
         )
-    doubt = "demand is low by day, and was read as all that the farm used; name it `import` if it is that."
-    return doubt if is_low_in_sun(kw) else ""
+        column = _column(starts_s, lengths_s, values, units[kind not in _DRAWS], opposite)
+        for row, gap in column.catch_ups(is_sun=kind in ("solar", "export", "grid_return")):
+            series.values[0, np.append(gap, row)] = np.nan
+            found.add(row)
+    if not found:
+        return ""
+    return (
+        f"{len(found)} figure(s) hold the energy of a gap beside them, and were left out with it. "
+        f"The first is for {when(int(starts_s[min(found)] // INTERVAL_S))}."
+    )
 
 
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:

@@ -12,6 +12,8 @@ QUANTITY_WORDS = {
     "import": {"import", "imports", "imported"},
     "export": {"export", "exports", "exported"},
 }
+# The others may be a supplier's words for the import.
+WHOLE_DEMAND_WORDS = {"demand", "load"}
 # A column is guessed only if its name has no other words: `Heat pump load` is not the farm's demand.
 _PLAIN_WORDS = {
     *UNITS,
@@ -35,6 +37,17 @@ OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "
 TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
+# Which end of a row a column of times gives. A preposition counts only as the name's last word.
+_SIDES = {
+    "start": re.compile(
+        r"\b(start|beginn?|anfang|d[eé]but|in[ií]cio|inizio|alku|pocz[aą]tek|za[cč][aá]tek)|(beginn|start)\b"
+        r"|^from$|\b(von|ab|van|vanaf|fra|fr[aå]n|desde|dalle|od)$"
+    ),
+    "end": re.compile(
+        r"\b(end|fin|fine|fim|final|koniec|konec|t[eé]rmino)\b|\b(end(zeit|datum)|eind|slut|loppu|p[aä]{2}tty)"
+        r"|(\b|intervall|zeitraum|perioden|mess)ende\b|^to$|\b(until|bis|tot|till?|hasta|alle|at[eé]|do)$"
+    ),
+}
 _LOCAL_WORDS = {"local", "bst", "ist", "dst", "standard", "london", "dublin"}
 _NAMED_ZONE = re.compile(
     r"(?<![a-z])(?:utc|gmt)(?![a-z])(?: ?([-+\u2212]) ?([01]?[0-9])(?::?([0-5][05]))?\b)?"
@@ -43,10 +56,20 @@ _NAMED_ZONE = re.compile(
 
 def words_of(name: str) -> set[str]:
     """A name's words, with one word for each set of synonyms."""
+    return set(_in_order(name))
+
+
+def named_sides(name: str) -> set[str]:
+    """Which of "start" and "end" the name of a column of times says, in any of a dozen languages."""
+    texts = (" ".join(_in_order(each)) for each in (name, re.sub(r"[(\[].*?[)\]]", "", name)))
+    return {side for text in texts for side, words in _SIDES.items() if words.search(text)}
+
+
+def _in_order(name: str) -> list[str]:
     key = column_key(name)
     for word, others in _SYNONYMS.items():
         key = re.sub(f"(?<![^_])({others})(?![^_])", word, key)
-    return set(key.split("_"))
+    return key.split("_")
 
 
 def is_plain(name: str, quantity: str) -> bool:

@@ -3,16 +3,17 @@
 import math
 from array import array
 from datetime import datetime, timedelta, tzinfo
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from lowmere.runtime.tables.table import TOTALS, Table, column_key, shortened
+from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
 UNITS = ("kw", "kwh", "w", "wh")
 HOUR_S = LONGEST_STEP_S = 3600
 OFTEN = 0.25  # as a part of the rows that it is compared with
 LOST = ("unknown", "unavailable")  # These never stand for 0, but from a solar inverter that sleeps.
-_GAPS = ("", "-", "--", "nan", "na", "n/a", "#n/a", "null", "none", *LOST)
+_GAPS = ("", "nan", "na", "n/a", "n.a.", "#n/a", "#nv", "null", "none", "no data", *LOST)
+_DASHES = "-\u2013\u2014\u2212"
 
 
 class BadMeterFile(Exception):
@@ -30,33 +31,35 @@ class UnfitOption(BadMeterFile):
 class ImportOptions(NamedTuple):
     """What the options of `lowmere farm import` say of a file. What they leave out comes from the file."""
 
-    time_column: str | None = None
-    demand_columns: tuple[str, ...] = ()  # which add up
-    solar_column: str | None = None
+    # Each column is given by its name or its number. The columns of one quantity add up.
+    time_columns: tuple[str, ...] = ()  # one; or two, with the date and the time of day
+    demand_columns: tuple[str, ...] = ()
+    import_columns: tuple[str, ...] = ()
+    solar_columns: tuple[str, ...] = ()
+    export_columns: tuple[str, ...] = ()
+    header_row: int | None = None
     unit: str | None = None  # of the columns whose names don't say
     timezone: str | None = None  # of times that have no offset
     time_format: str | None = None  # as for strptime
     stamped_at_end: bool | None = None
     insist: bool = False  # The file is right, though it looks like a running total or split numbers.
 
+    def by_quantity(self) -> dict[str, tuple[str, ...]]:
+        """The columns that are given for each flow."""
+        return {each: getattr(self, f"{each}_columns") for each in ("demand", "import", "solar", "export")}
+
     def columns(self) -> list[tuple[str, str]]:
         """Each option that names a column, with that name."""
-        named = [("--time-column", self.time_column), ("--solar-column", self.solar_column)]
-        named += [("--demand-column", name) for name in self.demand_columns]
-        return [(option, name) for option, name in named if name]
+        given = {"time": self.time_columns} | self.by_quantity()
+        return [(f"--{kind}-column", name) for kind, names in given.items() for name in names]
 
     def without(self, option: str, column: str = "") -> "ImportOptions":
         """The same, as if this option had not been given."""
-        others = tuple(name for name in self.demand_columns if name != column)
-        return {
-            "--time-column": self._replace(time_column=None),
-            "--demand-column": self._replace(demand_columns=others),
-            "--solar-column": self._replace(solar_column=None),
-            "--unit": self._replace(unit=None),
-            "--timezone": self._replace(timezone=None),
-            "--time-format": self._replace(time_format=None),
-            "--stamp": self._replace(stamped_at_end=None),
-        }[option]
+        field = "stamped_at_end" if option == "--stamp" else option.removeprefix("--").replace("-", "_")
+        changes: dict[str, Any] = {field: None}
+        if column:
+            changes = {f"{field}s": tuple(name for name in getattr(self, f"{field}s") if name != column)}
+        return self._replace(**changes)
 
 
 class MeterRows:
@@ -68,8 +71,8 @@ class MeterRows:
         """`units` are the demand's and the solar's, and `zone` is that of times with no offset."""
         self.units, self.has_solar, self.stamped_at_end, self._zone = units, has_solar, stamped_at_end, zone
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
-        self.is_demand_stated = False  # by a column, and not worked out from the grid's flows
-        self.taken_for_import: tuple[str, str] | None = None  # a column not named so, and the export's
+        self.is_stamp_assumed = False  # Nothing says which end of a row its time is.
+        self._clocks_s = array("d")  # each row's time of day, as it is written
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
         self.assumptions: list[str] = []  # sentences on what the file itself does not say
@@ -80,14 +83,22 @@ class MeterRows:
         """Adds a row. Raises ValueError if its time can't be placed."""
         try:
             self.values.extend((number, *unix_times_s(time, self._zone), demand, solar))
+            self._clocks_s.append(HOUR_S * time.hour + 60 * time.minute)
         except SkippedTime:  # Some meters fill that hour with blanks or zeros.
             if demand > 0 or solar > 0:
                 raise
 
-    def note_flow(self, kind: str, number: int, figure: float, column: int = 0) -> None:
-        """Notes a row's figure, or NaN, for a flow that is often idle: solar, export or a battery's.
+    def runs_from_a_step_after_midnight_to_midnight(self, step_s: float) -> bool:
+        """Whether its rows are whole days only if each is dated by its end."""
+        times_s = self.values[1::5]
+        first_s, last_s = (self._clocks_s[times_s.index(end(times_s))] for end in (min, max))
+        return (first_s, last_s) == (step_s, 0)
 
-        Whether a missing one is 0 or makes a gap of its row is decided from the rows around it.
+    def note_flow(self, kind: str, number: int, figure: float, column: int = 0) -> None:
+        """Notes a row's figure, or NaN, for one of the flows that its demand and solar are worked out from.
+
+        Solar, export and a battery are often idle. Whether a missing figure of theirs is 0 or makes a gap
+        of its row is decided from the rows around it.
         """
         self.flows.setdefault((kind, column), array("d")).extend((number, figure))
 
@@ -110,14 +121,9 @@ def unreadable(where: str, error: ValueError, hint: str = "") -> BadMeterFile:
     return UnfitOption(problem, "--time-format") if isinstance(error, WrongForm) else BadMeterFile(problem)
 
 
-def is_total(cells: list[str], stamp: str) -> bool:
-    """Whether a row has no time, and calls itself a total."""
-    return not any(map(str.isdigit, stamp)) and not TOTALS.isdisjoint(map(column_key, cells))
-
-
 def reading(table: Table, text: str, unit: str) -> float:
     """A cell's figure, or NaN for a gap. Raises ValueError."""
-    if text.lower() in _GAPS:
+    if text.lower() in _GAPS or not text.strip(_DASHES):
         return math.nan
     if text.lower().endswith(f" {unit}"):
         text = text[: -len(unit) - 1]

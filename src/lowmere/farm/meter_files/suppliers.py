@@ -14,14 +14,13 @@ from lowmere.farm.meter_files.rows import (
     ImportOptions,
     MeterRows,
     UnfitOption,
-    is_total,
     net_of_grid,
     one_unit,
     reading,
     unreadable,
 )
 from lowmere.runtime.tables.numbers import plain_number
-from lowmere.runtime.tables.table import Table, column_key, shortened
+from lowmere.runtime.tables.table import Table, column_key, is_total, shortened
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
 ESB_COLUMNS = ("mprn", "read_value", "read_type", "read_date_and_end_time")
@@ -73,6 +72,7 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
         rows = MeterRows(one_unit(units, options), has_export, True, zone)
         for (time, _), values in found.items():
             number, exported = int(values["row"]), values.get("export", math.nan if has_export else 0.0)
+            rows.note_flow("import", number, values.get("import", math.nan))
             rows.note_flow("export", number, exported)
             rows.add(number, time, *net_of_grid(values.get("import", math.nan), exported, None))
     except ValueError as error:
@@ -132,6 +132,7 @@ def _read_nem12(table: Table, options: ImportOptions) -> MeterRows:
         imports, exports = (
             [values.get(each, math.nan) for each in sorted(fitted) if each[0] == way] for way in "EB"
         )
+        rows.note_flow("import", number, sum(imports or [math.nan]))
         rows.note_flow("export", number, sum(exports))
         rows.add(number, time, *net_of_grid(sum(imports or [math.nan]), sum(exports), None))
     return rows

@@ -28,7 +28,7 @@ def missed_flow(name: str, read: Collection[str]) -> str:
     if "solar" not in read and _resembles(name, "solar"):
         return f"`{name}` may be the farm's solar, and would be left out; to read it, give --solar-column"
     if not {"solar", "export"} & set(read) and _resembles(name, "export"):
-        return f"`{name}` may be the farm's export, and would be left out; to read it, name it `Export`"
+        return f"`{name}` may be the farm's export, and would be left out; to read it, give --export-column"
     return ""
 
 

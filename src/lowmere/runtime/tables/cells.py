@@ -11,9 +11,9 @@ from typing import TypeVar
 
 from lowmere.core.grid.time import INTERVAL_S, time_at
 from lowmere.runtime.tables.table import BadInput as BadInput
-from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, shortened
+from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, is_total, shortened
 from lowmere.runtime.tables.table import bad_cell as bad_cell
-from lowmere.runtime.tables.times import TimeReader, unix_times_s
+from lowmere.runtime.tables.times import JITTER_S, TimeReader, unix_times_s
 from lowmere.runtime.tables.writing import from_text_cell
 
 T = TypeVar("T")
@@ -51,11 +51,46 @@ def read_table(path: Path, columns: Sequence[str]) -> Table:
 
 
 def rows_of(table: Table) -> Iterator[Row]:
-    """The table's rows, without a first one of units."""
+    """The table's rows, without a first one of units, or a spreadsheet's totals."""
     keys = list(map(column_key, table.header))
     for index, (number, cells) in enumerate(table.rows()):
         if index or cells[0] or not is_row_of_units(cells):
-            yield Row(table, number, dict(zip(keys, map(from_text_cell, cells), strict=True)))
+            row = Row(table, number, dict(zip(keys, map(from_text_cell, cells), strict=True)))
+            if not (index and _sums_up(row)):
+                yield row
+
+
+def _sums_up(row: Row) -> bool:
+    """Whether a row is a total. A series' row shows that by having no time, and any other by its sums.
+
+    A farm may be called Total, and its figures may happen to be sums, so a total has no other words.
+    """
+    if "time" in row.cells:
+        return is_total(row.cells.values(), row.cells["time"]) or (not row.cells["time"] and _adds_up(row))
+    label = next(filter(None, row.cells.values()), "")
+    if not (is_total([label], "") or not next(iter(row.cells.values()))):
+        return False
+    words = [text for text in row.cells.values() if text and math.isnan(_figure(row.table, text))]
+    return words in ([], [label]) and (not words or is_total(words, "")) and _adds_up(row)
+
+
+def _adds_up(row: Row) -> bool:
+    """Whether it is the last row, and one of its figures is the sum of two or more above it."""
+    if row.number != row.table.last_row:
+        return False
+    *above, last = ([_figure(row.table, text) for text in cells] for _, cells in row.table.rows())
+    columns = ([each for each in column if each and each == each] for column in zip(*above, strict=True))
+    return any(
+        len(parts) > 1 and math.isclose(sum(parts), total, rel_tol=1e-3)
+        for parts, total in zip(columns, last, strict=True)
+    )
+
+
+def _figure(table: Table, text: str) -> float:
+    try:
+        return float(table.number(text))
+    except ValueError:
+        return math.nan
 
 
 def _without_unit(text: str, column: str) -> str:
@@ -148,11 +183,10 @@ def interval(text: str, read: TimeReader | None = None) -> int:
 
 
 def interval_at(time_s: float, text: str) -> int:
-    """The interval that starts at a Unix time, which was written as `text`."""
-    whole, rest = divmod(time_s, INTERVAL_S)
-    if rest:
+    """The interval that starts within a few seconds of a Unix time, which was written as `text`."""
+    if abs(time_s - (whole := round(time_s / INTERVAL_S)) * INTERVAL_S) > JITTER_S:
         raise ValueError(f"{text} is not the start of a quarter of an hour")
-    return int(whole)
+    return whole
 
 
 def time_of(interval: int) -> str:

@@ -3,7 +3,7 @@
 import csv
 import re
 import unicodedata
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
@@ -17,7 +17,14 @@ MAX_COLUMNS = 50_000  # Home Assistant's download has one for each hour.
 LONGEST_PREAMBLE = 30  # lines before the columns' names
 DELIMITERS = ",;\t|"
 LONGEST_QUOTE = 80
-TOTALS = {"total", "totals", "subtotal", "grand_total", "sum", "summe", "gesamt", "totaal"}
+ENCODINGS = "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "cp1252"
+# What spreadsheets call a row that sums up the others.
+TOTALS = {
+    *("total", "totals", "subtotal", "grand_total", "sum", "average", "avg", "mean"),
+    *("summe", "gesamt", "gesamtergebnis", "mittelwert", "totaal", "totale", "totalt", "summa", "somme"),
+}
+_OTHER_SPACES = re.compile("[\u00a0\u2000-\u200a\u202f\u205f\u3000]")  # no-break, narrow and wide
+_INVISIBLE = re.compile("[\u200b\u200e\u200f\u202a-\u202e\u2060\ufeff]")  # They come with pasted text.
 _LINE = re.compile(r"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
 
 
@@ -45,9 +52,14 @@ def is_row_of_units(cells: Sequence[str]) -> bool:
     return not re.search("[0-9]", "".join(cells))
 
 
+def is_total(cells: Iterable[str], stamp: str) -> bool:
+    """Whether a row of a series has no time, and calls itself a total."""
+    return not any(map(str.isdigit, stamp)) and not TOTALS.isdisjoint(map(column_key, cells))
+
+
 def read_text(path: Path) -> str:
     """The text of a file in UTF-8, UTF-16 or Windows-1252. Raises BadInput."""
-    from bs4 import UnicodeDammit
+    import chardet
 
     try:
         with path.open("rb") as file:
@@ -56,8 +68,8 @@ def read_text(path: Path) -> str:
         raise BadInput(f"{path}: can't be read ({error.strerror})") from None
     if len(data) > MAX_BYTES:
         raise BadInput(f"{path}: is over {MAX_BYTES // 10**6} MB; split it, or export fewer rows")
-    text = UnicodeDammit(data, user_encodings=["utf-8", "windows-1252"]).unicode_markup if data else ""
-    if text is None or "\0" in text:
+    encoding = chardet.detect(data, include_encodings=ENCODINGS, max_bytes=MAX_BYTES)["encoding"]
+    if not encoding or "\0" in (text := data.decode(encoding, errors="replace")):
         raise BadInput(f"{path}: is not plain text; save it as CSV in UTF-8")
     return text
 
@@ -73,12 +85,16 @@ class Table:
     header_row: int  # As an editor counts lines, from 1.
 
     @staticmethod
-    def read(path: Path, likeness: Callable[[Sequence[str]], int]) -> "Table":
-        """The table whose header is the first early line that `likeness` scores highest."""
-        text = read_text(path)
+    def read(path: Path, likeness: Callable[[Sequence[str]], int], header_row: int | None = None) -> "Table":
+        """The table whose header is at `header_row`, or the first early line that `likeness` scores highest.
+
+        Every kind of space is read as a plain one.
+        """
+        text = _INVISIBLE.sub("", _OTHER_SPACES.sub(" ", read_text(path)))
+        start, stop = (header_row - 1, header_row) if header_row else (0, LONGEST_PREAMBLE)
         found = [
             Table(path, text, delimiter, _names(line[0], delimiter), number)
-            for number, line in enumerate(islice(_LINE.finditer(text), LONGEST_PREAMBLE), 1)
+            for number, line in enumerate(islice(_LINE.finditer(text), start, stop), start + 1)
             for delimiter in sorted(DELIMITERS, key=line[0].count, reverse=True)[:2]
         ]
         if any(len(each.header) > MAX_COLUMNS for each in found):
@@ -125,6 +141,11 @@ class Table:
             if not mark and else_decimal and (self.delimiter == ";" or "." in text):
                 mark = "," if "," in text else "."
             return plain_number(text, mark)
+
+    @cached_property
+    def last_row(self) -> int:
+        """The number of the last row that `rows` gives."""
+        return max((number for number, _ in self.rows()), default=0)
 
     @cached_property
     def _has_only_decimal_points(self) -> bool:

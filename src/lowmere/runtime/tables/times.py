@@ -15,6 +15,8 @@ from lowmere.errors import UserError
 from lowmere.runtime.tables.table import shortened
 
 YEARS = range(1970, 9999)
+JITTER_S = 5  # A time this near to a whole minute is meant for it.
+SERIAL_DAYS = range(36_526, 73_051)  # 2000 to 2099, as spreadsheets count them
 MAX_OFFSETS = 4  # in a series: none, UTC, winter and summer. The end of `13:00-13:15` looks like one.
 # Evenly spaced rows are a step of their own, and not a run of missing rows, if there are this many of them,
 STEP_ROWS = 24
@@ -30,6 +32,7 @@ _STAMP = re.compile(
 _CLOCK = re.compile(
     r"([0-9]{1,2})(:[0-9:.]+) ?(?:([ap])\.?m\.?)? ?(?:z|utc|gmt)?([-+][0-9:]+)?", re.IGNORECASE
 )
+_SERIAL = re.compile(r"([0-9]{5})(?:(?: 0)?[.,]([0-9]{1,20})| ([01])| (.*:.*))?")
 
 
 class WrongForm(ValueError):
@@ -79,6 +82,8 @@ class TimeReader:
             return datetime.fromtimestamp(int(stamp[:10]), UTC)
         if self._form:
             return datetime.strptime(stamp, self._form)
+        if (serial := _SERIAL.fullmatch(stamp)) and int(serial[1]) in SERIAL_DAYS:
+            return _from_serial(*serial.groups(""))
         with contextlib.suppress(ValueError):
             return datetime.fromisoformat(stamp)
         if not (parts := _STAMP.fullmatch(stamp)):
@@ -102,6 +107,15 @@ class TimeReader:
             if all((late - early).days == 1 for early, late in pairwise(sorted(filter(None, days[order]))))
         ]
         return in_a_row if in_a_row and self._is_consecutive else orders
+
+
+def _from_serial(days: str, decimals: str, more_days: str, clock: str) -> datetime:
+    """A spreadsheet's count of days. One that rounds to a whole minute at its decimals is that minute."""
+    seconds, unsure_s = 86_400 * float(f"0.{decimals}"), 86_400 / 10 ** max(len(decimals), 3)
+    minute_s = 60 * round(seconds / 60)
+    seconds = minute_s if abs(minute_s - seconds) <= unsure_s else round(seconds)
+    day = date(1899, 12, 30) + timedelta(int(days) + int(more_days or 0))
+    return datetime.combine(day, _clock(clock)) + timedelta(seconds=seconds)
 
 
 @lru_cache(4096)
