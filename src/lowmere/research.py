@@ -28,6 +28,7 @@ from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.report.result import Result, Totals
 from lowmere.lab.report.with_meters import with_meters
+from lowmere.lab.study.checked_parts import checked_rule
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
 from lowmere.learning.model import ScenarioPlanner
@@ -157,7 +158,7 @@ def study(
     planned = NO_FAULTS if faults is None else read_faults(faults, fleet, None)
     options = StudyOptions(
         None if rounds is None else _whole("rounds", rounds, 1),
-        rule if isinstance(rule, str) else chosen,
+        rule if isinstance(rule, str) else checked_rule(chosen),
         _whole("seed", seed, 0),
         bool(check),
         None if processes is None else _whole("processes", processes, 1),

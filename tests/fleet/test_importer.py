@@ -286,3 +286,25 @@ def test_a_name_that_a_spreadsheet_would_run_is_written_as_text_and_read_back(so
     write_fleet(read_fleet(source.with_name("fleet")), source.with_name("again"))
     for folder in map(source.with_name, ("fleet", "again")):
         assert "\n'=1+1," in (folder / "sites.csv").read_text() and read_fleet(folder).site_ids[0] == "=1+1"
+
+
+@pytest.mark.parametrize("name", ["tariff.toml", "fleet.toml"])
+def test_an_error_in_a_copied_file_names_the_users_file(source, name):
+    (source / "tariff.csv").unlink()
+    (source / name).write_text('timezone = "UTC"\ncolour = "red"\n')
+    with pytest.raises(UserError, match=f"^{source / name}"):
+        imported(source)
+
+
+@pytest.mark.parametrize("mark", ["", "0"])
+def test_a_total_that_catches_up_is_not_a_farms_peak(source, mark):
+    def catching_up(lines):
+        rows = [line.split(",") for line in lines]
+        rows[340][1] = str(sum(float(row[1]) for row in rows[300:341]))
+        for row in rows[300:340]:
+            row[1] = mark
+        return list(map(",".join, rows))
+
+    edit(source / f"meters/{FIRST}.csv", catching_up)
+    assert "hold the energy of a gap" in imported(source)
+    assert read_fleet(source.with_name("fleet")).demand_kw[0].max() <= MADE.demand_kw[0].max() + 0.01

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lowmere import research
 
@@ -52,6 +53,54 @@ def test_an_error_in_a_model_reaches_the_caller_from_another_process():
 
     with pytest.raises(RuntimeError, match="ZeroDivisionError: in my model"):
         research.study(FLEET, model=Broken(), rounds=1, processes=2)
+
+
+def returning(method, change):
+    """The model that ships, with one method's result changed."""
+
+    def changed(self, *arguments):
+        return change(getattr(research.ScenarioPlanner, method)(self, *arguments))
+
+    return type("Changed", (research.ScenarioPlanner,), {method: changed})()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("processes", [1, 2])
+@pytest.mark.parametrize(
+    ("method", "change", "message"),
+    [
+        ("train", lambda update: replace(update, step=bytes(4 * 48)), "48 values: the step must hold 6"),
+        ("train", lambda update: replace(update, reward=np.nan), "must be finite"),
+        ("train", lambda update: np.zeros(6), "expected LocalUpdate"),
+        ("plan", lambda plan: np.zeros(96), "returned the type ndarray; expected Plan"),
+        ("plan", lambda plan: plan._replace(values=plan.values[:, :8]), r"expected \(any, 64\)"),
+        ("plan", lambda plan: plan._replace(values=plan.values * np.nan), "NaN"),
+        ("pace", lambda pace: None, "expected numbers"),
+        ("claim", lambda claim: claim[:24], r"the shape \(24,\); expected \(96,\)"),
+    ],
+)
+def test_a_model_that_returns_the_wrong_thing_is_named(method, change, message, processes):
+    with pytest.raises(research.UserError, match=f"the model's `{method}`.*{message}"):
+        research.study(FLEET, model=returning(method, change), rounds=3, processes=processes)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("part", "function", "message"),
+    [
+        ("aggregate", lambda parameters, steps, weights: parameters * np.nan, "NaN"),
+        ("aggregate", lambda parameters, steps, weights: np.zeros(48), r"expected \(6,\)"),
+        ("weights", lambda rewards, violations: rewards * np.nan, "NaN"),
+        ("gains", lambda rewards, violations: None, "expected numbers"),
+        ("optimiser", lambda step, state: step, "a step, and a dictionary"),
+        ("optimiser", lambda step, state: (step, {"mean": step * np.nan}), "NaN"),
+        ("propose", lambda points: points * np.nan, "NaN"),
+        ("price", lambda prices, overload: prices * np.nan, "NaN"),
+    ],
+)
+def test_a_rule_that_returns_the_wrong_thing_is_named(part, function, message):
+    with pytest.raises(research.UserError, match=f"the rule's `{part}`.*{message}"):
+        research.study(FLEET, research.make_rule(**{part: function}), rounds=3, processes=1)
 
 
 def test_compare_gives_a_row_for_each_combination():

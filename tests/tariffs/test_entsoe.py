@@ -178,6 +178,22 @@ async def test_zeros_for_a_day_that_is_not_out_are_left_out_and_corrections_are_
     assert await tomorrows_first_price("90", 3600) == pytest.approx(0.09)
 
 
+async def test_a_market_that_changes_its_currency_is_not_followed_by_the_old_factors(server, monkeypatch):
+    market, client, waited_s = DayAhead("entsoe", "BE"), Store(), [0.0]
+    client.put(layout.TARIFF_TERMS + "main", encode(TariffTerms("UTC", 0.0, 0.0, day_ahead=market)))
+    monkeypatch.setattr(fetcher, "time", SimpleNamespace(monotonic=lambda: sum(waited_s)))
+    fetching = fetcher.PriceFetcher(client, SimulatedClock((END - 10 * HOUR).timestamp()), "a")
+    server.document = RECORDED.replace(">EUR<", ">BGN<")
+    await fetching.look()
+    before = await read_price_book(client, DAYS)
+    server.document = moved(START, 2)
+    waited_s.append(fetcher.REFRESH_S)
+    await fetching.look()
+    assert await read_price_book(client, DAYS) == before and before.days
+    ((error,),) = await client.read(under(layout.FETCH_ERRORS))
+    assert b"changed from BGN to EUR" in error.value
+
+
 def test_swapped_columns_are_found_however_many_of_the_markets_prices_are_negative():
     for negative in range(24):
         market = [-0.02] * negative + [0.08] * (24 - negative)

@@ -17,7 +17,6 @@ from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, WallClock
 from lowmere.runtime.tables.cells import time_of
 from tests.deployment.coop import FEEDER, SITES, eventually, in_background, running_coop, until
-from tests.open_bugs import still_open
 from tests.tariffs.entsoe.server import EUR_PER_MWH, TOKEN, cheapest_now, replaying
 
 pytestmark = pytest.mark.cluster
@@ -157,23 +156,46 @@ def test_a_move_to_a_market_leaves_past_prices_through_unload_and_unset(tmp_path
                 coop.ask("tariff", "unload", "main")
                 assert shown(now) in (0.5, None) and shown(now + 4) != 0.5
 
-            coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.7), 0.05)  # by mistake
+            coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.7), 0.05)
             coop.ask("tariff", "unload", "main")
-            assert (by_market := shown(now)) not in (0.5, 0.7)
+            assert shown(now) in (0.7, None) and shown(now + 4) != 0.7
             coop.ask("tariff", "unset", "main")
             set_terms(coop, "main", MARKET.replace("0.1", "0.6"))
-            assert shown(now) in (by_market, None)
+            assert shown(now) in (0.7, None)
 
 
-@still_open("no record is kept of the repeating rates before the last")
-def test_a_market_that_follows_another_change_of_rates_leaves_past_prices(tmp_path, monkeypatch):
+def test_past_prices_stay_through_any_change_of_terms(tmp_path, monkeypatch):
     monkeypatch.delenv("ENTSOE_API_KEY", raising=False)  # so that no market is asked
     flat = {"timezone": "UTC", "import_price": 0.25, "export_price": 0.0}
-    market = flat | {"day_ahead": {"source": "entsoe", "area": "BE"}}
+    dearer, market = flat | {"import_price": 0.5}, flat | {"day_ahead": {"source": "entsoe", "area": "BE"}}
     with running_coop(tmp_path) as coop:
-        for terms in flat, flat | {"import_price": 0.5}, market:
-            coop.request("POST", "/api/v1/tariffs/main", coop.token, json.dumps(terms).encode())
-        assert [each["import_price"] for each in coop.ask("tariff", "show", "main")][:1] == [0.25]
+        today = int(time.time() // INTERVAL_S) // DAY
+        for terms in flat, dearer, market, dearer, None, dearer:
+            body = json.dumps(terms).encode() if terms else None
+            assert (
+                coop.request("POST" if terms else "DELETE", "/api/v1/tariffs/main", coop.token, body)[0]
+                == 200
+            )
+            shown = [each["import_price"] for each in coop.ask("tariff", "show", "main")]
+            assert shown[:1] == [0.25] or int(time.time() // INTERVAL_S) // DAY > today
+        assert shown[-1] == 0.5
+
+
+def test_a_market_in_another_currency_gives_no_prices_until_the_factors_convert_it(tmp_path, monkeypatch):
+    with replaying(cheapest_now()) as entsoe:
+        for name, value in entsoe.env.items():
+            monkeypatch.setenv(name, value)
+        with running_coop(tmp_path) as coop:
+            coop.ask("tariff", "locale", "--currency", "SEK")
+            for _ in "before the first fetch", "after it":
+                done = set_terms(coop, "main", MARKET)
+                assert done.returncode and "in EUR, and `day_ahead.import_factor` is 2" in done.stderr
+                assert not coop.ask("tariff", "show", "main")
+            (coop.folder / "terms.toml").write_text(MARKET.replace("2.0", "22").replace("1.0", "11"))
+            coop.ask("tariff", "set", "main", "terms.toml", "--usual-price", "2.5")
+            cheapest = min(each["import_price"] for each in coop.ask("tariff", "show", "main"))
+            assert cheapest == pytest.approx(0.1 + 22 * min(EUR_PER_MWH) / 1000)
+            assert "in EUR" in coop.ask("tariff", "list")[0]["summary"]
 
 
 def test_an_alarm_says_why_prices_are_missing_before_they_are_needed(tmp_path, monkeypatch):

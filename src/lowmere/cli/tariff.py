@@ -75,7 +75,7 @@ def _await_prices(api: ApiClient, tariff_id: str) -> None:
 
 @tariff.command()
 def unset(api: ApiClient, tariff_id: TariffId) -> None:
-    """Take away what `set` gave a tariff. It keeps the prices that were loaded."""
+    """Take away what `set` gave a tariff. It keeps its past prices, and those that were loaded."""
     api.change("DELETE", f"tariffs/{segment(tariff_id)}")
 
 
@@ -112,7 +112,7 @@ def load(
     from lowmere.runtime.tables.times import zone_named
 
     _checked(usual_price)
-    tariffs, _, currency = read_tariff(file, zone_named(timezone), tariff_id, allow_gaps)
+    tariffs, _, currency = read_tariff(file, zone_named(timezone), tariff_id, allow_gaps, is_one_load=True)
     if not tariffs:
         raise UserError(f"{file} holds no prices")
     if tariff_id != MAIN_TARIFF and tariffs.keys() != {tariff_id}:
@@ -143,7 +143,7 @@ def _checked(usual_price: float) -> float:
 
 @tariff.command()
 def unload(api: ApiClient, tariff_id: TariffId) -> None:
-    """Drop a tariff's loaded prices from today on, so that what was `set` holds."""
+    """Drop a tariff's loaded prices from the next quarter-hour on, so that what was `set` holds."""
     api.change("DELETE", f"tariff?tariff_id={segment(tariff_id)}")
 
 

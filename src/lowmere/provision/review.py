@@ -16,6 +16,7 @@ from lowmere.core.grid.plausibility import (
     cap_doubts,
     check_setting_doubts,
     export_cap_doubts,
+    find_export_as_a_cost,
     find_swap,
     site_doubts,
     temporary_cap_doubts,
@@ -38,7 +39,7 @@ from lowmere.provision.rosters import (
     known_feeder,
     rosters_as_written,
 )
-from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff, read_terms
+from lowmere.provision.tariff_file import TARIFF_COLUMNS, by_interval, read_tariff, read_terms
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.cells import BadInput, read_rows, read_table
 from lowmere.runtime.tables.table import TOTALS, column_key, shortened
@@ -147,6 +148,7 @@ class InputReview:
         self.columns(path, TARIFF_COLUMNS, KNOWN_TARIFF_COLUMNS)
         tariffs, usual_price, _ = read_tariff(path)
         self.add_prices(path, *(find_swap(list(rows.values())) for rows in tariffs.values()))
+        self.add_prices(path, *(find_export_as_a_cost(by_interval(rows)) for rows in tariffs.values()))
         return usual_price
 
     def terms(self, path: Path, usual_price: float) -> None:

@@ -11,14 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.plausibility import COLUMNS, USUAL_PRICE, PriceRow
-from lowmere.core.grid.site import MAIN_TARIFF
+from lowmere.core.grid.site import DAY, MAIN_TARIFF
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.protocol.price_book import TariffTerms, checked_tariff_id
+from lowmere.core.protocol.price_book import MAX_DAYS, TOO_MANY_DAYS, TariffTerms, checked_tariff_id
 from lowmere.core.protocol.settings import MAX_CURRENCY
 from lowmere.runtime.config import read_config
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.table import column_key
-from lowmere.runtime.tables.times import by_row_order, steps_s, unix_times_s
+from lowmere.runtime.tables.times import JITTER_S, by_row_order, steps_s, unix_times_s
 
 TARIFF_COLUMNS = ("time", *COLUMNS)
 MAX_TERMS_BYTES = 2**17
@@ -47,18 +47,27 @@ def by_interval(rows: Mapping[int, PriceRow]) -> list[PriceRow]:
 
 
 def read_tariff(
-    path: Path, zone: tzinfo | None = UTC, default_id: str = MAIN_TARIFF, has_gaps: bool = False
+    path: Path,
+    zone: tzinfo | None = UTC,
+    default_id: str = MAIN_TARIFF,
+    has_gaps: bool = False,
+    is_one_load: bool = False,
 ) -> TariffFile:
     """The file's prices. Times with no offset are in `zone`, and are refused if that is None.
 
     Rows with no `tariff_id` are of `default_id`. Raises BadInput for a bad cell, two prices for one tariff
-    and time, or a second currency.
+    and time, or a second currency; and if it `is_one_load`, as soon as it has more days than that can hold.
     """
     table = cells.read_table(path, TARIFF_COLUMNS)
     given, read_time = defaultdict(list), cells.time_reader(table, "time", has_gaps=has_gaps)
     usual_price, currency = USUAL_PRICE, ""
+    either_s, days = defaultdict(list), set[tuple[str, float]]()
     for row in cells.rows_of(table):
-        given[tariff_id_in(row, default_id)].append(row)
+        given[tariff_id := tariff_id_in(row, default_id)].append(row)
+        either_s[tariff_id].append(row.text("time", lambda text: unix_times_s(read_time(text), zone)))
+        days.add((tariff_id, (either_s[tariff_id][-1][0] + JITTER_S) // (DAY * INTERVAL_S)))
+        if is_one_load and len(days) > MAX_DAYS:
+            raise row.bad("time", f"the file is too long; {TOO_MANY_DAYS}")
         if row.cells.get("usual_price"):
             usual_price = row.get("usual_price", cells.positive)
         if named := unicodedata.normalize("NFKC", row.cells.get("currency", "")):
@@ -72,8 +81,7 @@ def read_tariff(
     _refuse_second_spellings(given, default_id)
     tariffs: dict[str, dict[int, PriceRow]] = {tariff_id: {} for tariff_id in given}
     for tariff_id, rows in given.items():
-        either_s = [row.text("time", lambda text: unix_times_s(read_time(text), zone)) for row in rows]
-        for row, time_s in zip(rows, by_row_order(*np.reshape(either_s, (-1, 2)).T), strict=True):
+        for row, time_s in zip(rows, by_row_order(*np.reshape(either_s[tariff_id], (-1, 2)).T), strict=True):
             interval = row.text("time", partial(cells.interval_at, time_s))
             prices = PriceRow(interval, row.number, *(row.get(key, cells.finite) for key in COLUMNS))
             earlier = tariffs[tariff_id].setdefault(interval, prices)

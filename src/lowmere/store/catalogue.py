@@ -132,13 +132,16 @@ def _round_days(interval: int) -> range:
 
 def _book_reads(days: range) -> list[Get]:
     prices = Get(layout.tariff(days.start), layout.tariff(days.stop))
-    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS)]
+    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS), under(layout.CURRENCIES)]
 
 
-def _book_in(settings: list[Item], days: list[Item], terms: list[Item]) -> PriceBook:
+def _book_in(settings: list[Item], days: list[Item], terms: list[Item], currencies: list[Item]) -> PriceBook:
     ours = value_of(settings, Settings, Settings(0))
     blocks = [decode(day.value, Prices) for day in days]
-    return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency)
+    theirs = {
+        each.key.removeprefix(layout.CURRENCIES): each.value.decode(errors="replace") for each in currencies
+    }
+    return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency, theirs)
 
 
 async def exchange_replica_list(

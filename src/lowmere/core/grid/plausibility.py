@@ -27,6 +27,8 @@ USUAL_PRICE = 0.25  # suits euros, pounds, dollars and francs
 SPIKE, HIGHEST = 8, 100
 LONGEST_SPIKE_H = 12  # in any 24
 LONGEST_FREE_AT_END_H = 1  # of prices of exactly 0 that end a file
+# Export that costs money in this part of the dearest hours has the wrong sign, if there are enough hours.
+MOSTLY_NEGATIVE, FEWEST_FOR_SIGN_H = 0.75, 12
 COLUMNS = ("import_price", "export_price")
 
 _WATTS = "Is it in W, not kW?"
@@ -222,6 +224,26 @@ def find_swap(rows: Sequence[PriceRow]) -> TariffProblem | None:
     return TariffProblem(row.row, "export_price", sentence)
 
 
+def find_export_as_a_cost(rows: Sequence[PriceRow]) -> TariffProblem | None:
+    """The dearest row, if export costs money even when import is dear. Real negative prices come in a glut.
+
+    Some suppliers write every price as a cost, so that export which earns is negative.
+    """
+    if len(rows) < FEWEST_FOR_SIGN_H * INTERVALS_PER_HOUR:
+        return None
+    dear_price = sorted(row.import_price for row in rows)[len(rows) * 3 // 4]
+    dear = [row for row in rows if row.import_price >= dear_price > 0]
+    negative = [row for row in dear if row.export_price < 0]
+    if len(negative) <= MOSTLY_NEGATIVE * len(dear):
+        return None
+    row = max(negative, key=lambda each: each.import_price)
+    sentence = (
+        f"found {row.export_price:g}; expected what a kWh of export earns. It is below 0 even when import is "
+        "dearest. Is it written as a cost, with the other sign?"
+    )
+    return TariffProblem(row.row, "export_price", sentence)
+
+
 def find_all_past(rows: Sequence[PriceRow], now: int) -> TariffProblem | None:
     """The last row, if even that is over a day before the interval `now`. `rows` is in order.
 
@@ -267,7 +289,8 @@ def find_placeholders(rows: Sequence[PriceRow]) -> TariffProblem | None:
 
 def likely_mistakes(rows: Sequence[PriceRow], usual_price: float, now: int) -> list[TariffProblem]:
     """What must be insisted on in prices that are loaded in interval `now`. `rows` is as for `find_gap`."""
-    found = find_swap(rows), find_all_past(rows, now), find_placeholders(rows), find_spike(rows, usual_price)
+    found = [find_swap(rows), find_export_as_a_cost(rows), find_all_past(rows, now), find_placeholders(rows)]
+    found.append(find_spike(rows, usual_price))
     return [each for each in found if each]
 
 

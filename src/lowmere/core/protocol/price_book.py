@@ -17,12 +17,15 @@ from msgspec import UNSET, Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.currencies import lacks_exchange_rate
 from lowmere.core.grid.plausibility import (
     COLUMNS,
     HIGHEST,
     SPIKE,
     USUAL_PRICE,
     Doubt,
+    PriceRow,
+    find_export_as_a_cost,
 )
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder, Site, checked_id
@@ -30,6 +33,8 @@ from lowmere.core.grid.tariff import RoundInputs, TariffPrices, prices
 from lowmere.core.protocol.settings import Prices, TemporaryCap, known_prices, outlook_at, round_prices
 
 MARKET = "market:"  # starts the name under which a market's prices are stored
+MAX_DAYS = 1000  # of prices in one load, counting each tariff's: as many as fit in one transaction
+TOO_MANY_DAYS = f"load at most {MAX_DAYS} days at a time, counting each tariff's"
 Factor = Annotated[float, Meta(ge=0, le=1000)]
 
 
@@ -83,7 +88,7 @@ class TariffTerms(RepeatingTariff, frozen=True):
 
 
 def terms_doubts(terms: TariffTerms, usual_price: float) -> Iterator[Doubt]:
-    """What looks wrong in a tariff's terms: a wrong unit, or import and export swapped."""
+    """What looks wrong in a tariff's terms: a wrong unit or sign, or import and export swapped."""
     rates = [("", terms), *((f"rates[{number}].", rate) for number, rate in enumerate(terms.rates))]
     for (place, rate), key in product(rates, COLUMNS):
         if abs(price := getattr(rate, key) or 0.0) > SPIKE * usual_price:
@@ -92,11 +97,23 @@ def terms_doubts(terms: TariffTerms, usual_price: float) -> Iterator[Doubt]:
     if not terms.day_ahead and terms.export_price > terms.import_price:
         found = f"found {terms.export_price:g}; expected at most the import_price"
         yield Doubt("export_price", f"{found} of {terms.import_price:g}. Are they swapped?")
+    if not (terms.day_ahead and terms.day_ahead.export_factor):  # Beside a market's price it may be a fee.
+        yield from _sign_doubts(terms)
     least, most = 1 / HIGHEST, SPIKE * usual_price / USUAL_PRICE
     for key in "import_factor", "export_factor":
         if (factor := getattr(terms.day_ahead, key, 0.0)) and not least <= factor <= most:
             found = f"found {factor:g}; expected 0, or {least:g} to {most:g}"
             yield Doubt(f"day_ahead.{key}", f"{found}. The market's price is already per kWh.")
+
+
+def _sign_doubts(terms: TariffTerms) -> Iterator[Doubt]:
+    keys = {rate.export_price: f"rates[{number}].export_price" for number, rate in enumerate(terms.rates)}
+    if min(filter(None, [terms.export_price, *keys]), default=0) >= 0:
+        return
+    # Every 13th day of a year has each month, and each day of the week.
+    prices = np.hstack([terms.prices(day * DAY, DAY) for day in range(0, 364, 13)])
+    if found := find_export_as_a_cost([PriceRow(at, at, *each) for at, each in enumerate(prices.T.tolist())]):
+        yield Doubt(keys.get(prices[1, found.row], "export_price"), found.sentence)
 
 
 @dataclass(frozen=True)
@@ -107,6 +124,20 @@ class PriceBook:
     terms: Mapping[str, TariffTerms] = field(default_factory=dict)
     timezone: str = "UTC"
     currency: str = ""
+    market_currencies: Mapping[str, str] = field(default_factory=dict)  # of those that have been fetched
+
+    def currency_problem(self, terms: TariffTerms) -> str:
+        """Why the market's prices can't be added to these terms' rates, if they are in another currency."""
+        if not (day_ahead := terms.day_ahead):
+            return ""
+        theirs, ours = self.market_currencies.get(day_ahead.market, ""), self.currency or terms.currency
+        for key in "import_factor", "export_factor":
+            if lacks_exchange_rate(factor := getattr(day_ahead, key), theirs, ours):
+                return (
+                    f"the market's prices are in {theirs}, and `day_ahead.{key}` is {factor:g}; multiply "
+                    f"it by what one {theirs} costs in {ours}"
+                )
+        return ""
 
     @property
     def tariff_ids(self) -> set[str]:
@@ -154,7 +185,8 @@ class PriceBook:
     def _dated(self, tariff_id: str) -> list[Prices]:
         """The prices that a farm can't work out for itself: a market's, and then the loaded ones."""
         blocks = []
-        if (terms := self.terms.get(tariff_id)) and (day_ahead := terms.day_ahead):
+        terms = self.terms.get(tariff_id)
+        if terms and (day_ahead := terms.day_ahead) and not self.currency_problem(terms):
             for day in (day for day in self.days if day.tariff_id == day_ahead.market):
                 added = day.rows * [[day_ahead.import_factor], [day_ahead.export_factor]]
                 bought, sold = terms.prices(day.first, added.shape[1]) + added

@@ -18,6 +18,7 @@ from lowmere.core.grid.plausibility import LIKELY_PEAK, when
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import checked_timezone
 from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.errors import UserError
 from lowmere.farm.meter_files.rows import ImportOptions
 from lowmere.lab.fleet.folder import HISTORY, FleetSettings, read_fleet, review_fleet
 from lowmere.lab.fleet.local_times import state_offsets
@@ -89,7 +90,7 @@ def import_fleet(source: Path, out: Path, options: TrialOptions) -> ImportedFlee
             (draft := Path(scratch, "fleet")).mkdir()
             try:
                 imported = _write_draft(source, draft, options)
-            except BadInput as error:
+            except UserError as error:
                 raise BadInput(_in_terms_of(source, draft, str(error))) from None
             draft.rename(out)
     return imported._replace(warnings=[_in_terms_of(source, draft, each) for each in imported.warnings])

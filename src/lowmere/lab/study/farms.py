@@ -10,7 +10,6 @@ import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from copy import deepcopy
 from functools import partial
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple, TypeVar, cast
@@ -23,10 +22,12 @@ from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
 from lowmere.core.protocol.messages import Check, FromFarm, Instruction, Query, ToFarm, Unmask, to_farm
+from lowmere.errors import UserError
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.lab.plant.site import ROW_LENGTH, SimulatedSite, battery_lag_s
+from lowmere.lab.study.checked_parts import CheckedModel
 from lowmere.learning.interface import Model
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -90,7 +91,7 @@ class FarmBatch:
         self.farms = {each.card.site_id: StudyFarm(fleet, each, faults) for each in identities}
         self.rows, self._fleet = rows, fleet
         for farm in self.farms.values() if model else ():
-            farm.machine.battery.model = cast(Model, deepcopy(model))
+            farm.machine.battery.model = CheckedModel(cast(Model, model))
 
     def call(self, method: Callable[..., T], *arguments: object) -> Iterator[T]:
         """As `ForkedBatches.call`, for a study that has no other process."""
@@ -182,7 +183,7 @@ def _answer(pipe: Connection) -> Any:
         answer = pipe.recv()
     except (EOFError, ConnectionError):
         raise RuntimeError("a process of the study's farms was killed; memory may have run out") from None
-    if isinstance(answer, RuntimeError):
+    if isinstance(answer, RuntimeError | UserError):
         raise answer
     return answer
 
@@ -233,6 +234,8 @@ def _serve(pipe: Connection, inherited: list[Connection], make_batch: Callable[[
             answer = method(batch, *arguments)
             if is_awaited:
                 pipe.send(answer)
+    except UserError as error:
+        pipe.send(UserError(str(error)))
     except Exception:  # It may be from a researcher's own model. If the study has died, nobody is told.
         pipe.send(RuntimeError(f"a farm of the study failed:\n{traceback.format_exc()}"))
     finally:

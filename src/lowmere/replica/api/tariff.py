@@ -24,6 +24,8 @@ from lowmere.core.grid.time import checked_timezone, time_at
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.price_book import (
     MARKET,
+    MAX_DAYS,
+    TOO_MANY_DAYS,
     TariffTerms,
     checked_currency,
     checked_tariff_id,
@@ -50,10 +52,9 @@ from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import read_price_book
-from lowmere.store.client import Delete, Get, Item, NoneNewer, Put, value_of
+from lowmere.store.client import Delete, Get, Item, NoneNewer, Operation, Put
 
 routes = Routes()
-MAX_DAYS = 1000  # as many as fit in one transaction
 UsualPrice = Annotated[float, Meta(gt=0, le=1e6)]
 
 
@@ -123,9 +124,11 @@ async def set_terms(
         raise UserError(f"`tariff_id`: {error}") from None
     await _must_be_in(call, body.currency)
     refuse_doubts(terms_doubts(body, usual_price), insist)
+    if problem := (await read_price_book(call.client, range(1))).currency_problem(body):
+        raise Conflict(problem)
     kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
-    if kept := await _keeping_past_prices(call, tariff_id, body):
+    if kept := await _keeping_past_prices(call, tariff_id):
         done += " The new prices start with the next quarter-hour."
     if overriding := await _coming_keys(call, tariff_id, _now(call) + 1):
         done += f" The {len(overriding)} day(s) that were loaded still hold, until `lowmere tariff unload`."
@@ -138,11 +141,11 @@ async def set_terms(
 
 @routes.delete("/api/v1/tariffs/{tariff_id}", role="operator")
 async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
-    """Take a tariff's terms away. It keeps the prices that were loaded."""
+    """Take a tariff's terms away. It keeps its past prices, and those that were loaded."""
     if not await _has_terms(call, tariff_id):
         raise NotFound(f"tariff {tariff_id} has no rates from `lowmere tariff set`")
     what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF, tariff_id)
-    kept = await _keeping_past_prices(call, tariff_id, None)
+    kept = await _keeping_past_prices(call, tariff_id)
     await call.commit(what, Delete(layout.tariff_terms(tariff_id)), *kept)
     return Done(f"Tariff {tariff_id} now has only the prices that are loaded.")
 
@@ -179,8 +182,8 @@ async def load_tariff(
     Prices far beyond `usual_price`, which is roughly what a kWh costs in the co-op's currency, are refused.
     So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
     So are a spike, hours of zeros, and prices that are all over a day old or mostly higher for export than
-    for import, and a tariff that has no farms, terms or prices yet, unless `insist`. If a `currency` is
-    given, it must be the co-op's.
+    for import, export that costs money at nearly all hours, and a tariff that has no farms, terms or prices
+    yet, unless `insist`. If a `currency` is given, it must be the co-op's.
     """
     await refuse_if_outvoted(call.client)
     await _must_be_in(call, currency)
@@ -210,9 +213,8 @@ async def load_tariff(
 
 @routes.delete("/api/v1/tariff", role="operator")
 async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
-    """Drop a tariff's loaded prices from today (UTC) on, so that its terms hold.
+    """Drop a tariff's loaded prices from the next quarter-hour on, so that its terms hold.
 
-    Past prices stay if they are from before the tariff's present terms, and those follow a market.
     Given a market's name, such as market:entsoe/IE_SEM, it drops the fetched ones, which are fetched again.
     """
     await refuse_if_outvoted(call.client)
@@ -220,11 +222,14 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
         raise Conflict(
             f"tariff {tariff_id} has no rates, so it would have no prices; see `lowmere tariff set`"
         )
-    keys = await _coming_keys(call, tariff_id, _now(call) // DAY * DAY)
-    what = f"dropped {len(keys)} day(s) of stored prices of {tariff_id}"
-    kept = await _keeping_earlier_prices(call, tariff_id)
-    dropped = [Delete(key) for key in keys if all(key != each.key for each in kept)]
-    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *dropped, *kept)
+    keys = await _coming_keys(call, tariff_id, (now := _now(call)) + 1)
+    what = f"dropped {len(keys)} day(s) of coming prices of {tariff_id}"
+    writes: list[Operation] = [Delete(key) for key in keys if key != layout.tariff(now // DAY, tariff_id)]
+    if tariff_id.startswith(MARKET):
+        writes.append(Delete(layout.CURRENCIES + tariff_id))
+    if layout.tariff(now // DAY, tariff_id) in keys:
+        writes += await _keeping_past_prices(call, tariff_id, keeps_coming=False)
+    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *writes)
     return Done(f"{what[0].upper()}{what[1:]}.")
 
 
@@ -252,38 +257,21 @@ async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
     return any(await call.read(layout.tariff_terms(tariff_id)))
 
 
-async def _keeping_past_prices(call: RequestContext, tariff_id: str, new: TariffTerms | None) -> list[Put]:
-    """The writes that store the prices so far as loaded ones, if the old or the new terms follow a market.
+async def _keeping_past_prices(call: RequestContext, tariff_id: str, keeps_coming: bool = True) -> list[Put]:
+    """The writes that store the prices so far as loaded ones, so that only a load can change them.
 
-    Farms are sent such a tariff's past prices, and would take a change in those for a correction.
+    Farms book their saving by past prices, and would take a change in those for a correction.
     """
-    (stored,) = await call.read(layout.tariff_terms(tariff_id))
-    old = value_of(stored, TariffTerms, new)
-    if old == new or not any(each and each.day_ahead for each in (old, new)):
-        return []
     days = range(max((now := _now(call)) // DAY - 2, 0), now // DAY + 1)  # all that an open round is sent
-    loaded = await call.read(*(layout.tariff(day, tariff_id) for day in days))
+    keys = [layout.tariff(day, tariff_id) for day in days]
+    *loaded, _ = await call.read(*keys, layout.tariff_terms(tariff_id))  # A change in any voids the writes.
     book, writes = await read_price_book(call.client, days), []
-    for day, items in zip(days, loaded, strict=True):
+    for day, key, items in zip(days, keys, loaded, strict=True):
         rows = book.prices(tariff_id, day * DAY, DAY, known_at=now)
         rows[:, now + 1 - day * DAY :] = np.nan
-        if np.isfinite(rows).any():
-            writes.append(Put(layout.tariff(day, tariff_id), encode(_over(day, tariff_id, rows, items))))
+        if items or np.isfinite(rows).any():
+            writes.append(Put(key, encode(_over(day, tariff_id, rows, items if keeps_coming else []))))
     return writes
-
-
-async def _keeping_earlier_prices(call: RequestContext, tariff_id: str) -> list[Put]:
-    """The writes that keep today's prices so far, if they were stored before terms that follow a market."""
-    day, slot = divmod(_now(call), DAY)
-    terms, today = await call.read(layout.tariff_terms(tariff_id), layout.tariff(day, tariff_id))
-    if not (terms and today) or today[0].revision > terms[0].revision:
-        return []
-    if not decode(terms[0].value, TariffTerms).day_ahead:
-        return []
-    rows = decode(today[0].value, Prices).over().rows
-    rows[:, slot + 1 :] = np.nan
-    # The terms are written again, so that these prices are still no later than they.
-    return [Put(today[0].key, encode(_over(day, tariff_id, rows, []))), Put(terms[0].key, terms[0].value)]
 
 
 async def _coming_keys(call: RequestContext, tariff_id: str, first: int) -> list[str]:
@@ -326,7 +314,7 @@ def _by_day(prices: list[LoadedPrice]) -> dict[tuple[int, str], Floats]:
             raise UserError(f"{price.time.isoformat()} has two prices")
         days[day, price.tariff_id][:, slot] = price.import_price, price.export_price
         if len(days) > MAX_DAYS:
-            raise UserError(f"load at most {MAX_DAYS} days at a time, counting each tariff's")
+            raise UserError(TOO_MANY_DAYS)
     return days
 
 

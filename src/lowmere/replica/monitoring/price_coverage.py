@@ -32,16 +32,20 @@ async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> t
         terms = book.terms.get(tariff_id)
         market = terms.day_ahead.market if terms and terms.day_ahead else ""
         count = DAYS_AHEAD * DAY if terms and not market else _priced_intervals(book, tariff_id, now)
+        unfit = book.currency_problem(terms) if terms else ""
         coverage = TariffCoverage(
             tariff_id,
             farms.get(tariff_id, 0),
             terms,
             until_s=(now + count) * INTERVAL_S if count else None,
             is_set_up=tariff_id in set_up,
-            awaits_market=bool(market) and not _priced_intervals(book, market, now),
-            fetch_error=errors.get(market, ""),
+            awaits_market=bool(unfit or (market and not _priced_intervals(book, market, now))),
+            fetch_error=unfit or errors.get(market, ""),
         )
-        found.append(replace(coverage, summary=_in_words(coverage, market.removeprefix(MARKET))))
+        summary = _in_words(coverage, market.removeprefix(MARKET))
+        if (theirs := book.market_currencies.get(market, "")) not in ("", book.currency) and not unfit:
+            summary += f" (the market's are in {theirs})"
+        found.append(replace(coverage, summary=summary))
     return tuple(found)
 
 

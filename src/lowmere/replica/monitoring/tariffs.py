@@ -14,5 +14,5 @@ class TariffCoverage(Struct, frozen=True):
     until_s: float | None  # Prices run from now until then with no gap, as far as DAYS_AHEAD is looked.
     is_set_up: bool  # It has terms, or has lately had prices.
     awaits_market: bool  # It follows a market that has no price for now, though a loaded one may stand in.
-    fetch_error: str  # why that market's last fetch failed, if it did
+    fetch_error: str  # why that market's last fetch failed, or its prices can't be used
     summary: str = ""  # all that, in words

@@ -79,19 +79,24 @@ class PriceFetcher:
             is_short = np.isnan(book.prices(market, now, WANTED, known_at=now)).any()
             if is_short or self._unasked_s(market) >= REFRESH_S:
                 self._asked_s[market] = time.monotonic()
-                await self._fetch(day_ahead, days)
+                await self._fetch(day_ahead, days, book.market_currencies.get(market, ""))
 
     def _unasked_s(self, market: str) -> float:
         return time.monotonic() - self._asked_s.get(market, -math.inf)
 
-    async def _fetch(self, day_ahead: DayAhead, days: range) -> None:
+    async def _fetch(self, day_ahead: DayAhead, days: range, stored_currency: str) -> None:
         market = day_ahead.market
         try:
             async with asyncio.timeout(PATIENCE_S):
-                by_day, left_out = await asyncio.to_thread(_ask_source, day_ahead, days)
+                by_day, left_out, currency = await asyncio.to_thread(_ask_source, day_ahead, days)
             if np.isnan(by_day).all():
                 raise UserError(
                     left_out or f"{day_ahead.source} has no recent prices for the area {day_ahead.area}"
+                )
+            if stored_currency not in ("", currency):
+                raise UserError(
+                    f"the market has changed from {stored_currency} to {currency}; run "
+                    f"`lowmere tariff unload {market}`, and set factors that suit {currency}"
                 )
         except Exception as error:  # The library must not take the API down, nor show the token.
             why = (
@@ -103,16 +108,16 @@ class PriceFetcher:
             text = f"replica {self._replica} can't fetch them: {why[:300]}"
             await self._client.txn((), [Put(layout.FETCH_ERRORS + market, text.encode())])
             return
-        await self._store(market, days, by_day, left_out)
+        await self._store(market, days, by_day, left_out, currency)
 
-    async def _store(self, market: str, days: range, by_day: Floats, left_out: str) -> None:
+    async def _store(self, market: str, days: range, by_day: Floats, left_out: str, currency: str) -> None:
         """Lay the prices over the stored ones. If another replica has just done so, nothing is stored."""
-        keys = [layout.GAP, *(layout.tariff(day, market) for day in days)]
+        keys = [layout.GAP, layout.CURRENCIES + market, *(layout.tariff(day, market) for day in days)]
         found = await self._client.read(*map(Get, keys))
         if marker_in(found[0]).is_restoring:
             return
-        puts = []
-        for day, new, key, items in zip(days, by_day, keys[1:], found[1:], strict=True):
+        puts = [] if found[1] else [Put(keys[1], currency.encode())]
+        for day, new, key, items in zip(days, by_day, keys[2:], found[2:], strict=True):
             block = Prices(day * DAY, pack(new), pack(new), announced=0, tariff_id=market)
             old = [decode(item.value, Prices) for item in items]
             if np.isfinite(new).any() and (merged := block.over(*old)) not in old:
@@ -125,16 +130,17 @@ class PriceFetcher:
             Put(errors, left_out.encode()) if left_out else Delete(errors),
         ]
         if (await self._client.txn(list(map(unchanged, keys, found)), writes)).succeeded and puts:
-            log.info("fetched %d day(s) of prices of %s", len(puts), market)
+            log.info("fetched new prices of %s", market)
 
 
-def _ask_source(day_ahead: DayAhead, days: range) -> tuple[Floats, str]:
+def _ask_source(day_ahead: DayAhead, days: range) -> tuple[Floats, str, str]:
+    """What `_plausible` makes of the source's prices, and their currency."""
     request = day_ahead.area, time_at(days.start * DAY), time_at(days.stop * DAY)
     try:
         periods = day_ahead_prices(*request)
     except DamagedAnswer:
         periods = day_ahead_prices(*request)
-    return _plausible(periods, days)
+    return *_plausible(periods, days), periods[0].currency if periods else ""
 
 
 def _plausible(periods: Sequence[PricedPeriod], days: range) -> tuple[Floats, str]:

@@ -110,10 +110,10 @@ class TimeReader:
 
 
 def _from_serial(days: str, decimals: str, more_days: str, clock: str) -> datetime:
-    """A spreadsheet's count of days. One that rounds to a whole minute at its decimals is that minute."""
+    """A spreadsheet's count of days. It is taken for the roundest time that its decimals allow."""
     seconds, unsure_s = 86_400 * float(f"0.{decimals}"), 86_400 / 10 ** max(len(decimals), 3)
-    minute_s = 60 * round(seconds / 60)
-    seconds = minute_s if abs(minute_s - seconds) <= unsure_s else round(seconds)
+    near_s = (step_s * round(seconds / step_s) for step_s in (300, 60))
+    seconds = next((each for each in near_s if abs(each - seconds) <= unsure_s), round(seconds))
     day = date(1899, 12, 30) + timedelta(int(days) + int(more_days or 0))
     return datetime.combine(day, _clock(clock)) + timedelta(seconds=seconds)
 
