@@ -290,7 +290,8 @@ def test_a_name_that_a_spreadsheet_would_run_is_written_as_text_and_read_back(so
 
 @pytest.mark.parametrize("name", ["tariff.toml", "fleet.toml"])
 def test_an_error_in_a_copied_file_names_the_users_file(source, name):
-    (source / "tariff.csv").unlink()
+    if name == "tariff.toml":
+        (source / "tariff.csv").unlink()
     (source / name).write_text('timezone = "UTC"\ncolour = "red"\n')
     with pytest.raises(UserError, match=f"^{source / name}"):
         imported(source)

@@ -113,7 +113,8 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
         assert [coop.ask("tariff", "show", each) for each in TARIFF_IDS] == shown
         review = json.loads(coop.request("GET", "/api/v1/replicas/confirmation", coop.token, replica=1)[1])
         assert review["tariff_terms"]["night"]["timezone"] == "Asia/Kolkata"
-        assert {run["tariff_id"] for run in review["tariff"]} == {"main", "market:entsoe/BE"}
+        # `unload` stored the past prices of the tariff called market.
+        assert {run["tariff_id"] for run in review["tariff"]} == {"main", "market", "market:entsoe/BE"}
 
 
 def test_new_terms_with_a_market_leave_the_past_prices_by_which_farms_book_their_saving(

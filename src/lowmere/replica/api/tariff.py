@@ -227,8 +227,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
     writes: list[Operation] = [Delete(key) for key in keys if key != layout.tariff(now // DAY, tariff_id)]
     if tariff_id.startswith(MARKET):
         writes.append(Delete(layout.CURRENCIES + tariff_id))
-    if layout.tariff(now // DAY, tariff_id) in keys:
-        writes += await _keeping_past_prices(call, tariff_id, keeps_coming=False)
+    writes += await _keeping_past_prices(call, tariff_id, keeps_coming=False)
     await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *writes)
     return Done(f"{what[0].upper()}{what[1:]}.")
 
