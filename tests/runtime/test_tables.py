@@ -149,3 +149,9 @@ def test_a_series_row_of_totals_is_passed_over(tmp_path, last):
 def test_a_rosters_last_row_is_passed_over_only_if_it_is_a_bare_total_of_the_others(tmp_path, last, is_total):
     (path := tmp_path / "a.csv").write_text(f"site_id,feeder_id,share_kw\na,north,3\nb,north,4\n{last}")
     assert len(list(cells.read_rows(path, ["site_id"]))) == 3 - is_total
+
+
+@pytest.mark.parametrize("text", ["(0.25)", "(€0,25)", "0.25-", "\u22120,25"])
+def test_a_negative_number_may_be_written_as_accountants_do(tmp_path, text):
+    (path := tmp_path / "a.csv").write_text(f"site_id;share_kw;time\na;{text};2026-01-01", "utf-8")
+    assert read(path)[0][1] == -0.25

@@ -75,6 +75,7 @@ def read_tariff(
                 raise row.bad(
                     "currency", f"found {named[:MAX_CURRENCY]!r} and more; expected a code such as EUR"
                 )
+            named = named.upper() if len(named) == 3 and named.isalpha() else named
             if currency not in ("", named):
                 raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
             currency = named

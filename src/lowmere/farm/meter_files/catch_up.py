@@ -7,6 +7,7 @@ comes on other days too, or is of another size. journal/fixes/inputs/totals-that
 """
 
 from collections.abc import Iterator
+from functools import reduce
 
 import numpy as np
 from numpy.typing import NDArray
@@ -83,15 +84,20 @@ class Column:
         """For each figure, the highest beside it, and at about its time on other days."""
         rows = self._figures
         middles_s = self._starts_s[rows] + self._lengths_s[rows] / 2
-        most, counts = np.zeros(len(rows)), np.zeros(len(rows))
-        for step_s in -self._lengths_s[rows], 0.0, self._lengths_s[rows]:
-            for day_s in OTHER_DAYS_S:
-                most = np.fmax(most, self._at(middles_s + step_s + day_s, self._inner))
-                counts += ~np.isnan(self._at(middles_s + step_s + day_s, self._power))
-        most[counts < FEWEST_COMPARED] = self._highest
-        for step_s in -self._lengths_s[rows], self._lengths_s[rows]:
-            most = np.fmax(most, self._at(middles_s + step_s, self._power))
-        return most
+
+        def compared(rows_away: int, values: Floats) -> Iterator[Floats]:
+            for day_s in 0, *OTHER_DAYS_S:
+                for way in {-rows_away, rows_away}:
+                    yield self._at(middles_s + way * self._lengths_s[rows] + day_s, values)
+
+        def highest(rows_away: int) -> Floats:
+            return reduce(np.fmax, compared(rows_away, self._inner), np.zeros(len(rows)))
+
+        days = sum(~np.isnan(each) for each in compared(0, self._power)) - 1
+        beside = (self._at(middles_s + way * self._lengths_s[rows], self._power) for way in (-1, 1))
+        # A short file has too few such figures to show how high they get, so more rows are compared.
+        more = np.select([days < 2, days < FEWEST_COMPARED], [self._highest, highest(2)], 0.0)
+        return reduce(np.fmax, (highest(0), highest(1), more, *beside))
 
     def _holds(self, row: int, own: float, start_s: float, end_s: float, is_sun: bool) -> bool:
         """Whether what a figure has beyond its `own` is about the energy that the gap lacks."""

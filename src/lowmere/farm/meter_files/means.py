@@ -123,6 +123,8 @@ def _read_rows(path: Path, options: ImportOptions, are_shared: bool) -> tuple[Me
     table = Table.read(
         path, lambda names: 1000 if reader_for(names) else likeness(names, options), options.header_row
     )
+    if not any(map(str.isdigit, table.text)):
+        raise BadMeterFile("it has no figures, and needs at least two rows of readings")
     supplier, unfit = reader_for(table.header), []
     for option, name in options.columns() if are_shared else ():
         if supplier or not columns_called(table.header, name):

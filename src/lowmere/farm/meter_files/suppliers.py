@@ -55,7 +55,7 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
     try:
         for number, cells in table.rows():
             mprn, text, read_type, stamp = (cells[column] for column in columns)
-            if is_total(cells, stamp):
+            if is_total(cells, stamp) or not (found or mprn or stamp):  # or a first row of units
                 continue
             if len(meters := meters | {mprn}) > 1:
                 raise ValueError(f"it is for MPRN {shortened(mprn)}, but earlier rows are for another")

@@ -99,7 +99,7 @@ async def set_locale(call: RequestContext, body: Locale) -> Done:
 
 @routes.get("/api/v1/tariffs", role="viewer")
 async def list_tariffs(call: RequestContext) -> list[TariffCoverage]:
-    """Every tariff that has farms, terms or recent prices, and how long its prices last."""
+    """Every tariff that has farms, terms or coming prices, and how long its prices last."""
     await refuse_if_outvoted(call.client)
     farms = Counter[str]()
     for feeder_id in await named_feeders(call.client, None):
@@ -233,7 +233,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
 
 
 async def unknown_tariff_doubts(call: RequestContext, *tariff_ids: str) -> list[Doubt]:
-    """A doubt about each of these that is not the main tariff, and has no terms, recent prices or farms."""
+    """A doubt about each of these that is not the main tariff, and has no terms, coming prices or farms."""
     if set(tariff_ids) == {MAIN_TARIFF}:
         return []
     known = sorted({MAIN_TARIFF, *(each.tariff_id for each in await list_tariffs(call))})

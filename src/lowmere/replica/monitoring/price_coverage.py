@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.plausibility import when
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.site import DAY, MAIN_TARIFF
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.price_book import MARKET, PriceBook
 from lowmere.replica.monitoring.tariffs import TariffCoverage
@@ -21,14 +21,17 @@ WARNING_S = 6 * 3600  # Europe's auction leaves 11 hours when it is on time, and
 
 
 async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> tuple[TariffCoverage, ...]:
-    """Each tariff that has terms, recent prices or `farms`, at interval `now`."""
+    """Each tariff that has terms, coming prices or `farms`, at interval `now`."""
     book = await read_price_book(client, range(max(now // DAY - DAYS_BACK, 0), now // DAY + DAYS_AHEAD + 1))
     (items,) = await client.read(under(layout.FETCH_ERRORS))
     errors = {
         item.key.removeprefix(layout.FETCH_ERRORS): item.value.decode(errors="replace") for item in items
     }
     set_up, found = book.tariff_ids, []
-    for tariff_id in sorted(set_up | farms.keys()):
+    coming = {
+        day.tariff_id for day in book.days if np.isfinite(day.rows[0, max(now + 1 - day.first, 0) :]).any()
+    }
+    for tariff_id in sorted(set_up & {MAIN_TARIFF, *book.terms, *coming} | farms.keys()):
         terms = book.terms.get(tariff_id)
         market = terms.day_ahead.market if terms and terms.day_ahead else ""
         count = DAYS_AHEAD * DAY if terms and not market else _priced_intervals(book, tariff_id, now)

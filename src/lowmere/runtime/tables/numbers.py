@@ -3,6 +3,7 @@
 import re
 
 _WRITTEN = re.compile(r"([-+\u2212]?)[€£$]? ?([0-9][0-9., ']*|[.,][0-9]+)([eE][-+]?[0-9]+)? ?[€£$]?")
+_ACCOUNTANTS_MINUS = re.compile(r"\(([€£$0-9., ']+)\)|([€£$0-9., ']+)-")
 _EITHER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
 _BY_DECIMAL_MARK = {
     mark: re.compile(rf"([0-9]*|[1-9][0-9]{{0,2}}(?:[{other} '][0-9]{{3}})+)(?:[{mark}]([0-9]*))?")
@@ -14,9 +15,14 @@ class Ambiguous(ValueError):
     """A number such as 1,500, whose mark may be a decimal one or may group thousands."""
 
 
+def _written(text: str) -> re.Match[str] | None:
+    negative = _ACCOUNTANTS_MINUS.fullmatch(text)
+    return _WRITTEN.fullmatch(f"-{negative[1] or negative[2]}" if negative else text)
+
+
 def plain_number(text: str, decimal_mark: str | None) -> str:
     """The number as `float` reads it, or any other text as it is. Raises Ambiguous without a needed mark."""
-    if not (written := _WRITTEN.fullmatch(text)):
+    if not (written := _written(text)):
         return text
     sign, digits, exponent = written[1].replace("\u2212", "-"), written[2].strip(), written[3] or ""
     marks = ".,"
@@ -35,7 +41,7 @@ def plain_number(text: str, decimal_mark: str | None) -> str:
 
 def decimal_mark_of(text: str) -> str | None:
     """The decimal mark that a cell shows beyond doubt, if it is a number that has one."""
-    if (written := _WRITTEN.fullmatch(text)) and not _EITHER.fullmatch(digits := written[2].strip()):
+    if (written := _written(text)) and not _EITHER.fullmatch(digits := written[2].strip()):
         marks = [mark for mark, form in _BY_DECIMAL_MARK.items() if form.fullmatch(digits)]
         return marks[0] if len(marks) == 1 else None
     return None
