@@ -102,6 +102,26 @@ def test_solar_that_catches_up_is_left_out_too(tmp_path, is_download, mark, seed
     assert {n for n in range(len(sun)) if abs(n - gap.start) > 48 * farm.per_hour} <= found.keys()
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("mark", [MISSING, "", 0])
+def test_a_logger_that_sleeps_every_night_gives_no_peak_each_morning(tmp_path, mark, seed):
+    farm = Farm(seed)
+    kw = list(farm.kw)
+    for start in range(20 * farm.per_hour, len(kw) - 24 * farm.per_hour, 24 * farm.per_hour):
+        kw = caught_up(kw, range(start, start + 7 * farm.per_hour), mark)
+    found = farm.read(tmp_path, farm.columns(Usage=kw))
+    assert {n: kw for n, (kw, _) in found.items()} == approx(
+        {n: each for n, each in enumerate(kw) if each == farm.kw[n]}, abs=0.01
+    )
+
+
+@pytest.mark.parametrize("mark", [MISSING, "", 0])
+def test_a_few_hours_are_enough_to_show_a_total_that_catches_up(tmp_path, mark):
+    farm = Farm(1)
+    kw = caught_up(farm.kw, range(5, 9), mark)
+    assert max(farm.read(tmp_path, farm.columns(Usage=kw)[:14]).values())[0] <= 6
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_running_total_that_sticks_and_catches_up_is_refused(tmp_path, seed):
     farm = Farm(seed)
@@ -123,13 +143,15 @@ def test_hours_totals_among_idle_quarter_hours_are_refused(tmp_path, mark, first
 
 @pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("peak", ["lasts", "is daily", "is small", "is the usual one"])
+@pytest.mark.parametrize("peak", ["lasts", "fades", "is daily", "is small", "is the usual one"])
 def test_a_true_peak_after_a_true_idle_spell_is_read(tmp_path, peak, layout, seed):
     farm = Farm(seed)
     hour, end = farm.per_hour, farm.row_at(6 if peak == "is the usual one" else 11)
     for row in range(end % (24 * hour), len(farm.kw), 24 * hour) if peak == "is daily" else [end]:
-        idle = hour * (3 if peak == "lasts" else 6)
-        figures = {"lasts": [60] * 2 * hour, "is daily": [22], "is small": [15]}.get(peak, [])
+        idle = hour * (3 if peak in ("lasts", "fades") else 6)
+        figures = {"lasts": [60] * 2 * hour, "fades": [60, 40, 25], "is daily": [22], "is small": [15]}.get(
+            peak, []
+        )
         farm.kw[row - idle : row + len(figures)] = [0] * idle + figures
     found = farm.read(tmp_path, LAYOUTS[layout](farm, farm.kw))
     assert [kw for kw, _ in found.values()] == approx(farm.kw, abs=0.01) and not farm.warning

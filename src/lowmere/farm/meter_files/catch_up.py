@@ -18,7 +18,7 @@ DAY_S = 86_400
 OTHER_DAYS_S = DAY_S * np.array([day for day in range(-7, 8) if day])
 IDLE = 0.01  # of a column's mean: no more than this shows a gap, or an idle spell
 MARGIN = 1.3  # times the highest comparable figure
-FEWEST_COMPARED = 6
+FEWEST_DAYS = 6
 # The least part of a gap's usual energy that the figure must hold. Zeros may be true, and so need more. No
 # panels pass their highest output, so beyond that even an overcast day's energy is enough.
 LEAST_OF_ZEROS, LEAST_OF_UNKNOWN, LEAST_OF_SUN = 0.5, 0.25, 0.02
@@ -49,7 +49,7 @@ class Column:
         inner = self._figures[~self._gaps.any(0)]
         self._inner[inner] = power[inner]
         self._highest = float(power[inner].max(initial=0.0))
-        self._typical = float(np.median(power[inner])) if len(inner) >= FEWEST_COMPARED else np.nan
+        self._typical = float(np.median(power[inner])) if len(inner) > 1 else np.nan
 
     def catch_ups(self, is_sun: bool) -> Iterator[tuple[int, NDArray[np.intp]]]:
         """Each row that holds a gap's energy, with the rows of that gap which should have held it."""
@@ -86,18 +86,20 @@ class Column:
         middles_s = self._starts_s[rows] + self._lengths_s[rows] / 2
 
         def compared(rows_away: int, values: Floats) -> Iterator[Floats]:
-            for day_s in 0, *OTHER_DAYS_S:
+            for day_s in OTHER_DAYS_S:
                 for way in {-rows_away, rows_away}:
                     yield self._at(middles_s + way * self._lengths_s[rows] + day_s, values)
 
         def highest(rows_away: int) -> Floats:
             return reduce(np.fmax, compared(rows_away, self._inner), np.zeros(len(rows)))
 
-        days = sum(~np.isnan(each) for each in compared(0, self._power)) - 1
-        beside = (self._at(middles_s + way * self._lengths_s[rows], self._power) for way in (-1, 1))
+        days = sum(~np.isnan(each) for each in compared(0, self._power))
+        beside = np.fmax(*(self._at(middles_s + way * self._lengths_s[rows], self._power) for way in (-1, 1)))
         # A short file has too few such figures to show how high they get, so more rows are compared.
-        more = np.select([days < 2, days < FEWEST_COMPARED], [self._highest, highest(2)], 0.0)
-        return reduce(np.fmax, (highest(0), highest(1), more, *beside))
+        more = np.select([days < 2, days < FEWEST_DAYS], [self._highest, highest(2)], 0.0)
+        usual = np.max([highest(0), highest(1), more], axis=0)
+        # Where the next row is unusual too, the peak lasts, and may well start higher.
+        return np.fmax(usual, np.where(beside > MARGIN * usual, FAR_BEYOND / MARGIN * beside, beside))
 
     def _holds(self, row: int, own: float, start_s: float, end_s: float, is_sun: bool) -> bool:
         """Whether what a figure has beyond its `own` is about the energy that the gap lacks."""
@@ -117,7 +119,7 @@ class Column:
         if lacking == 0 or power <= MARGIN * usual[-1]:
             least, most = DAILY if are_zeros else (LEAST_OF_UNKNOWN, np.inf)
             part = (power - own) * length_s / (self._typical * gap_s)
-            return bool(is_record and not is_sun and least <= part <= most)
+            return bool((is_record or not are_zeros) and not is_sun and least <= part <= most)
         is_open = start_s == self._starts_s[0] or end_s == self._ends_s[-1]  # It may go on beyond the file.
         most = 2 * MARGIN * self._highest * gap_s if are_zeros and not is_open else np.inf
         least = LEAST_OF_ZEROS if are_zeros and power <= FAR_BEYOND * self._highest else LEAST_OF_UNKNOWN

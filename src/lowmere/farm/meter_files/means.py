@@ -235,14 +235,15 @@ def _leave_out_catch_ups(
     units: tuple[str, str],
 ) -> str:
     """Makes a gap of each figure that holds a gap's energy, and of that gap. Returns a sentence on them."""
-    found = set[int]()
+    found, is_possible = set[int](), np.isfinite(series.values[0]) & (series.values[0] >= 0)
     for (kind, _), values in flows.items():
         opposite = sum(
             np.nan_to_num(each) for key, each in flows.items() if key[0] in _OPPOSITES.get(kind, ())
         )
         column = _column(starts_s, lengths_s, values, units[kind not in _DRAWS], opposite)
         for row, gap in column.catch_ups(is_sun=kind in ("solar", "export", "grid_return")):
-            series.values[0, np.append(gap, row)] = np.nan
+            rows = np.append(gap, row)
+            series.values[0, rows[is_possible[rows]]] = np.nan
             found.add(row)
     if not found:
         return ""

@@ -75,13 +75,13 @@ def _sums_up(row: Row) -> bool:
 
 
 def _adds_up(row: Row) -> bool:
-    """Whether it is the last row, and one of its figures is the sum of two or more above it."""
+    """Whether it is the last row, and one of its figures is the sum of those above it."""
     if row.number != row.table.last_row:
         return False
     *above, last = ([_figure(row.table, text) for text in cells] for _, cells in row.table.rows())
     columns = ([each for each in column if each and each == each] for column in zip(*above, strict=True))
     return any(
-        len(parts) > 1 and math.isclose(sum(parts), total, rel_tol=1e-3)
+        parts and math.isclose(sum(parts), total, rel_tol=1e-3)
         for parts, total in zip(columns, last, strict=True)
     )
 
