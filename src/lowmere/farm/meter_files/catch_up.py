@@ -99,7 +99,9 @@ class Column:
         more = np.select([days < 2, days < FEWEST_DAYS], [self._highest, highest(2)], 0.0)
         usual = np.max([highest(0), highest(1), more], axis=0)
         # Where the next row is unusual too, the peak lasts, and may well start higher.
-        return np.fmax(usual, np.where(beside > MARGIN * usual, FAR_BEYOND / MARGIN * beside, beside))
+        beside[beside > MARGIN * usual] *= FAR_BEYOND / MARGIN
+        most: Floats = np.fmax(usual, beside)
+        return most
 
     def _holds(self, row: int, own: float, start_s: float, end_s: float, is_sun: bool) -> bool:
         """Whether what a figure has beyond its `own` is about the energy that the gap lacks."""
