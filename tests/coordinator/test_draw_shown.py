@@ -90,7 +90,7 @@ def test_no_room_is_shown_while_charging_is_held():
 def test_export_is_shown_as_export_and_is_an_alarm_above_the_cap(mean_kw, is_alarm):
     shown = feeder(mean_kw, draw_kw=mean_kw)
     assert f"EXPORTING {-mean_kw:.0f} kW" in next(_draw_lines(shown.live, False))
-    text = "north: from 00:45 it exported a mean of 1754 kW, more than its cap of 1500 kW."
+    text = "north: from 00:45 UTC it exported a mean of 1754 kW, more than its cap of 1500 kW."
     assert (
         alarms_of(shown) == alarms_of(for_viewers(shown)) == ({"export_over_cap": text} if is_alarm else {})
     )

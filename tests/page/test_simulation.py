@@ -24,7 +24,8 @@ def lowmere(*arguments: object) -> str:
 
 @pytest.fixture
 def address(tmp_path):
-    lowmere("fleet", tmp_path / "fleet", "--sites", 12, "--days", DAYS)
+    # The first day's saving is known after midnight.
+    lowmere("fleet", tmp_path / "fleet", "--sites", 12, "--days", DAYS, "--start-hour", 22)
     (tmp_path / "faults.json").write_text(
         json.dumps({"seed": 1, "events": [{"round": 3, "do": "cut_off", "sites": 0.1, "rounds": 1000}]})
     )

@@ -223,6 +223,8 @@ class FarmApp:
         ):  # No turn has seen the switch yet.
             return "Starting to fill." if battery.keeps_full else "Going back to its plan."
         targets, price = battery.inputs.targets, ""
+        if battery.fresh_signal(self._clock.uptime_s()):  # The control step then sets this aside too.
+            targets = targets._replace(required_discharge=0.0)
         if outlook and prices(outlook, self._interval(), 1):
             price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"
         grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw

@@ -85,6 +85,7 @@ COPIES = NOTES + "copies/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
 CLOCKS = NOTES + "clock/"
 PAGES = NOTES + "pages/"
+LOGOUTS = NOTES + "logouts/"
 ALARMS_SINCE = NOTES + "alarms"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"

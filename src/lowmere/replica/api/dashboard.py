@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+from html import escape
 from importlib.resources import files
 
 from aiohttp import web
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed
-from lowmere.replica.api.login import SESSIONS, begin_session, cookie_name
+from lowmere.replica.api.login import LOGINS, begin_session, cookie_name
+from lowmere.replica.api.manual import MANUAL_PAGES, manual_page
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
 from lowmere.replica.api.status import MONITOR
 
@@ -44,6 +46,8 @@ class LoginSession(Struct, frozen=True):
 async def page(call: RequestContext) -> web.Response:
     """The operator's page."""
     response, monitor = await page_file(call, "index.html"), call.request.app[MONITOR]
+    assert response.text
+    response.text = response.text.replace("{replica}", escape(call.config.member.name))
     with contextlib.suppress(TimeoutError, Malformed):
         await asyncio.wait_for(asyncio.shield(monitor.health()), LOOK_S)
     # It may ask the other replicas whether they are ready, so as to move to one.
@@ -54,10 +58,19 @@ async def page(call: RequestContext) -> web.Response:
 @routes.get("/page/{name}", role=None)
 async def page_file(call: RequestContext, name: str) -> web.Response:
     """One of the page's own files."""
-    if name not in _FILES:
+    return file_response(name)
+
+
+def file_response(name: str) -> web.Response:
+    """A file of the page, or a page of the manual that is made from one. Raises NotFound."""
+    if name in MANUAL_PAGES:
+        body = manual_page(name).encode()
+    elif name in _FILES:
+        body = _FILES[name].read_bytes()
+    else:
         raise NotFound("the page has no such file")
     kind = _TYPES[name.rpartition(".")[2]]
-    return web.Response(body=_FILES[name].read_bytes(), content_type=kind, charset="utf-8", headers=_HEADERS)
+    return web.Response(body=body, content_type=kind, charset="utf-8", headers=_HEADERS)
 
 
 @routes.get("/api/v1/session", role="viewer")
@@ -76,8 +89,10 @@ async def log_in(call: RequestContext) -> web.Response:
 
 @routes.delete("/api/v1/session", role=None)
 async def log_out(call: RequestContext) -> web.Response:
-    """End the page's session, so that no copy of its cookie works."""
-    response, name = web.Response(), cookie_name(call.request)
-    call.request.app[SESSIONS].end(call.request.cookies.get(name, ""))
-    response.del_cookie(name)
+    """End every session of the cookie's login, at every replica. Its token stays good.
+
+    With no quorum it answers 202: this session has ended, and the others end once the store can be written.
+    """
+    response = web.Response(status=200 if await call.request.app[LOGINS].log_out(call.request) else 202)
+    response.del_cookie(cookie_name(call.request))
     return response

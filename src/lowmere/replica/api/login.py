@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.replica.api.caller import REVISION_BASE, revision_base
+from lowmere.replica.api.logouts import Logouts
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.runtime.files import write_atomically
@@ -30,6 +31,7 @@ from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_hal
 REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
+LOGOUT_STAMP = web.RequestKey("logout_stamp", str)  # of their login, for a new cookie
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
 SESSIONS = web.AppKey("sessions", Sessions)
 CONFIG = web.AppKey("config", ReplicaConfig)
@@ -72,7 +74,7 @@ def begin_session(request: web.Request) -> str:
 
     It is not a token, and is good for reading only, so another site can't make a browser change things.
     """
-    cookie = _signed_cookie(request, shown_digest(request), secrets.token_hex(16))
+    cookie = _signed_cookie(request, shown_digest(request), request[LOGOUT_STAMP] + secrets.token_hex(16))
     request.app[SESSIONS].begin(cookie)
     return cookie
 
@@ -87,7 +89,7 @@ class Logins:
 
     def __init__(self, own: Client, monitor: Monitor, copy: Path) -> None:
         self._own, self._monitor, self._copy = own, monitor, copy
-        self._last, self._is_due = b"", asyncio.Event()
+        self._last, self._is_due, self._logouts = b"", asyncio.Event(), Logouts()
         with contextlib.suppress(OSError):
             self._last = copy.read_bytes()
 
@@ -99,17 +101,41 @@ class Logins:
         if not bearer_token(request) and not _cookie(request, role):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
         refuse_unbound(request)
-        try:
-            logins, request[REVISION_BASE] = await self._read(self._own)
-        except StoreUnavailable:
-            logins, request[REVISION_BASE] = await self._read(await self._monitor.voter())
-        return name_among(logins, request, role)
+        logins, request[REVISION_BASE], _ = await self._read_anywhere()
+        name = name_among(logins, request, role)
+        if not bearer_token(request) and self._logouts.has_ended(name, _cookie(request, role)):
+            raise web.HTTPUnauthorized(text="this login has logged out")
+        request[LOGOUT_STAMP] = self._logouts.stamp(name)
+        return name
+
+    async def log_out(self, request: web.Request) -> bool:
+        """End the session of the request's cookie, and every other of its login at any replica.
+
+        Returns False if the other replicas could not be told yet. It then keeps trying, while it runs.
+        """
+        cookie, sessions, client = request.cookies.get(cookie_name(request), ""), request.app[SESSIONS], None
+        if cookie not in sessions:
+            return True
+        sessions.end(cookie)
+        with contextlib.suppress(StoreUnavailable, HalfRestored):
+            *_, client = await self._read_anywhere()
+        if name := self._last_known(request, cookie):
+            self._logouts.unstored.add(name)
+        if client:
+            await self._logouts.store(client)
+        return name not in self._logouts.unstored
 
     def is_stranger(self, request: web.Request) -> bool:
         """Whether the logins that were last read lack the sender, who is then told nothing of an outage."""
+        return not self._last_known(request, "" if bearer_token(request) else _cookie(request, "viewer"))
+
+    def _last_known(self, request: web.Request, cookie: str) -> str:
+        """The login of this cookie, or with none of the request's token, by the last read; else empty."""
         with contextlib.suppress(Malformed):
-            return not _sender(decode(self._last, tuple[Operator, ...]), request, "viewer")
-        return True
+            sender = _sender(decode(self._last, tuple[Operator, ...]), request, cookie)
+            if sender and not (cookie and self._logouts.has_ended(sender.name, cookie)):
+                return sender.name
+        return ""
 
     async def keep_copy(self) -> None:
         """Keep the file up to date, until cancelled."""
@@ -133,24 +159,37 @@ class Logins:
                     await self._read(self._own)
                 except (StoreUnavailable, HalfRestored):
                     self._is_due.set()
+            await self._logouts.store(self._own)
             if saved != (last := self._last):
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(write_atomically, self._copy, last, 0o600)
                     saved = last
             await asyncio.sleep(REFRESH_S)
 
+    async def _read_anywhere(self) -> tuple[list[Item], int, Client]:
+        try:
+            return *await self._read(self._own), self._own
+        except StoreUnavailable:
+            return *await self._read(voter := await self._monitor.voter()), voter
+
     async def _read(self, client: Client) -> tuple[list[Item], int]:
-        logins, settings, gaps = await client.read(*map(Get, (layout.OPERATORS, layout.SETTINGS, layout.GAP)))
+        gets = map(Get, (layout.OPERATORS, layout.SETTINGS, layout.GAP))
+        logins, settings, gaps, logouts = await client.read(*gets, under(layout.LOGOUTS))
         refuse_if_half_restored(settings, gaps)
         self._last = logins[0].value if logins else self._last
-        return logins, revision_base(marker_in(gaps))
+        self._logouts.take(logouts, base := revision_base(marker_in(gaps)))
+        return logins, base
+
+
+LOGINS = web.AppKey("logins", Logins)
 
 
 def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
     """As `Logins.name`, given what a read of the logins' key found."""
     if not logins:
         raise StoreUnavailable("the cluster is still being founded")
-    if not (sender := _sender(value_of(logins, tuple[Operator, ...], ()), request, role)):
+    cookie = "" if bearer_token(request) else _cookie(request, role)
+    if not (sender := _sender(value_of(logins, tuple[Operator, ...], ()), request, cookie)):
         unknown = "this token is not known, or has been removed"
         raise web.HTTPUnauthorized(text=unknown if shown_digest(request) else NOT_OURS)
     if role == "operator" and sender.role != role:
@@ -159,9 +198,10 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
     return sender.name
 
 
-def _sender(operators: Iterable[Operator], request: web.Request, role: Role) -> Operator | None:
-    token = bearer_token(request)
-    shown = shown_digest(request) if token else _cookie(request, role)
+def _sender(operators: Iterable[Operator], request: web.Request, cookie: str) -> Operator | None:
+    """The login of this cookie, or with none, of the request's token."""
+    token = "" if cookie else bearer_token(request)
+    shown = shown_digest(request) if token else cookie
     nonce = shown.partition(".")[0]
     for each in operators:
         expected = each.token_sha256 if token else _signed_cookie(request, each.token_sha256, nonce)

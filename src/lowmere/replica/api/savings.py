@@ -13,7 +13,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.routes import RequestContext, Routes
 from lowmere.store.client import Client
-from lowmere.store.feeder_log import read_evidence
+from lowmere.store.feeder_log import count_evidence, read_evidence
 
 routes = Routes()
 
@@ -27,7 +27,8 @@ async def list_savings(
 ) -> list[DaysSaving]:
     """What a feeder's farms saved on each day up to yesterday, newest first.
 
-    Each figure is from the next day's last secure sum, with that sum's noise, and without its absent farms.
+    Each figure is from the next day's first secure sum, with that sum's noise, and without its absent farms.
+    A day before the feeder's first round is left out.
     """
     await named_feeders(call.client, feeder_id)
     return [each for each in await _savings(call, [(feeder_id, ago) for ago in range(days)]) if each]
@@ -57,6 +58,8 @@ async def _last_summed(client: Client, settings: Settings, feeder_id: str, day: 
     for limit in (1, SEARCHED_ROUNDS) if last > max(before, 0) else ():
         found = await read_evidence(client, feeder_id, max(before, 0) + 1, limit, True, last)
         found.sort(key=lambda each: -each.round)
-        if (saving := next((each.saving for each in found if each.saving), None)) or not found:
-            return saving
+        if saving := next((each.saving for each in found if each.saving), None):
+            return saving if before > 0 and await count_evidence(client, feeder_id, 1, before) else None
+        if not found:
+            break
     return None

@@ -35,7 +35,7 @@ from lowmere.replica.api import (
 )
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
-from lowmere.replica.api.login import CONFIG, SESSIONS, TLS_KEY, Logins, bearer_token
+from lowmere.replica.api.login import CONFIG, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.replica.config import ReplicaConfig
@@ -109,7 +109,7 @@ class Api:
         for route in ROUTES:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
         app.router.add_get("/api/v1/openapi.json", _description)
-        app[status.MONITOR] = self._monitor
+        app[status.MONITOR], app[LOGINS] = self._monitor, self._logins
         app[SESSIONS] = Sessions(Path(self._config.member.data_dir) / "sessions")
         app[CONFIG] = self._config
         app[TLS_KEY] = load_key(Path(self._config.member.tls.key))

@@ -116,8 +116,7 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
     elif gap.first_round > max(health.round, 1):
         text = f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
         yield Alarm(AlarmKind.ROUNDS_SKIPPED, text)
-    for feeder in feeders:
-        yield from _about(feeder, [*_overloads(feeder), *_breaches(feeder), *_export_breaches(feeder)])
+    yield from _cap_alarms(feeders)
     for feeder in feeders:
         yield from _about(feeder, _stoppages(feeder))
     for replica in replicas:
@@ -158,6 +157,17 @@ def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:
     """Each as a whole sentence that starts with the feeder's name."""
     for each in found:
         yield Alarm(each.kind, f"{feeder.feeder_id}: {each.text.removesuffix('.')}.", feeder.feeder_id)
+
+
+def _cap_alarms(feeders: Sequence[FeederHealth]) -> list[Alarm]:
+    """Overloads and breaches. The certain come first, so that no doubt elsewhere hides one."""
+    found, certain = list[Alarm](), set[Alarm]()
+    for feeder in feeders:
+        found += _about(feeder, [*_overloads(feeder), *_breaches(feeder), *_export_breaches(feeder)])
+        sure = (each for each in (feeder.live.cap_breaches if feeder.live else ()) if each.verdict == "over")
+        alarms = (breach_alarm(each.name, each.start_s, each.mean_kw, each.cap_kw, True) for each in sure)
+        certain.update(_about(feeder, [*alarms, *(_overloads(feeder) if feeder.is_over_cap else ())]))
+    return sorted(found, key=lambda each: each not in certain)
 
 
 def _overloads(feeder: FeederHealth) -> list[Alarm]:

@@ -19,6 +19,17 @@ class MeasuredMean(Struct, frozen=True):
     verdict: Verdict = "may_be_over"
 
 
+class CapBreach(Struct, frozen=True):
+    """An interval whose mean was, or may have been, over one of a feeder's caps."""
+
+    name: str  # of the cap: `import`, `export` or `branch ID`
+    start_s: float
+    mean_kw: float
+    cap_kw: float
+    least_kw: float  # that the true mean can be
+    verdict: Verdict
+
+
 class Reserved(Struct, frozen=True):
     """Room under the cap that is kept for one kind of load that can't be seen."""
 
@@ -68,6 +79,7 @@ class LiveDraw(Struct, frozen=True):
     last_mean_kw: float | None = None  # of the interval that ended last
     other_breaches: tuple[Alarm, ...] = ()  # of branches' caps and the export cap, in the last hour
     overloads: tuple[Alarm, ...] = ()  # for each cap that its flow was last known to have been over for long
+    cap_breaches: tuple[CapBreach, ...] = ()  # of every cap in the last hour; the certain first, newest first
 
     @property
     def import_breach_count(self) -> int:

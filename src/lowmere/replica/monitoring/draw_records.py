@@ -8,9 +8,10 @@ from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.constraint import LONG_OVER_S, breach_alarms, overload_alarm
+from lowmere.core.live.means import last_hour
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus
-from lowmere.replica.monitoring.draw import DrawNow, LiveDraw, MeasuredMean, Reserved
+from lowmere.replica.monitoring.draw import CapBreach, DrawNow, LiveDraw, MeasuredMean, Reserved
 from lowmere.runtime.clock import INTERVAL_S
 
 STALE_S = 5.0  # after which a record says nothing of the present
@@ -40,6 +41,7 @@ def live_draw(
         other_breaches=tuple(chain.from_iterable(others)),
         overload=overloads[0] if overloads else None,
         overloads=overloads,
+        cap_breaches=_cap_breaches(record, now),
         export_breaches=tuple(
             replace(each, cap_kw=nominal_cap_kw)
             for each in hour
@@ -47,6 +49,16 @@ def live_draw(
         ),
         last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
     )
+
+
+def _cap_breaches(record: DrawRecord, now: int) -> tuple[CapBreach, ...]:
+    found = [
+        CapBreach(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.bounds.least, each.verdict)
+        for name, intervals in record.loop.intervals.items()
+        for interval, each in last_hour(intervals, now).items()
+        if each.is_breach
+    ]
+    return tuple(sorted(found, key=lambda each: (each.verdict != "over", -each.start_s)))
 
 
 def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
@@ -109,7 +121,7 @@ def _by_last_mean(status: ConstraintStatus) -> ConstraintStatus:
 def export_alarm(breach: MeasuredMean) -> Alarm:
     """The alarm for an interval in which the feeder exported more than its cap."""
     hours, minutes = divmod(int(breach.start_s) // 60 % (24 * 60), 60)
-    text = f"from {hours:02}:{minutes:02} it exported a mean of {-breach.mean_kw:.0f} kW"
+    text = f"from {hours:02}:{minutes:02} UTC it exported a mean of {-breach.mean_kw:.0f} kW"
     return Alarm(AlarmKind.EXPORT_OVER_CAP, f"{text}, more than its cap of {breach.cap_kw:.0f} kW")
 
 

@@ -130,6 +130,7 @@ class FeederReader:
                     metered=metered,
                     is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
                     unseen=unseen,
+                    revoked=self._listings.revoked[feeder_id].farms,
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.

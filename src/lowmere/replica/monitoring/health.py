@@ -92,6 +92,7 @@ class FeederHealth(Struct, frozen=True):
     is_cap_unchecked: bool = False  # The cap in force is lower than its last round was checked against.
     unseen: UnseenRoom | None = None  # what its roster alone reserves; None if it has two meters
     is_held_by_copy: bool = False  # Its last outcome has waited too long for the outside copies.
+    revoked: int = 0  # farms. They are counted as silent, and in fallback, though nothing has failed.
 
     @property
     def is_over_cap(self) -> bool:

@@ -13,6 +13,7 @@ from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.replica.monitoring.tariffs import TariffCoverage
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, RevisionIs, under
+from lowmere.store.credentials import Enrolment
 
 
 class Listing(NamedTuple):
@@ -26,13 +27,22 @@ class Listing(NamedTuple):
     temporary: tuple[TemporaryCap, ...] = ()
 
 
+class Revoked(NamedTuple):
+    """How many of a feeder's farms are revoked, as of one revision of its register."""
+
+    revision: int = 0
+    farms: int = 0
+
+
 class Listings:
     """Keeps each feeder's caps, its roster's totals, and how far its farms' tariffs run."""
 
     def __init__(self) -> None:
         self.by_feeder: dict[str, Listing] = {}
+        self.revoked: dict[str, Revoked] = {}
         self._notice = -1  # the operator's last change when they were read
         self._farms_by_tariff: dict[str, dict[str, int]] = {}  # by feeder
+        self._installed: dict[str, set[str]] = {}  # by feeder
         self._coverage: tuple[tuple[int, int], tuple[TariffCoverage, ...]] | None = None
 
     async def refresh(self, client: Client, sizes: dict[str, int], notice: int) -> None:
@@ -48,14 +58,25 @@ class Listings:
             for roster in () if found.succeeded else found.items[0]:
                 feeder = decode(roster.value, Feeder)
                 self._farms_by_tariff[feeder_id] = feeder.farms_by_tariff
+                self._installed[feeder_id] = {site.site_id for site in feeder.installed_sites}
+                self.revoked.pop(feeder_id, None)
                 uninstalled = len(feeder.sites) - len(feeder.installed_sites)
                 known = Listing(
                     roster.revision, feeder.cap_kw, uninstalled, feeder.metered, unseen_room(feeder)
                 )
             self.by_feeder[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
+            await self._count_revoked(client, feeder_id)
 
         await for_each(sizes, refresh)
         self._notice = notice
+
+    async def _count_revoked(self, client: Client, feeder_id: str) -> None:
+        key, known = layout.FeederKeys(feeder_id).register, self.revoked.setdefault(feeder_id, Revoked())
+        found = await client.txn([RevisionIs(key, known.revision)], (), [Get(key)])
+        for register in () if found.succeeded else found.items[0]:
+            enrolments = decode(register.value, dict[str, Enrolment])
+            revoked = {site_id for site_id, each in enrolments.items() if each.revoked}
+            self.revoked[feeder_id] = Revoked(register.revision, len(revoked & self._installed[feeder_id]))
 
     async def tariffs(
         self, client: Client, sizes: dict[str, int], interval: int, notice: int

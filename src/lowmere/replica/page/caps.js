@@ -44,12 +44,13 @@ export function offerCaps(refresh) {
     const typedToken = byId("cap-token").value.trim();
     if (!typedToken && !hasToken()) return show("cap-answer", h("span.bad", "Give an operator's token. Nothing was changed."));
     byId("cap-fields").disabled = byId("cap-insist").hidden = true;
+    show("cap-answer", h("span.warn", "Waiting for the replica. This change is not confirmed yet."));
     try {
       const { message } = await change(method, `feeders/${encodeURIComponent(feederId)}/caps${path}`, body, typedToken);
       show("cap-answer", h("span", inLocalTime(message)));
       byId("cap-form").reset();
     } catch (error) {
-      const [words, doubted] = error.message.replace(/^`\w+`: /, "").split(DOUBTED);
+      const [words, doubted] = (error instanceof Refusal ? error.message : "the replica does not answer").replace(/^`\w+`: /, "").split(DOUBTED);
       const isUnchanged = error instanceof Refusal && error.is_unchanged;
       const fate = isUnchanged ? "Nothing was changed." : "It may or may not have been done: see the list.";
       show("cap-answer", h("span.bad", `${sentence(words)} ${fate}`));

@@ -1,7 +1,7 @@
 // The panels about the whole cluster.
 
 import { h, show, withCode } from "./dom.js";
-import { ago, count, dayAndClock, inLocalTime, sentence, unixOf } from "./format.js";
+import { ago, count, dayAndClock, sentence, unixOf } from "./format.js";
 import { standing, worstFirst } from "./standing.js";
 
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
@@ -47,8 +47,8 @@ export function showFeeders(feeders, shownId, filter) {
   );
 }
 
-function factsOf({ farms, late, silent, uninstalled, reports }) {
-  const counts = Object.entries({ late, silent, "not installed": uninstalled, faulty: reports.faulty });
+function factsOf({ farms, late, silent, revoked, uninstalled, reports }) {
+  const counts = Object.entries({ late, silent: Math.max(silent - revoked, 0), revoked, "not installed": uninstalled, faulty: reports.faulty });
   return [count(farms, "farm"), ...counts.filter(([, number]) => number).map(([words, number]) => `${number} ${words}`)];
 }
 
@@ -59,14 +59,14 @@ function feederEntry(feeder, shownId) {
   return h(
     "a",
     feeder_id === shownId ? { href, "aria-current": "true" } : { href },
-    h("p.row", h("b", feeder_id), h(`span.state.${level}`, words)),
+    h("p.row.wraps", h("b", feeder_id), h(`span.state.${level}`, words)),
     h("p.row.note", h("span", factsOf(feeder).join(" · ")), h("span", `version ${version}`)),
   );
 }
 
 export function showChanges(changes) {
   const entry = ({ time, who, what }) =>
-    h("li", h("p", sentence(inLocalTime(what))), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
+    h("li", h("p", sentence(what)), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
   show(
     "changes",
     h("h2", "Recent changes"),

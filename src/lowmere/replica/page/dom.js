@@ -24,7 +24,7 @@ function builder(namespace) {
   };
 }
 
-/** Changes only what differs, so that an update keeps the reader's scrolling, focus and selection. */
+/** Changes only what differs, so that an update keeps the reader's scrolling, focus, selection and open lists. */
 export function show(id, ...children) {
   match(byId(id), h("div", children));
 }
@@ -37,7 +37,7 @@ function match(shown, wanted) {
     else if (old.isEqualNode(child)) return;
     else if (old.nodeName !== child.nodeName || child.nodeType === Node.TEXT_NODE) old.replaceWith(child);
     else {
-      for (const name of old.getAttributeNames()) if (!child.hasAttribute(name)) old.removeAttribute(name);
+      for (const name of old.getAttributeNames()) if (!child.hasAttribute(name) && name !== "open") old.removeAttribute(name);
       for (const { name, value } of child.attributes) old.setAttribute(name, value);
       match(old, child);
     }

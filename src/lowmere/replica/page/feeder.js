@@ -1,10 +1,12 @@
-// The panels about one feeder: its safety, its round, its farms and its outcomes.
+// The panels about one feeder: its safety, its round and its outcomes.
 
 import { capInWords, soonestFirst } from "./caps.js";
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, count, duration, kw, markUtc, sentence, since, unixOf, whole } from "./format.js";
-import { drawInWords, standing } from "./standing.js";
+import { showFarms } from "./farms.js";
+import { SLOT_S, ago, alarmText, clock, count, duration, kw, ofFarms, sentence, unixOf, whole } from "./format.js";
+import { breachInWords, drawInWords, meanInWords, standing, troubledCap } from "./standing.js";
+import { firmCapAdvice, isClosedByCut } from "./terms.js";
 
 const DAY = 96; // slots
 const STEPS = {
@@ -15,8 +17,9 @@ const STEPS = {
   decided: "decide",
 };
 const CAPS_SHOWN = 3;
-const NAMED_ADVICE = "Have its installer read its status, and revoke the farm if this goes on";
-const MOST_NAMES = 300;
+const DELAYED =
+  "This view is delayed. A viewer sees a quarter-hour once it has ended, and an overload once its alarm is raised, " +
+  "which takes up to a minute. An operator's login sees the draw now.";
 
 export function showFeeder(view, health) {
   showHeading(view, health);
@@ -52,10 +55,10 @@ function showHeading({ feeder, caps }, { now_s }) {
   );
 }
 
-function alarmsAndNotices({ alarms, notices }) {
+function alarmsAndNotices({ alarms, notices, start }) {
   return [
-    ...alarms.map(({ text }) => h("p.bad", sentence(text))),
-    ...notices.map(({ text }) => h("p.note", `Notice: ${markUtc(text)}.`)),
+    ...alarms.map((each) => h("p.bad", sentence(alarmText(each, unixOf(start))))),
+    ...notices.map((each) => h("p.note", `Notice: ${alarmText(each, unixOf(start))}.`)),
   ];
 }
 
@@ -64,7 +67,7 @@ function checkInWords({ last, is_cap_unchecked }) {
   const ending = `Round ${last.round} was ${endingOf(last)}`;
   // A refusal may be of the very cap that is in force, and leave it unchecked.
   const shares = is_cap_unchecked ? " Farms keep to their shares until a round can check the cap in force." : "";
-  if (!last.published) return `${ending}. ${sentence(last.reason)}${shares}`;
+  if (!last.published) return `${ending}. ${sentence(last.reason, last.start_s)}${shares}`;
   if (is_cap_unchecked) return `${ending}, but under a higher cap than the one in force.`;
   return `${ending}: on last week's load, all that it allows fits under the cap.`;
 }
@@ -75,18 +78,22 @@ function showSafety({ feeder, latest, caps }) {
   if (["good", "unknown"].includes(level) && latest && daySlots(latest, caps).some((slot) => slot.is_unchecked)) {
     [level, words] = ["warn", "New cap not checked yet"];
   }
-  const draw = drawInWords(feeder);
+  const [draw, breach] = [drawInWords(feeder), feeder.live?.cap_breaches[0]];
+  const whose = troubledCap(feeder.live)?.startsWith("branch") && "The whole feeder: ";
   show(
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
-    ![`${words}.`, `${words} now.`].includes(draw) && h("p", draw.startsWith(words) ? sentence(draw.slice(words.length + 1)) : draw),
+    breach && h("p", breachInWords(breach)),
+    feeder.live?.now?.caps.map(meanInWords).filter(Boolean).slice(0, CAPS_SHOWN).map((figures) => h("p", figures)),
+    ![`${words}.`, `${words} now.`].includes(draw) && h("p", whose, draw.startsWith(words) ? sentence(draw.slice(words.length + 1)) : draw),
+    feeder.live?.now?.is_mean && h("p", DELAYED),
     last && h("p", checkInWords(feeder)),
     last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
     last &&
       h(
         "p.note",
-        `Decided ${ago(last.age_s)}, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`,
+        `Decided ${ago(last.age_s)}, with ${ofFarms(last.checked, feeder.farms)} checked.`,
       ),
     !last && h("p", "No battery charges until the first outcome."),
   );
@@ -113,7 +120,8 @@ function showProgress(feeder, { round_s }) {
     h("ol.steps", Object.values(STEPS).map(step)),
     h(
       "p",
-      `${count(progress.updates, "update")} and ${count(progress.draws, "masked draw")}, of ${whole(feeder.farms)}.`,
+      `${count(progress.updates, "update")} and ${count(progress.draws, "masked draw")}.`,
+      ` The feeder has ${count(feeder.farms, "farm")}.`,
     ),
     h(
       "p.note",
@@ -170,6 +178,7 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
     heading,
     h("ul.legend", legend),
     dayChart(slots, now_s, roomIn("day"), (at) => link(feeder, !isLatest && why.round, at)),
+    slots.filter((_, slot) => isClosedByCut(why, slot)).length > DAY / 2 && h("p.note", firmCapAdvice(feeder)),
     h(
       "p.note",
       ["unsigned", "waiting"].includes(why.outcome) &&
@@ -179,64 +188,6 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
       "with no grant. The live signal may release more. ",
       "The reserve is for load that is not in the sum, and the margin for error. ",
       "Click a quarter-hour for its terms, and for why it is closed.",
-    ),
-  );
-}
-
-function softwareInWords({ farms, reports }) {
-  const counts = Object.entries(reports.software);
-  const unreported = counts.reduce((left, [, number]) => left - number, farms);
-  const parts = counts.map(([version, number]) => `${whole(number)} on ${version}`);
-  return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
-}
-
-function showFarms({ feeder, why, latest, late, silent, silent_since_s, revoked, in_fallback, faults, other_software }, { now_s }) {
-  const heard = (round_s) => (round_s === null ? "never heard" : `last in the round of ${since(round_s, now_s)}`);
-  const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
-  const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
-  const troubled = [late, silent, in_fallback, Object.keys(faults), Object.keys(latest?.named ?? {})];
-  const fine = feeder.farms - new Set(troubled.flat()).size;
-  const tally = (number, words, level) =>
-    h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
-  const group = (names, title, meaning) => {
-    const more = names.length > MOST_NAMES && `and ${whole(names.length - MOST_NAMES)} more`;
-    const list = h(
-      "p.names.scroll",
-      names.slice(0, MOST_NAMES).map((name) => [h("span", name), " "]),
-      more,
-    );
-    return h("li", h("h3", title, " ", h("span.note", meaning)), names.length ? list : h("p.note", "None."));
-  };
-  const named = Object.entries(why?.named ?? {});
-  const namedFor = (reason) => named.filter((each) => each[1] === reason).map(([farm]) => farm);
-  const reasons = [...new Set(named.map(([, reason]) => reason))];
-  show(
-    "farms",
-    h("h2", "Farms"),
-    h(
-      "ul.tally",
-      tally(fine, "in step"),
-      tally(late.length, "late", "warn"),
-      tally(silent.length, "silent", "warn"),
-      tally(in_fallback.length, "in fallback", "warn"),
-      tally(faulty.length, "faulty", "warn"),
-      tally(latest?.named_farms ?? 0, "named", "warn"),
-      feeder.uninstalled > 0 && tally(feeder.uninstalled, "not installed"),
-    ),
-    h(
-      "ul.entries",
-      reasons.map((reason) => group(namedFor(reason), `Named in round ${why.round}`, `${reason}. ${NAMED_ADVICE}`)),
-      group(faulty, "Faulty", "by what they last reported; the farm's own status says more"),
-      group(late, "Late", "in touch, but missed the last uploads"),
-      group(
-        silent.flatMap((farm, index) => (revoked.includes(farm) ? [] : `${farm} (${heard(silent_since_s[index])})`)),
-        "Silent",
-        "ask the farmer to check the controller's power and line",
-      ),
-      revoked.length > 0 && group(revoked, "Revoked", "and so silent, until invited again"),
-      group(in_fallback, "In fallback", "by what they last acknowledged"),
-      outdated.length > 0 && group(outdated, "Other software", "than the replicas'"),
-      h("li", h("h3", "Software"), h("p.note", softwareInWords(feeder) || "None.")),
     ),
   );
 }
@@ -256,7 +207,7 @@ function showRounds({ feeder, rounds, why }) {
       h("td.roomy", whole(each.sites_checked)),
       h(
         "td",
-        sentence(each.reason),
+        sentence(each.reason, unixOf(each.start)),
         alarmsAndNotices(each),
       ),
     );

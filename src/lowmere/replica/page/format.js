@@ -6,8 +6,11 @@ const formatIn = (timeZone) => new Intl.DateTimeFormat("sv", { timeZone, dateSty
 let local = formatIn("UTC"); // Swedish dates are those of ISO 8601.
 
 export let zone = "UTC";
-export function useZone(name) {
+let present_s = 0; // on the feeder's clock
+
+export function useZone(name, now_s) {
   if (name !== zone) [local, zone] = [formatIn(name), name];
+  present_s = now_s;
 }
 
 export const unixOf = (time) => Date.parse(time) / 1000;
@@ -17,16 +20,25 @@ export const utcClock = (unix_s) => new Date(unix_s * 1000).toISOString().slice(
 export const since = (unix_s, now_s) =>
   `${now_s - unix_s < 43_200 ? clock(unix_s) : dayAndClock(unix_s)}, ${ago(now_s - unix_s)}`;
 
-/** The coordinator's sentences give times of day in UTC, and may not say so. */
-export const markUtc = (text) =>
-  zone === "UTC" ? text : text.replace(/\b(at|from|until|to) \d\d:\d\d\b(?!:\d| UTC)/gi, "$& UTC");
+const DAY_S = 86_400;
+const DATED = String.raw`\d{4}-\d\d-\d\d \d\d:\d\d(?::\d\d)?`;
+const IN_UTC = new RegExp(String.raw`(${DATED})(?: UTC|(?= to ${DATED} UTC))|\b(\d\d):(\d\d) UTC`, "g");
+const LOOKS_BACK = ["cap_breached", "export_over_cap"]; // Other alarms' times of day are forecasts.
 
-/** The same text, with each date and time in UTC given in the co-op's zone. */
-export const inLocalTime = (text) =>
-  text.replace(/(\d{4}-\d\d-\d\d) (\d\d:\d\d) UTC/g, (whole, day, time) => {
-    const unix_s = unixOf(`${day}T${time}Z`);
-    return Number.isNaN(unix_s) ? whole : `${dayAndClock(unix_s)} ${zone}`;
+/** The text with its times in UTC given in the co-op's zone. A bare time of day is the first from `from_s` on. */
+export const inLocalTime = (text, from_s = present_s) =>
+  text.replace(IN_UTC, (whole, dated, hours, minutes) => {
+    if (dated) {
+      const unix_s = unixOf(`${dated.replace(" ", "T")}Z`);
+      return Number.isNaN(unix_s) ? whole : dayAndClock(unix_s) + (whole.endsWith("UTC") ? ` ${zone}` : "");
+    }
+    const [first_s, into_s] = [from_s - (from_s % 3600), 3600 * hours + 60 * minutes];
+    return clock(into_s + DAY_S * Math.ceil((first_s - into_s) / DAY_S));
   });
+
+/** An alarm's text in the co-op's zone. `at_s` is when it was raised. */
+export const alarmText = ({ kind, text }, at_s = present_s) =>
+  inLocalTime(text, LOOKS_BACK.includes(kind) ? at_s - DAY_S / 2 : at_s);
 
 export const whole = (value) => Math.round(value).toLocaleString("en");
 export const kw = (value) => `${whole(value)} kW`;
@@ -37,7 +49,12 @@ export const twoPlaces = (value) =>
     .replace(/^-0.00$/, "0.00")
     .replace("-", "−");
 export const count = (number, thing) => `${whole(number)} ${thing}${number === 1 ? "" : "s"}`;
-export const sentence = (text) => markUtc(text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, "."));
+export const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+export const sentence = (text, from_s) => inLocalTime(capitalised(text).replace(/\.?$/, "."), from_s);
+
+/** A number of farms from an earlier time, against those that are listed now. Some may have been removed since. */
+export const ofFarms = (number, listed) =>
+  number > listed ? `${count(number, "farm")} (${whole(listed)} listed now)` : `${whole(number)} of ${count(listed, "farm")}`;
 
 /** A clock that was wrong can leave an age that is negative. */
 export const ago = (seconds) =>

@@ -2,7 +2,7 @@
 
 import { sparkline, trendChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { count, twoPlaces, whole } from "./format.js";
+import { count, ofFarms, twoPlaces } from "./format.js";
 
 const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
 const STEADY = 0.05; // half the largest step that one round may take
@@ -51,7 +51,7 @@ function showAnswer(feeder, recent, rewarded) {
       h(
         "p.note",
         `${published.length} of ${count(recent.length, "round")} published; `,
-        `the last had updates from ${whole(recent[0].updates_counted)} of ${count(feeder.farms, "farm")}.`,
+        `the last had updates from ${ofFarms(recent[0].updates_counted, feeder.farms)}.`,
       ),
   );
 }

@@ -2,7 +2,8 @@
 
 import { gauge, measuredChart } from "./charts.js";
 import { byId, h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, kw, percent, sentence, unixOf, whole } from "./format.js";
+import { SLOT_S, ago, alarmText, clock, kw, percent, sentence, unixOf, whole } from "./format.js";
+import { breachInWords, isAboutZero } from "./standing.js";
 
 const SLOTS_SHOWN = 96;
 const HELD_FOR_S = 8; // after which a figure that the page has not had again is no longer shown as live
@@ -25,27 +26,29 @@ export function aged(feeder, held_s) {
 }
 
 export function showLive(view, { now_s, is_charging_held }) {
-  const live = view.feeder.live ?? { now: null, breaches: [], export_breaches: [], alarms: [] };
+  const live = view.feeder.live ?? { now: null, cap_breaches: [], export_breaches: [], alarms: [] };
   showDraw(live, measuredSlots(view), now_s, view.feeder.nominal_cap_kw);
   showSignal(live, view.feeder.unseen, is_charging_held);
 }
 
 const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", value), h("span.note", words));
 
-function breachInWords({ start_s, mean_kw, cap_kw, disputed_kw, verdict }) {
-  const words = `the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}`;
-  if (mean_kw <= cap_kw) return h("p.bad", `Possible breach: from ${clock(start_s)}, meters were long over the cap of ${kw(cap_kw)}.`);
-  if (verdict === "over") return h("p.bad", `Breach: ${words}.`);
-  return h("p.bad", `Possible breach: ${words}. It may have been as low as ${kw(mean_kw - disputed_kw)}.`);
+/** Each cap's gravest breach of the last hour. */
+function breachesByCap(breaches) {
+  return [...new Set(breaches.map(({ name }) => name))].map((name) => {
+    const [first, ...others] = breaches.filter((each) => each.name === name);
+    const also = others.map(({ start_s, verdict }) => `${verdict === "over" ? "" : "possibly "}${clock(start_s)}`);
+    return h("p.bad", breachInWords(first), also.length > 0 && ` Also from ${also.join(", ")}.`);
+  });
 }
 
 const exportInWords = ({ start_s, mean_kw, cap_kw }) =>
   h("p.bad", `From ${clock(start_s)} it exported a mean of ${kw(-mean_kw)}, over the cap of ${kw(cap_kw)}.`);
 
 function readings(now) {
-  const flow = (draw_kw) => (draw_kw < 0 ? `${kw(-draw_kw)} out` : kw(draw_kw));
+  const flow = (draw_kw) => (isAboutZero({ ...now, draw_kw }) ? "about 0 kW" : draw_kw < 0 ? `${kw(-draw_kw)} out` : kw(draw_kw));
   const overIf = (draw_kw) => draw_kw > now.cap_kw && "warn";
-  const when = now.is_mean ? "last quarter-hour's mean" : now.draw_kw < 0 ? "exported now" : "now";
+  const when = now.is_mean ? "last quarter-hour's mean" : now.draw_kw < 0 && !isAboutZero(now) ? "exported now" : "now";
   return h(
     "div",
     h(
@@ -62,14 +65,14 @@ function readings(now) {
 function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds, verdict }) {
   const figures = now_kw === null ? `cap ${kw(cap_kw)}` : `${whole(Math.max(now_kw, 0))} of ${kw(cap_kw)}`;
   const name = kind === "export" ? "Export" : `Branch ${branch_id}`;
-  const level = verdict === "over" ? "b.bad" : now_kw > cap_kw ? "b.warn" : "b";
+  const level = { over: "b.bad", may_be_over: "b.warn" }[verdict] ?? "b";
   return h("p.row", h("span", name, binds && h("b", " is holding farms back")), h(level, figures));
 }
 
 /** Why a flow that the page shows is not known to be under its cap. */
-function doubtInWords({ kind, branch_id, verdict, least_kw, most_kw, doubt }) {
+function doubtInWords({ kind, branch_id, verdict, verdict_on, least_kw, most_kw, doubt }) {
   const name = { import: "The draw", export: "The export", branch: `The draw of branch ${branch_id}` }[kind];
-  if (verdict !== "may_be_over" || most_kw === null) return null;
+  if (verdict !== "may_be_over" || verdict_on === "mean" || most_kw === null) return null;
   return h("p.note", `${name} may be from ${whole(Math.max(least_kw, 0))} to ${kw(most_kw)}, since ${doubt}.`);
 }
 
@@ -83,7 +86,7 @@ function noReading(now) {
   );
 }
 
-function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_kw) {
+function showDraw({ now, cap_breaches, export_breaches }, slots, now_s, export_cap_kw) {
   const isSummed = now?.source === "farms";
   show(
     "live",
@@ -94,7 +97,7 @@ function showDraw({ now, breaches, export_breaches }, slots, now_s, export_cap_k
     ),
     now?.draw_kw != null ? readings(now) : noReading(now),
     h("div", now?.constraints.map(constraintInWords), now?.caps.map(doubtInWords)),
-    h("div", breaches.map(breachInWords), export_breaches.map(exportInWords)),
+    h("div", breachesByCap(cap_breaches), export_breaches.map(exportInWords)),
     slots.length > 0 && [
       h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),
       measuredChart(slots, now_s, export_cap_kw, roomIn("live")),
@@ -175,7 +178,7 @@ function showSignal({ now, alarms }, unseen, isHeld) {
             `Two would free reserves of up to ${kw(unseen.total_kw)}, or ${percent(unseen.part_of_cap)} of the cap, besides those for absent farms`,
             unseen.meters_would_pay ? ", and would pay off." : ".",
           ),
-        alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
+        alarms.map((alarm) => h("p.bad", sentence(alarmText(alarm)))),
       ),
     ),
   );

@@ -38,7 +38,7 @@ async function refresh() {
   failure = found.failure;
   who = found.who ?? who;
   if (found.health) [health, answered_ms] = [found.health, Date.now()];
-  if (health?.quorum) useZone(health.timezone);
+  if (health?.quorum) useZone(health.timezone, health.now_s);
   if (health) notePages(health);
   if (found.changes) picture = found;
   setTimeout(() => mine === turn && refresh(), POLL_MS);
@@ -100,7 +100,8 @@ function showOthersAmiss(others) {
 
 function showFreshness() {
   const isSilent = failure ? !(failure instanceof Refusal) : Date.now() - answered_ms > STALE_MS;
-  const [state, warning] = doubt(isSilent) ?? ["Live"];
+  const isDelayed = health?.feeders.some(({ live }) => live?.now?.is_mean);
+  const [state, warning] = doubt(isSilent) ?? [isDelayed ? "Delayed view" : "Live"];
   const age = picture && ` What is greyed out is ${duration((Date.now() - picture.time_ms) / 1000)} old.`;
   const links = otherPages().map(([name, url]) => [" ", h("a.link", { href: url + location.hash }, `Open ${name}.`)]);
   show("banner", warning && [warning, age, links]);
@@ -113,7 +114,7 @@ function showFreshness() {
   show(
     "masthead",
     health && h("span", `${dayAndClock(health.now_s)} ${zone}`),
-    h(warning ? "span.state.bad" : "span.state.good", state, health && ` · ${health.answered_by}`),
+    h(`span.state.${warning ? "bad" : isDelayed ? "unknown" : "good"}`, state, health && ` · ${health.answered_by}`),
     !warning && health.alarms.length > 0 && h("b.state.bad", count(health.alarms.length, "alarm")),
     who && h("span.unknown.roomy", who),
   );
@@ -160,7 +161,10 @@ byId("login").addEventListener("submit", (event) => {
 });
 byId("logout").addEventListener("click", () =>
   logOut().then(
-    () => location.reload(),
+    ({ status }) => {
+      if (status === 202) alert("You are logged out here. Other replicas follow once this one has a quorum again.");
+      location.reload();
+    },
     () => alert("You are still logged in, because this replica does not answer. Close the browser instead."),
   ),
 );
@@ -177,6 +181,9 @@ for (const [tapped, changed] of Object.entries({ day: "terms", rounds: "day" }))
   byId(tapped).addEventListener("click", ({ target }) => {
     if (target.closest("a") && matchMedia("(max-width: 1150px)").matches) byId(changed).scrollIntoView();
   });
+}
+for (const list of ["feeders", "others"]) {
+  byId(list).addEventListener("click", ({ target }) => target.closest("a") && scrollTo(0, 0));
 }
 readAdvice();
 byId("filter").addEventListener("input", render);

@@ -1,6 +1,6 @@
 // What a feeder's figures amount to, in a level and a few words.
 
-import { count, percent } from "./format.js";
+import { capitalised, clock, count, kw, percent } from "./format.js";
 
 const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 
@@ -9,12 +9,10 @@ const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
 
 const ALARMS = {
-  cap_breached: "Cap breached earlier",
   overload_forecast: "Overload forecast",
   temporary_cap_unchecked: "Temporary cap unchecked",
   beyond_connection: "Load beyond a connection",
   sum_implausible: "Implausible sum",
-  export_over_cap: "Export cap breached earlier",
   export_cap_unheld: "Export cap at risk",
   feeder_needs_solar: "Export cap at risk",
   branch_needs_solar: "Export cap at risk",
@@ -27,25 +25,66 @@ const ALARMS = {
 
 const is = (level, words) => ({ level, words });
 
-const capOf = ({ kind, branch_id }) =>
-  ({ import: "the cap", export: "the export cap", branch: `the cap of branch ${branch_id}` })[kind];
+/** A cap's name, as the API gives it with a breach: `import`, `export` or `branch ID`. */
+const nameOf = ({ kind, branch_id }) => (kind === "branch" ? `branch ${branch_id}` : kind);
+const capCalled = (name) => (name === "import" ? "cap" : name === "export" ? "export cap" : `cap of ${name}`);
+const capOf = (cap) => `the ${capCalled(nameOf(cap))}`;
+
+function breachTitle({ name, verdict }) {
+  return capitalised(`${capCalled(name)} ${verdict === "over" ? "breached" : "may have been breached"}`);
+}
+
+/** One of `cap_breaches`, with its figures. */
+export function breachInWords({ name, start_s, mean_kw, cap_kw, least_kw, verdict }) {
+  const title = `${verdict === "over" ? "Breach" : "Possible breach"}${name === "import" ? "" : ` of the ${capCalled(name)}`}`;
+  if (mean_kw <= cap_kw) return `${title}: from ${clock(start_s)}, meters were long over the cap of ${kw(cap_kw)}.`;
+  const words = `${title}: the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}.`;
+  return verdict === "over" ? words : `${words} It may have been as low as ${kw(Math.max(least_kw, 0))}.`;
+}
+
+/** An earlier breach is known only from its round's alarm, which begins with the cap and how sure that is. */
+function alarmTitle({ kind, text = "" }) {
+  if (!["cap_breached", "export_over_cap"].includes(kind)) return ALARMS[kind] ?? "Alarm";
+  return `${capitalised(text.split(": from ")[0])} earlier`;
+}
+
+/** A live sum near 0 can read below 0 by its noise alone, which is no export. */
+export const isAboutZero = ({ draw_kw, caps }) => draw_kw < 0 && draw_kw > -4 * caps[0].noise_kw;
 
 /** How much of its cap the feeder's flow takes, in whichever direction that is. */
 function partInWords(now) {
   if (now.draw_kw === null) return "Being measured";
+  if (isAboutZero(now)) return "At about 0% of the cap";
   const cap = (now.draw_kw < 0 && now.caps.find(({ kind }) => kind === "export")) || now.caps[0];
   const part = percent(Math.abs(now.draw_kw) / Math.max(cap.cap_kw, 1));
   return `${now.draw_kw < 0 ? "Exporting" : "At"} ${part} of ${capOf(cap)}`;
 }
 
+/** Of the caps that the server does not find to be kept, those whose own figure is over, and not just its bounds. */
+const isPressing = ({ verdict, verdict_on, kw, cap_kw }) => verdict !== "under" && (verdict_on === "mean" || kw > cap_kw);
+
+function overInWords(cap, when = "") {
+  const isSure = cap.verdict === "over";
+  if (cap.verdict_on === "mean") return `This quarter-hour ${isSure ? "will" : "may"} end over ${capOf(cap)}`;
+  return `${isSure ? "Over" : "May be over"} ${capOf(cap)}${when}`;
+}
+
+/** The figures behind a verdict that goes by the quarter-hour's mean. Viewers are not given them. */
+export function meanInWords({ kind, branch_id, verdict_on, interval_mean_kw, projected_kw, projected_cap_kw }) {
+  if (verdict_on !== "mean" || projected_kw === null) return null;
+  const whose = { import: "The mean", export: "The mean export", branch: `The mean of branch ${branch_id}` }[kind];
+  const end = `At the present flow it ends at ${kw(projected_kw)}, against a cap of ${kw(projected_cap_kw)}`;
+  return `${whose} so far is ${kw(interval_mean_kw)}. ${end}.`;
+}
+
 /** Only a fresh measurement under every cap is good news. A check is none. The server gives each verdict. */
 function measured(now) {
   if (now?.age_s == null) return is("warn", "No live reading");
-  const over = now.caps.find(({ kw, cap_kw }) => kw > cap_kw);
-  if (over) return is("warn", `${over.verdict === "over" ? "Over" : "May be over"} ${capOf(over)}`);
+  const over = now.caps.find(isPressing);
+  if (over) return is("warn", overInWords(over));
   if (now.is_doubted) return is("unknown", "Meter in doubt");
   const unsure = now.caps.find(({ verdict }) => verdict !== "under");
-  if (!unsure) return is("good", partInWords(now));
+  if (!unsure) return now.is_mean ? is("unknown", `${partInWords(now)} in the last quarter-hour`) : is("good", partInWords(now));
   if (unsure.verdict === "may_be_over") return is("unknown", `${partInWords(now)}; may be over ${capOf(unsure)}`);
   return now.draw_kw === null ? is("unknown", "Being measured") : is("warn", `No live reading for ${capOf(unsure)}`);
 }
@@ -60,25 +99,30 @@ export function drawInWords({ live }) {
 
 /** The cap that a flow is surely over, or that the alarm is about. */
 function overCap({ now, overload }) {
-  const longest = now?.caps.toSorted((one, other) => other.over_cap_s - one.over_cap_s)[0];
+  const lasted_s = ({ over_cap_s, heading_over_s }) => Math.max(over_cap_s, heading_over_s);
+  const longest = now?.caps.toSorted((one, other) => lasted_s(other) - lasted_s(one))[0];
   return now?.caps.find(({ verdict }) => verdict === "over") ?? (overload && longest);
 }
 
-export function standing(feeder) {
-  const { last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms, live } = feeder;
-  if (live?.breaches.some(({ verdict }) => verdict === "over")) return is("bad", "Cap breached");
-  if (live?.breaches.length) return is("bad", "Cap may have been breached");
-  if (live?.other_breaches.some(({ kind }) => kind === "cap_breached")) return is("bad", "A branch's cap breached");
-  if (live?.other_breaches.length) return is("bad", "Export cap breached");
+/** The name of the cap that has been breached or is passed, if any is. */
+export function troubledCap(live) {
   const over = live && overCap(live);
-  if (over) return is("bad", `${over.verdict === "over" ? "Over" : "May be over"} ${capOf(over)} now`);
+  return live?.cap_breaches[0]?.name ?? (over ? nameOf(over) : null);
+}
+
+export function standing(feeder) {
+  const { last, owner, overdue, clock_problem, refusals, orders, farms, revoked, live } = feeder;
+  const [in_fallback, silent] = [feeder.in_fallback - revoked, feeder.silent - revoked];
+  const [breach, over] = live ? [live.cap_breaches[0], overCap(live)] : [];
+  if (breach && (breach.verdict === "over" || over?.verdict !== "over")) return is("bad", breachTitle(breach));
+  if (over) return is("bad", overInWords(over, " now"));
   if (live?.export_breaches.length) return is("bad", "Exported more than the cap");
   if (clock_problem) return is("bad", "Stopped: check the clocks");
   if (feeder.lacks_signers) return is("bad", "Stopped: too few replicas sign");
   if (feeder.is_held_by_copy) return is("bad", "Waiting for the outside copy");
-  if (live?.alarms.length) return is("bad", ALARMS[live.alarms[0].kind] ?? "Alarm");
+  if (live?.alarms.length) return is("bad", alarmTitle(live.alarms[0]));
   const alarm = last?.alarms.find(({ kind }) => kind !== "farm_named");
-  if (alarm) return is("bad", ALARMS[alarm.kind] ?? "Alarm");
+  if (alarm) return is("bad", alarmTitle(alarm));
   if (last?.alarms.length) return is("bad", `${count(last.named_farms, "farm")} named`);
   if (!owner || overdue) return is("bad", "Not being checked");
   if (feeder.awaits_farms && !orders.paused && !orders.to_share) return is("unknown", "Waiting for farms");
@@ -92,14 +136,18 @@ export function standing(feeder) {
   if (!last.is_signed) return is("warn", "Last round unsigned");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
-  if (feeder.silent > MANY_IN_FALLBACK * farms) return is("warn", `${count(feeder.silent, "farm")} silent`);
+  if (silent > MANY_IN_FALLBACK * farms) return is("warn", `${count(silent, "farm")} silent`);
   if (last.named_farms) return is("warn", `${count(last.named_farms, "farm")} named`);
   return measured(live?.now);
 }
 
-/** Otherwise by name, so that the list keeps still while nothing changes. */
+/** Of the red ones, those that are over a cap come first. Otherwise by name, so that the list keeps still while nothing changes. */
 export function worstFirst(feeders) {
-  const rank = (feeder) => LEVELS.indexOf(standing(feeder).level);
+  const isSurelyOver = ({ live }) => [live?.cap_breaches, live?.now?.caps].flat().some((each) => each?.verdict === "over");
+  const rank = (feeder) => {
+    const level = LEVELS.indexOf(standing(feeder).level);
+    return level || (isSurelyOver(feeder) ? -2 : troubledCap(feeder.live) ? -1 : 0);
+  };
   return feeders.toSorted(
     (one, other) =>
       rank(one) - rank(other) || one.feeder_id.localeCompare(other.feeder_id, "en", { numeric: true }),

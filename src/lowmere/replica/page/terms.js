@@ -1,12 +1,22 @@
 // The panel that breaks a round's allowances down, in one quarter-hour, into the terms that the API names.
 
-import { byId, h, show } from "./dom.js";
-import { SLOT_S, clock, unixOf, utcClock } from "./format.js";
+import { byId, h, show, withCode } from "./dom.js";
+import { SLOT_S, clock, inLocalTime, unixOf, utcClock } from "./format.js";
 
 const TIMES = Array.from({ length: 96 }, (_, slot) => utcClock(slot * SLOT_S)); // as in the address
 
 const places = (value, digits) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits }).replace("-", "−");
+
+/** Whether farms may not charge in this slot with no grant, and the unannounced cut is one of the reasons. */
+export const isClosedByCut = ({ firm }, slot) =>
+  Boolean(firm.why[slot] && firm.worst_day?.terms.find(({ name }) => name === "cut_kw")?.kw[slot]);
+
+export const firmCapAdvice = ({ feeder_id }) =>
+  withCode(
+    "The unannounced cut keeps room for a lower cap that farms may not hear of. If the network operator never cuts " +
+      `below some figure without notice, state it: \`lowmere feeders set-check ${feeder_id} --firm-cap-kw KW\`.`,
+  );
 
 /** `pick` is given a time of day in UTC, or "" for the tightest. */
 export function offerSlots(pick) {
@@ -14,7 +24,7 @@ export function offerSlots(pick) {
 }
 
 /** `at` is the time of day that the reader picked, if any. */
-export function showTerms({ why }, at) {
+export function showTerms({ feeder, why }, at) {
   byId("terms").hidden = !why?.firm;
   if (!why?.firm) return;
   const first = Math.floor(unixOf(why.start) / SLOT_S);
@@ -49,6 +59,7 @@ export function showTerms({ why }, at) {
   show(
     "terms-body",
     columns.map((column) => column.why[slot] && h("p.why", column.why[slot])),
+    isClosedByCut(why, slot) && h("p.remedy", firmCapAdvice(feeder)),
     why.firm.title === "fallback" &&
       why.firm.allowance[slot] > 0 &&
       h("p.why", `Without a grant, each 100 kWh of battery may charge at ${places(100 * why.firm.allowance[slot], 1)} kW at this time.`),
@@ -71,7 +82,7 @@ export function showTerms({ why }, at) {
     ),
     h("p.note", columns.map((column) => `${column.note} `)),
     why.branches.map(({ branch_id, binds, reason }) =>
-      h("p", `Branch ${branch_id}`, binds && h("b", " binds"), `: ${reason}.`),
+      h("p", `Branch ${branch_id}`, binds && h("b", " binds"), `: ${inLocalTime(reason, unixOf(why.start))}.`),
     ),
   );
 }

@@ -131,7 +131,10 @@ class ProgressRecorder:
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
         """Each farm's last acknowledged round, by the last owner's record. Farms that connect correct it."""
         missing = await read_record(self._client, self._keys.roll, MissingFarms) or MissingFarms(0)
-        return dict.fromkeys(machine.config.site_ids, missing.round) | missing.behind
+        # The record names only farms that are behind, and so none that has been added since.
+        register = self._owner.roster_sync.register
+        joined = (each for each in machine.config.site_ids if not register or register.of(each).key != b"")
+        return dict.fromkeys(joined, missing.round) | missing.behind
 
     def _missing(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
         roster, decided = machine.config.site_ids, machine.decided_round
