@@ -2,7 +2,7 @@
 
 import pytest
 
-pytest_plugins = ["tests.scheduling", "tests.seeding"]
+pytest_plugins = ["tests.scheduling", "tests.seeding", "tests.timers"]
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -46,7 +46,7 @@ def stand_in(folder, answer):
 
 @pytest.mark.parametrize("method", ["GET", "POST"])
 @pytest.mark.parametrize("first", ["times out", "has no quorum"])
-def test_a_command_outlasts_a_stall(tmp_path, monkeypatch, method, first):
+async def test_a_command_outlasts_a_stall(tmp_path, monkeypatch, method, first):
     asked, connect = [], remote._connect
 
     def stall(*arguments):
