@@ -50,11 +50,13 @@ lint: setup
 	$(BIN)/lint-imports
 	$(BIN)/python scripts/journal.py check
 
-# Cluster tests have real deadlines and fail when starved. They use 0.7 of a core on average, so each gets 1.6,
-# and nothing else runs beside them. They come last, when numba's cache is warm. See journal/fixes/live-loop/quick-checks.md.
+# Cluster tests use 0.7 of a core on average, so each gets 1.6. They come second, when numba's cache is warm.
+# The few that hold real processes to a deadline come last, and each gets eight cores.
+# See journal/fixes/live-loop/quick-checks.md.
 CORES ?= $(shell scripts/count-cores)
 WORKERS ?= $(shell echo $$(( $(CORES) < 32 ? $(CORES) : 32 )))
 CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 5 / 8 )))
+DEADLINE_WORKERS ?= $(shell echo $$(( ($(WORKERS) + 7) / 8 )))
 # With bytecode saved, the tests' assertions are rewritten once, and not by every worker of every run.
 PYTEST = OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q --dist loadgroup --no-loadscope-reorder \
 	--durations 5 $(PYTEST_OPTIONS)
@@ -65,7 +67,8 @@ test: lint
 
 test-all: setup
 	$(MAKE) --no-print-directory -j 2 --output-sync lint test-without-clusters
-	$(PYTEST) -n $(CLUSTER_WORKERS) -m cluster
+	$(PYTEST) -n $(CLUSTER_WORKERS) -m "cluster and not deadline"
+	$(PYTEST) -n $(DEADLINE_WORKERS) -m deadline
 
 test-without-clusters: setup
 	scripts/install-test-tools

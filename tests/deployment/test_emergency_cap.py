@@ -1,4 +1,7 @@
-"""An emergency cap, a new meter and a restore on real replicas, with the next round most of an hour away."""
+"""An emergency cap, a new meter and a restore on real replicas, with the next round most of an hour away.
+
+That they act within 30 s is tested on simulated time, in schedules/whole/test_sudden_caps.py.
+"""
 
 import time
 
@@ -41,7 +44,7 @@ def measures_against(coop, cap_kw: float) -> bool:
     return now.get("cap_kw") == cap_kw and now["draw_kw"] is not None
 
 
-def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
+def test_a_cap_waits_for_no_round_and_outlives_the_owner(tmp_path):
     metered = (replace(FEEDER, metered=True),)
     with (
         running_coop(tmp_path, 3, metered, 3600, PATIENT) as coop,
@@ -51,8 +54,8 @@ def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
         eventually(lambda: in_fallback(farms) == {False} and live(coop).get("draw_kw"))
         coop.ask("caps", "add", "feeder", 300)
         for is_last in False, True:
-            eventually(lambda: measures_against(coop, 300) and shares_kw(farms) == {25}, 30)
-            eventually(lambda: all(map(is_asked_to_discharge, farms)), 30)
+            eventually(lambda: measures_against(coop, 300) and shares_kw(farms) == {25})
+            eventually(lambda: all(map(is_asked_to_discharge, farms)))
             shown = coop.run("status")
             assert shown.returncode == 1 and "of 300 kW, OVER the cap" in shown.stdout
             assert "cap: 300 kW, cut from 600 kW" in shown.stdout
@@ -61,18 +64,18 @@ def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
                 coop.replicas[int(owner.removeprefix("replica-")[0])].process.kill()
                 eventually(lambda was=owner: feeder(coop).get("owner") not in (None, was))
         coop.ask("caps", "cancel", "feeder", coop.ask("caps", "list", "feeder")[0]["id"])
-        eventually(lambda: measures_against(coop, 600) and shares_kw(farms) == {50}, 30)
+        eventually(lambda: measures_against(coop, 600) and shares_kw(farms) == {50})
 
 
 def test_a_lower_cap_for_good_a_new_meter_and_a_restore_wait_for_no_round(tmp_path):
     with running_coop(tmp_path, round_s=3600, timings=PATIENT) as coop, running_farms(coop) as farms:
         eventually(lambda: in_fallback(farms) == {False})
         coop.ask("feeders", "set-cap", "feeder", 500)
-        eventually(lambda: in_fallback(farms) == {True}, 30)
-        eventually(lambda: "cap: 500 kW; farms keep to their shares" in coop.run("status").stdout, 30)
+        eventually(lambda: in_fallback(farms) == {True})
+        eventually(lambda: "cap: 500 kW; farms keep to their shares" in coop.run("status").stdout)
         with posting_readings(coop, 400) as posting:
-            eventually(lambda: "draw: 400 of 500 kW" in coop.run("status").stdout, 30)
+            eventually(lambda: "draw: 400 of 500 kW" in coop.run("status").stdout)
             assert coop.run("backup", "saved").returncode == 0
             assert coop.run("restore", "saved", "--yes").returncode == 0
             posting.kw = 450
-            eventually(lambda: "draw: 450 of 500 kW" in coop.run("status").stdout, 30)
+            eventually(lambda: "draw: 450 of 500 kW" in coop.run("status").stdout)

@@ -69,6 +69,7 @@ async def test_readings_and_setpoints_follow_the_entities_units_ranges_and_steps
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.deadline
 async def test_the_blueprint_stops_the_battery_of_a_dead_or_frozen_controller(home, fault):
     with charging_process(home.driver_table, 50, hold_s=3) as controller:
         for _ in range(60):  # Through two holds and a sweep, it never dips.
@@ -78,6 +79,7 @@ async def test_the_blueprint_stops_the_battery_of_a_dead_or_frozen_controller(ho
         await until(lambda: home.setpoint_kw == 0, within_s=3 + 1)
 
 
+@pytest.mark.deadline
 async def test_a_setpoint_that_arrives_after_its_countdown_is_swept_away(home):
     await until(lambda: not home.ask(f"states/{WATCHDOG}")["attributes"]["current"], within_s=70)
     home.call("set_value", SETPOINT, value=-50_000)
@@ -106,6 +108,7 @@ async def test_no_battery_is_run_without_its_own_watchdog(home, watchdog, compla
         assert home.setpoint_kw == 0
 
 
+@pytest.mark.deadline
 async def test_the_docs_battery_with_a_mode_and_a_power(home):
     def inverter():
         return home.state("input_select.inverter_mode"), float(home.state("input_number.inverter_power"))

@@ -79,6 +79,7 @@ async def test_no_command_is_left_on_the_broker_for_a_battery_that_connects_late
             assert not heard_on(late, "battery/set")
 
 
+@pytest.mark.deadline
 async def test_a_reading_goes_stale(farm):
     table = farm.driver_table
     table["grid"]["stale_s"] = 1
@@ -213,6 +214,7 @@ async def test_the_will_of_a_dead_or_frozen_controller_stops_the_battery(farm, f
             await until(lambda: farm.battery_kw == 50)
 
 
+@pytest.mark.deadline
 async def test_a_command_expires_when_the_broker_dies_and_the_driver_comes_back_with_it(broker, farm):
     async with opened(farm.driver_table) as driver:
         await read_until(driver, all_heard)

@@ -296,6 +296,7 @@ async def test_sun_is_unknown_unless_the_table_says_that_there_is_none(farm, sol
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.deadline
 async def test_a_dead_or_frozen_controller_leaves_the_battery_idle(farm, fault):
     with charging_process(farm.driver_table, 50, hold_s=3) as controller:
         await until(lambda: len(farm.writes) > 8 and farm.battery_kw == 50)

@@ -29,6 +29,7 @@ def poller(coop) -> int:
     return int(eventually(lambda: coop.status()[1].get("openadr"))["replica"].removeprefix("replica-"))
 
 
+@pytest.mark.deadline
 def test_events_become_caps_once_through_a_death_a_pause_and_an_outage(tmp_path):
     with contextlib.ExitStack() as stack:
         vtn = stack.enter_context(running_vtn(tmp_path))
