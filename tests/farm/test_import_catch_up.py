@@ -122,6 +122,16 @@ def test_a_few_hours_are_enough_to_show_a_total_that_catches_up(tmp_path, mark):
     assert max(farm.read(tmp_path, farm.columns(Usage=kw)[:14]).values())[0] <= 6
 
 
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_total_that_follows_a_frozen_figure_is_left_out_with_it(tmp_path, layout, seed):
+    farm = Farm(seed)
+    gap = range(start := farm.row_at(9), start + 11 * farm.per_hour)
+    found = farm.read(tmp_path, LAYOUTS[layout](farm, caught_up(farm.kw, gap, farm.kw[start])))
+    expected = {n: kw for n, kw in enumerate(farm.kw) if not gap.start <= n <= gap.stop}
+    assert {n: kw for n, (kw, _) in found.items()} == approx(expected, abs=0.01)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_running_total_that_sticks_and_catches_up_is_refused(tmp_path, seed):
     farm = Farm(seed)

@@ -185,7 +185,7 @@ def test_a_sensor_that_is_lost_is_not_taken_for_0(tmp_path, loss):
     )
 
 
-@pytest.mark.parametrize("name", ["Consumption", "Usage", "Total consumption"])
+@pytest.mark.parametrize("name", ["Consumption", "Usage", "Total consumption", "Metered load"])
 @pytest.mark.parametrize("panels", [1, 1 / 6])
 @pytest.mark.parametrize("is_import", [False, True])
 def test_a_consumption_beside_solar_is_asked_about_and_then_read_as_stated(tmp_path, name, panels, is_import):

@@ -93,3 +93,11 @@ def test_whole_days_that_end_at_midnight_are_asked_about(load, order):  # noqa: 
         load(text)
     load(text, "--stamp", "end")
     assert is_right(load, 96)
+
+
+@pytest.mark.parametrize("is_apart", [False, True])
+def test_a_spreadsheets_counts_of_days_are_times(load, is_apart):  # noqa: F811
+    stamps = (f"45444;{n / 96:.6g}" if is_apart else f"{45444 + n / 96:.11g}" for n in range(90))
+    text = "\n".join(f"{stamp};{kw}" for stamp, kw in zip(stamps, KW, strict=False)).replace(".", ",")
+    load(text, *ZONE, header="Date;" * is_apart + "Time;demand_kw")
+    assert is_right(load)

@@ -136,7 +136,7 @@ def test_a_time_a_few_seconds_from_a_quarter_hour_starts_it(late_s):
         cells.interval(str(START + timedelta(seconds=10 * late_s)))
 
 
-@pytest.mark.parametrize("last", ["Total,7,", "Summe:,7,", ",3.5,Average", ",7,"])
+@pytest.mark.parametrize("last", ["Total,7,", "Summe:,7,", ",3.5,Average", ",7,Total for 2026", ",7,"])
 def test_a_series_row_of_totals_is_passed_over(tmp_path, last):
     (path := tmp_path / "a.csv").write_text(f"site_id,share_kw,time\na,3,2026-01-01\nb,4,2026-01-02\n{last}")
     assert [kw for _, kw, _ in read(path)] == [3, 4]

@@ -1,9 +1,9 @@
 """Finds the figures that hold the energy of a gap beside them, and so are no row's own.
 
-Many files are worked out from a running total. While that is not read, their rows are missing, empty or 0,
-and then one row gets all that was used meanwhile. Such a figure stands alone beside the gap, is too high for
-its time of day, and is too high by about what the gap lacks. A true peak after a true idle spell lasts, or
-comes on other days too, or is of another size. journal/fixes/inputs/totals-that-catch-up.md has the trials.
+Many files are worked out from a running total. While that is not read, their rows are missing, empty, frozen
+or 0, and then one row gets all that was used meanwhile. Such a figure stands alone beside the gap, is too
+high for its time of day, and by about what the gap lacks. A true peak after a true idle spell lasts, or comes
+on other days too, or is of another size. journal/fixes/inputs/totals-that-catch-up.md has the trials.
 """
 
 from collections.abc import Iterator
@@ -13,12 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.history import STUCK
+from lowmere.farm.meter_files.rows import OFTEN
 
 DAY_S = 86_400
 OTHER_DAYS_S = DAY_S * np.array([day for day in range(-7, 8) if day])
 IDLE = 0.01  # of a column's mean: no more than this shows a gap, or an idle spell
 MARGIN = 1.3  # times the highest comparable figure
-FEWEST_DAYS = 6
+FEWEST_DAYS = 6  # other days that have a row at a figure's time
 # The least part of a gap's usual energy that the figure must hold. Zeros may be true, and so need more. No
 # panels pass their highest output, so beyond that even an overcast day's energy is enough.
 LEAST_OF_ZEROS, LEAST_OF_UNKNOWN, LEAST_OF_SUN = 0.5, 0.25, 0.02
@@ -26,7 +28,7 @@ FAR_BEYOND = 2  # times the column's highest figure. Such a figure needs no more
 DAILY = 0.75, 1.5  # The least and most, for a gap or a peak that most days have.
 OFTEN_IDLE = 0.1  # of the same hours on other days. There, only a record is doubted after zeros.
 MOST_SAMPLES = 2000  # of one gap
-FEWEST_ALONE = 4
+FEWEST_ALONE = 4  # figures in a row that show a longer step
 
 
 class Column:
@@ -53,6 +55,17 @@ class Column:
 
     def catch_ups(self, is_sun: bool) -> Iterator[tuple[int, NDArray[np.intp]]]:
         """Each row that holds a gap's energy, with the rows of that gap which should have held it."""
+        yield from self._beside_gaps(is_sun)
+        # A figure that repeats may be frozen, unless the meter is coarse. Only a record is doubted after it.
+        run = np.cumsum(np.diff(self._power, prepend=np.nan) != 0)
+        is_frozen = (np.bincount(run)[run] >= STUCK) & (self._power > 0)
+        if 0 < is_frozen.sum() < OFTEN * len(self._figures):
+            thawed = Column(self._starts_s, self._lengths_s, np.where(is_frozen, 0.0, self._power))
+            for row, gap in thawed._beside_gaps(is_sun):
+                if is_frozen[gap].any() and self._power[row] > MARGIN * thawed._highest:
+                    yield row, gap
+
+    def _beside_gaps(self, is_sun: bool) -> Iterator[tuple[int, NDArray[np.intp]]]:
         own = self._most_by_itself()
         for at in np.flatnonzero(self._gaps.any(0) & (self._power[self._figures] > MARGIN * own)):
             row = int(self._figures[at])
@@ -118,7 +131,7 @@ class Column:
         are_zeros = not np.isnan(self._at(times_s, self._power)).all()
         if not may_lack.any() or (are_zeros and not is_record and self._is_often_idle(times_s)):
             return False
-        if lacking == 0 or power <= MARGIN * usual[-1]:
+        if lacking == 0 or power <= MARGIN * usual[-1]:  # Most days have this gap, or this peak.
             least, most = DAILY if are_zeros else (LEAST_OF_UNKNOWN, np.inf)
             part = (power - own) * length_s / (self._typical * gap_s)
             return bool((is_record or not are_zeros) and not is_sun and least <= part <= most)

@@ -12,8 +12,8 @@ from lowmere.farm.meter_files.names import (
     OTHER_WORDS,
     QUANTITY_WORDS,
     TIME_WORDS,
-    WHOLE_DEMAND_WORDS,
     is_plain,
+    is_surely_demand,
     named_unit,
     names_demand,
     words_of,
@@ -22,6 +22,7 @@ from lowmere.farm.meter_files.rows import UNITS, BadMeterFile, ImportOptions
 from lowmere.runtime.tables.table import column_key
 
 CLOCK = re.compile("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?( ?[AaPp][Mm])?")
+_PART_OF_A_DAY = re.compile("0([.,][0-9]+)?")  # a spreadsheet's time of day
 Columns = dict[str, list[int]]  # by quantity: the columns that add up to it
 
 
@@ -52,7 +53,7 @@ def time_columns(header: list[str], first: list[str], given: Sequence[str]) -> l
     """The column of times; or two, if the date and the time of day are apart. `first` is the first row."""
 
     def is_clock(column: int) -> bool:
-        return bool(first and CLOCK.fullmatch(first[column]))
+        return bool(first and (CLOCK.fullmatch(first[column]) or _PART_OF_A_DAY.fullmatch(first[column])))
 
     if len(given) > 2:
         raise BadMeterFile("give --time-column once, or twice if the date and the time of day are apart")
@@ -68,7 +69,7 @@ def time_columns(header: list[str], first: list[str], given: Sequence[str]) -> l
             clocks = [column]
         else:
             dates, clocks = [column], [] if first and _has_time_of_day(first[column]) else clocks
-    lacks_clock = not clocks and any(map(is_clock, range(len(header))))
+    lacks_clock = not clocks and any(map(CLOCK.fullmatch, first))
     if len(dates) != 1 or len(clocks) > 1 or (lacks_clock and not _has_time_of_day(first[dates[0]])):
         raise BadMeterFile(
             "give the column of times with --time-column, or give that twice if the date and the time of "
@@ -168,10 +169,11 @@ def _guessed(header: list[str], stated: Columns, taken: list[int], is_used: Call
     beside = [
         header[column] for columns in (solar | exports).values() for column in columns if is_used(column)
     ]
-    if beside and not words_of(name := header[demand["demand"][0]]) & WHOLE_DEMAND_WORDS:
+    if beside and not is_surely_demand(name := header[demand["demand"][0]]):
         raise BadMeterFile(
             f"beside `{beside[0]}`, `{name}` may be all that the farm used, or only what came from the grid; "
-            f"give --demand-column {name!r} for the first, or --import-column {name!r} for the second"
+            f"give --demand-column {name!r} for the first, or --import-column {name!r} for the second, "
+            "or rename it Demand or Import"
         )
     return demand | solar | exports
 

@@ -1,6 +1,5 @@
 """A meter's rows as quarter-hour means, with the checks that catch a wrong unit or a running total."""
 
-from array import array
 from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
@@ -9,20 +8,20 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import EQUAL_KW, MAX_READING_KW, STUCK
-from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.measured import ENOUGH_S, Readings
-from lowmere.farm.meter_files.catch_up import Column
 from lowmere.farm.meter_files.choosing import columns_called, listed
 from lowmere.farm.meter_files.columns import likeness, read_columns
+from lowmere.farm.meter_files.gaps import mark_gaps, refuse_lone_totals
 from lowmere.farm.meter_files.rows import (
     HOUR_S,
+    INSIST,
     LONGEST_STEP_S,
-    OFTEN,
     BadMeterFile,
     ImportOptions,
     MeterRows,
+    Series,
     UnfitOption,
 )
 from lowmere.farm.meter_files.suppliers import reader_for
@@ -35,20 +34,7 @@ RISES_PER_RESET = 4
 LEAST_RISES = 8  # in a total. A morning's real use can rise a few times in a row.
 HOURLY_RESET_ROWS = 24  # fewer are too few to show a reset in every hour
 LEAST_MEAN = 1e-4  # of the highest likely demand. A mean below it has lost a factor of a thousand.
-LONGEST_NIGHT_S = 20 * HOUR_S
-FAINT = 0.05  # of a column's usual or highest figure: next to nothing
-TWILIGHT = 0.25  # of the highest solar figure: the most beside a night
 STANDBY_KW = 1.0  # that a solar inverter may draw at night
-_DRAWS = "demand", "import"  # the flows that a missing figure never shows to be idle
-# While one of these flows, the other is truly idle.
-_OPPOSITES = {
-    "import": ("export", "grid_return", "battery_out"),
-    "grid_return": ("import", "battery_in"),
-    "export": ("import", "battery_in"),
-    "battery_in": ("battery_out",),
-    "battery_out": ("battery_in",),
-}
-_INSIST = "If the file is right, add --insist"
 
 
 class MeterFile(NamedTuple):
@@ -60,14 +46,6 @@ class MeterFile(NamedTuple):
     stamped_at_end: bool
     unfit: tuple[str, ...] = ()  # the shared options that it was read without, as they are typed
     ignored: str = ""  # sentences on the columns that were not read, and on doubts that were set aside
-
-
-class _Series(NamedTuple):
-    """Rows in order of time, with no time twice."""
-
-    numbers: Floats
-    times_s: Floats
-    values: Floats  # demand and solar x row
 
 
 def read_meter_file(
@@ -93,18 +71,14 @@ def read_meter_file(
                 "give --stamp end, or --stamp start"
             )
         starts_s = series.times_s - np.nan_to_num(lengths_s) * rows.stamped_at_end
-        flows = {key: _in_rows(series, flow) for key, flow in rows.flows.items()}
         if not options.insist:
-            _refuse_lone_totals(series, starts_s, lengths_s, rows.units)
-        for (kind, _), values in flows.items():
-            if kind not in _DRAWS:
-                _mark_gaps(series, kind, values)
-        warnings = [_leave_out_catch_ups(series, starts_s, lengths_s, flows, rows.units)]
+            refuse_lone_totals(series, starts_s, lengths_s, rows.units)
+        warnings = [mark_gaps(series, starts_s, lengths_s, rows)]
         kw = _checked_kw(series, lengths_s, rows.units, peak_kw)
         readings = _means(starts_s, lengths_s, kw)
         _refuse_unlikely(readings, peak_kw)
         if rows.doubt and not options.insist:
-            raise BadMeterFile(f"{rows.doubt}. {_INSIST}")
+            raise BadMeterFile(f"{rows.doubt}. {INSIST}")
         warnings += [*rows.assumptions, *(_doubt_short_total(*column) for column in columns)]
         if (lost_h := (min(readings, default=0) * INTERVAL_S - series.times_s[0]) / HOUR_S) > 24:
             warnings.append(f"its first {lost_h:.0f} hours were left out, since each lacks a figure.")
@@ -140,7 +114,7 @@ def _read_rows(path: Path, options: ImportOptions, are_shared: bool) -> tuple[Me
             unfit.append(error.option)
 
 
-def _in_order(rows: MeterRows) -> _Series:
+def _in_order(rows: MeterRows) -> Series:
     """A row that comes twice with the same figures counts once, since downloads overlap."""
     numbers, first_s, last_s, *_ = columns = np.frombuffer(rows.values).reshape(-1, 5).T
     times_s = by_row_order(first_s, last_s)
@@ -153,13 +127,16 @@ def _in_order(rows: MeterRows) -> _Series:
     for row in np.flatnonzero(is_repeat):
         if not np.array_equal(values[:, row], values[:, row - 1], equal_nan=True):
             early, late = numbers[row - 1 : row + 1].astype(int)
-            raise BadMeterFile(f"rows {early} and {late} are both for one time, with different figures")
+            raise BadMeterFile(
+                f"rows {early} and {late} are both for one time, with different figures. If the "
+                "time of day has a column of its own, give --time-column twice"
+            )
     if (~is_repeat).sum() < 2:
         raise BadMeterFile("it needs at least two rows of readings")
-    return _Series(numbers[~is_repeat], times_s[~is_repeat], values[:, ~is_repeat])
+    return Series(numbers[~is_repeat], times_s[~is_repeat], values[:, ~is_repeat])
 
 
-def _lengths_s(series: _Series, stamped_at_end: bool) -> Floats:
+def _lengths_s(series: Series, stamped_at_end: bool) -> Floats:
     """How long each row lasts; NaN where that can't be told."""
     lengths_s = steps_s(-series.times_s[::-1])[::-1] if stamped_at_end else steps_s(series.times_s)
     gaps_s, across_s = np.diff(series.times_s), lengths_s[1:] if stamped_at_end else lengths_s[:-1]
@@ -183,76 +160,6 @@ def _refuse_other_lengths(numbers: Floats, lengths_s: Floats, rows: MeterRows) -
         )
 
 
-def _in_rows(series: _Series, flow: "array[float]") -> Floats:
-    """A flow's figure in each row of the series."""
-    numbers, figures = np.frombuffer(flow).reshape(-1, 2).T
-    found: Floats = figures[np.searchsorted(numbers, series.numbers)]
-    return found
-
-
-def _mark_gaps(series: _Series, kind: str, values: Floats) -> None:
-    """Makes a gap of each row that lacks this flow, but for nights and before its first figure."""
-    is_missing = np.isnan(values) & (np.cumsum(~np.isnan(values)) > 0)
-    if kind != "solar" and (values == 0).sum() < OFTEN * is_missing.sum():
-        return  # This meter leaves a cell empty where nothing flowed.
-    if kind == "export":  # A farm that imports nothing is most likely exporting.
-        series.values[0, np.isnan(values) & np.equal(*series.values)] = np.nan
-    highest = np.fmax.reduce(values, initial=0.0)
-    for first, end in np.flatnonzero(np.diff(np.isnan(values), prepend=False, append=False)).reshape(-1, 2):
-        is_long = series.times_s[end - 1] - series.times_s[first] >= LONGEST_NIGHT_S
-        if first and (is_long or np.fmax.reduce(values[first - 1 : end + 1]) > TWILIGHT * highest):
-            series.values[0, first:end] = np.nan
-    # Nor is it a night, if that time of day has a real flow on most of the days around.
-    times_s, days_s = series.times_s, np.arange(-7, 8) * 24 * HOUR_S
-    around = np.interp(times_s[is_missing, None] + days_s, times_s, np.nan_to_num(values), np.nan, np.nan)
-    is_usual = 2 * (around > FAINT * highest).sum(1) > np.isfinite(around).sum(1)
-    series.values[0, np.flatnonzero(is_missing)[is_usual]] = np.nan
-
-
-def _column(
-    starts_s: Floats, lengths_s: Floats, values: Floats, unit: str, opposite: Floats | float = 0.0
-) -> Column:
-    power = values / lengths_s if unit.endswith("h") else np.where(np.isnan(lengths_s), np.nan, values)
-    return Column(starts_s, np.nan_to_num(lengths_s), np.where(np.isinf(power), np.nan, power), opposite)
-
-
-def _refuse_lone_totals(series: _Series, starts_s: Floats, lengths_s: Floats, units: tuple[str, str]) -> None:
-    for name, values, unit in zip(("demand", "solar"), series.values, units, strict=True):
-        row = _column(starts_s, lengths_s, values, unit).first_of_lone_figures(unit.endswith("h"))
-        if row is not None:
-            raise BadMeterFile(
-                f"from {when(int(starts_s[row] // INTERVAL_S))}, each figure for {name} stands alone, and "
-                "may be the total of the empty cells or zeros beside it; delete those rows, or download a "
-                f"shorter time, which may come in shorter steps. {_INSIST}"
-            )
-
-
-def _leave_out_catch_ups(
-    series: _Series,
-    starts_s: Floats,
-    lengths_s: Floats,
-    flows: dict[tuple[str, int], Floats],
-    units: tuple[str, str],
-) -> str:
-    """Makes a gap of each figure that holds a gap's energy, and of that gap. Returns a sentence on them."""
-    found, is_possible = set[int](), np.isfinite(series.values[0]) & (series.values[0] >= 0)
-    for (kind, _), values in flows.items():
-        opposite = sum(
-            np.nan_to_num(each) for key, each in flows.items() if key[0] in _OPPOSITES.get(kind, ())
-        )
-        column = _column(starts_s, lengths_s, values, units[kind not in _DRAWS], opposite)
-        for row, gap in column.catch_ups(is_sun=kind in ("solar", "export", "grid_return")):
-            rows = np.append(gap, row)
-            series.values[0, rows[is_possible[rows]]] = np.nan
-            found.add(row)
-    if not found:
-        return ""
-    return (
-        f"{len(found)} figure(s) hold the energy of a gap beside them, and were left out with it. "
-        f"The first is for {when(int(starts_s[min(found)] // INTERVAL_S))}."
-    )
-
-
 def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:
     rises, gaps_s = np.diff(values), np.diff(times_s)
     is_total = (rises > 0).sum() >= max(LEAST_RISES, RISES_PER_RESET * (rises < 0).sum())
@@ -267,7 +174,7 @@ def _refuse_running_total(name: str, times_s: Floats, values: Floats) -> None:
     if is_total:
         raise BadMeterFile(
             f"{name} falls seldom or only once an hour, like a meter's running total; "
-            f"give each row's own use. {_INSIST}"
+            f"give each row's own use. {INSIST}"
         )
 
 
@@ -278,11 +185,11 @@ def _doubt_short_total(name: str, values: Floats, unit: str) -> str:
         return ""
     doubt = f"{name} rises, and its {len(rises) + 1} values are too few to tell from a meter's running total"
     if unit.endswith("h") and (rises > 0).sum() > 1:
-        raise BadMeterFile(f"{doubt}; give a longer file, with each row's own use. {_INSIST}")
+        raise BadMeterFile(f"{doubt}; give a longer file, with each row's own use. {INSIST}")
     return f"{doubt}."
 
 
-def _checked_kw(series: _Series, lengths_s: Floats, units: tuple[str, str], peak_kw: float) -> Floats:
+def _checked_kw(series: Series, lengths_s: Floats, units: tuple[str, str], peak_kw: float) -> Floats:
     """Demand and solar in kW. A row with no demand is a gap, and one with no solar had no sun."""
     kw = series.values * [[1 if unit[0] == "k" else 1e-3] for unit in units]
     kw[[unit[-1] == "h" for unit in units]] *= HOUR_S / lengths_s

@@ -12,8 +12,6 @@ QUANTITY_WORDS = {
     "import": {"import", "imports", "imported"},
     "export": {"export", "exports", "exported"},
 }
-# The others may be a supplier's words for the import.
-WHOLE_DEMAND_WORDS = {"demand", "load"}
 # A column is guessed only if its name has no other words: `Heat pump load` is not the farm's demand.
 _PLAIN_WORDS = {
     *UNITS,
@@ -81,6 +79,11 @@ def is_plain(name: str, quantity: str) -> bool:
 def names_demand(name: str) -> bool:
     """Whether a name says that the column holds all that the farm used, and nothing else."""
     return bool(words_of(name) & QUANTITY_WORDS["demand"]) and is_plain(name, "demand")
+
+
+def is_surely_demand(name: str) -> bool:
+    """Whether a name for demand is not one that suppliers give the import, such as Usage or Metered load."""
+    return bool((words := words_of(name)) & {"demand", "load"}) and not words & {"meter", "metered"}
 
 
 def named_zone(name: str) -> timezone | None:

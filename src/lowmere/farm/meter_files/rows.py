@@ -5,6 +5,7 @@ from array import array
 from datetime import datetime, timedelta, tzinfo
 from typing import Any, NamedTuple
 
+from lowmere.core.grid.arrays import Floats
 from lowmere.runtime.tables.table import Table, shortened
 from lowmere.runtime.tables.times import SkippedTime, WrongForm, unix_times_s
 
@@ -12,6 +13,7 @@ UNITS = ("kw", "kwh", "w", "wh")
 HOUR_S = LONGEST_STEP_S = 3600
 OFTEN = 0.25  # as a part of the rows that it is compared with
 LOST = ("unknown", "unavailable")  # These never stand for 0, but from a solar inverter that sleeps.
+INSIST = "If the file is right, add --insist"
 _GAPS = ("", "nan", "na", "n/a", "n.a.", "#n/a", "#nv", "null", "none", "no data", *LOST)
 _DASHES = "-\u2013\u2014\u2212"
 
@@ -60,6 +62,14 @@ class ImportOptions(NamedTuple):
         if column:
             changes = {f"{field}s": tuple(name for name in getattr(self, f"{field}s") if name != column)}
         return self._replace(**changes)
+
+
+class Series(NamedTuple):
+    """Rows in order of time, with no time twice."""
+
+    numbers: Floats
+    times_s: Floats
+    values: Floats  # demand and solar x row
 
 
 class MeterRows:

@@ -56,7 +56,7 @@ def rows_of(table: Table) -> Iterator[Row]:
     for index, (number, cells) in enumerate(table.rows()):
         if index or cells[0] or not is_row_of_units(cells):
             row = Row(table, number, dict(zip(keys, map(from_text_cell, cells), strict=True)))
-            if not (index and _sums_up(row)):
+            if not _sums_up(row):
                 yield row
 
 
@@ -80,7 +80,7 @@ def _adds_up(row: Row) -> bool:
         return False
     *above, last = ([_figure(row.table, text) for text in cells] for _, cells in row.table.rows())
     columns = ([each for each in column if each and each == each] for column in zip(*above, strict=True))
-    return any(
+    return bool(above) and any(
         parts and math.isclose(sum(parts), total, rel_tol=1e-3)
         for parts, total in zip(columns, last, strict=True)
     )

@@ -54,7 +54,8 @@ def is_row_of_units(cells: Sequence[str]) -> bool:
 
 def is_total(cells: Iterable[str], stamp: str) -> bool:
     """Whether a row of a series has no time, and calls itself a total."""
-    return not any(map(str.isdigit, stamp)) and not TOTALS.isdisjoint(map(column_key, cells))
+    labels = [stamp] if any(map(str.isdigit, stamp)) else cells  # `Total 2026` is no time either.
+    return any({key, key.partition("_")[0]} & TOTALS for key in map(column_key, labels))
 
 
 def read_text(path: Path) -> str:
