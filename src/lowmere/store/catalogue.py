@@ -20,8 +20,6 @@ from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, 
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 
-CURRENCIES = layout.ROOT + "currencies/"  # by market: the currency that its stored prices are in
-
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
 
@@ -134,13 +132,15 @@ def _round_days(interval: int) -> range:
 
 def _book_reads(days: range) -> list[Get]:
     prices = Get(layout.tariff(days.start), layout.tariff(days.stop))
-    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS), under(CURRENCIES)]
+    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS), under(layout.CURRENCIES)]
 
 
 def _book_in(settings: list[Item], days: list[Item], terms: list[Item], currencies: list[Item]) -> PriceBook:
     ours = value_of(settings, Settings, Settings(0))
     blocks = [decode(day.value, Prices) for day in days]
-    theirs = {each.key.removeprefix(CURRENCIES): each.value.decode(errors="replace") for each in currencies}
+    theirs = {
+        each.key.removeprefix(layout.CURRENCIES): each.value.decode(errors="replace") for each in currencies
+    }
     return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency, theirs)
 
 

@@ -11,6 +11,7 @@ caps/F                its temporary caps
 tariff/DAY            Prices of the main tariff
 tariff/DAY/ID         those of another tariff, or of a market
 tariff-terms/ID       TariffTerms: its repeating rates, and any market that it follows
+currencies/MARKET     the code of the currency that its stored prices are in
 fetch-errors/MARKET   why its prices could not be fetched; for show, and can be lost
 orders/F              Overrides: what the operator has told its owner to do
 resumed/F             empty; its revision is that of the last `resume`, which a late `to-share` must not undo
@@ -98,6 +99,7 @@ DRAWS = ROOT + "draws/"
 VERSIONS = ROOT + "versions/"
 TARIFF = ROOT + "tariff/"
 TARIFF_TERMS = ROOT + "tariff-terms/"
+CURRENCIES = ROOT + "currencies/"
 FETCH_ERRORS = ROOT + "fetch-errors/"
 CAPS = ROOT + "caps/"
 LAST = 10**10 - 1  # No number in a key is higher.

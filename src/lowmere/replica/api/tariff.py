@@ -51,7 +51,7 @@ from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.catalogue import CURRENCIES, read_price_book
+from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import Delete, Get, Item, NoneNewer, Operation, Put
 
 routes = Routes()
@@ -226,7 +226,7 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
     what = f"dropped {len(keys)} day(s) of coming prices of {tariff_id}"
     writes: list[Operation] = [Delete(key) for key in keys if key != layout.tariff(now // DAY, tariff_id)]
     if tariff_id.startswith(MARKET):
-        writes.append(Delete(CURRENCIES + tariff_id))
+        writes.append(Delete(layout.CURRENCIES + tariff_id))
     writes += await _keeping_past_prices(call, tariff_id, keeps_coming=False)
     await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *writes)
     return Done(f"{what[0].upper()}{what[1:]}.")

@@ -25,7 +25,7 @@ from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.prices.entsoe import DamagedAnswer, PricedPeriod, day_ahead_prices
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
-from lowmere.store.catalogue import CURRENCIES, read_price_book, terms_in
+from lowmere.store.catalogue import read_price_book, terms_in
 from lowmere.store.client import (
     Client,
     Delete,
@@ -112,7 +112,7 @@ class PriceFetcher:
 
     async def _store(self, market: str, days: range, by_day: Floats, left_out: str, currency: str) -> None:
         """Lay the prices over the stored ones. If another replica has just done so, nothing is stored."""
-        keys = [layout.GAP, CURRENCIES + market, *(layout.tariff(day, market) for day in days)]
+        keys = [layout.GAP, layout.CURRENCIES + market, *(layout.tariff(day, market) for day in days)]
         found = await self._client.read(*map(Get, keys))
         if marker_in(found[0]).is_restoring:
             return
