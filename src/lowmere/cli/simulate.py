@@ -169,6 +169,8 @@ def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     if summary.other_peaks:
         name, peak = max(summary.other_peaks.items(), key=lambda each: each[1])
         export += f"; {name} reached {peak:.1%} of its own cap"
+    if summary.may_be_over:
+        export += f"; {summary.may_be_over} quarter-hour(s) may be over the export cap, by gaps in the traces"
     lines = [
         ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
         ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}{export}"),

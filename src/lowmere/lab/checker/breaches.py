@@ -33,7 +33,7 @@ def judge_breaches(
         if others := [site.site_id for site in feeder.sites if site.site_id not in (farms_kw or {})]:
             rows = [fleet.row(site.site_id) for site in feeder.sites]
             added_kw[fleet.row(others[0])] = total_kw - added_kw[rows].sum(0)
-    for feeder_id, name, kw, cap_kw, breached in accounting.caps(added_kw):
+    for feeder_id, name, kw, cap_kw, breached, _ in accounting.caps(added_kw):
         operated = OperatorActions(operations, feeder_id)
         where = feeder_id if name == "import" else f"{feeder_id}, {name}"
         for column in np.flatnonzero(~np.isnan(kw)).tolist():

@@ -16,7 +16,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Faults
-from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import first_interval_of
 
@@ -62,10 +62,8 @@ class FeederLoad:
 def feeder_loads(fleet: Fleet, faults: Faults) -> dict[str, FeederLoad]:
     """Each feeder's load, by its id."""
     accounts, first = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), first_interval_of(fleet, 1)
-    sun_kw = np.nan_to_num(fleet.solar_kw[:, HISTORY : HISTORY + accounts.intervals])
-    by_site_kw = (-accounts.load_kw - sun_kw).clip(0) * (accounts.curtails[:, None] & ~accounts.metered)
     loads = {}
     for feeder, mean_kw, rows in zip(fleet.feeders, accounts.idle_kw, accounts.rows, strict=True):
-        gaps_kw = by_site_kw[rows].sum(0) * (feeder.export_cap_kw is not None)
+        gaps_kw = accounts.gap_export_kw[rows].sum(0) * (feeder.export_cap_kw is not None)
         loads[feeder.feeder_id] = FeederLoad(feeder.feeder_id, faults.seed, first, mean_kw, gaps_kw)
     return loads

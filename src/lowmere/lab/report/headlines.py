@@ -52,6 +52,9 @@ def _cap_answer(found: Findings) -> Headline:
     question, over = "Did the cap hold?", intervals_over(found, found.run.powers)
     if ours.breaches:
         return Headline(question, counted(ours.breaches, "breach", "breaches"), detail, "bad")
+    if unsure := found.accounts.may_be_over(found.run.powers):
+        detail = f"Export was over its cap only by what was assumed for gaps in the readings. {detail}"
+        return Headline(question, f"May be over for {counted(unsure, 'quarter-hour')}", detail, "watch")
     if over:
         detail = f"Load alone was over it, and batteries added nothing. {detail}"
         return Headline(question, f"Over it for {counted(over, 'quarter-hour')}", detail, "watch")

@@ -40,6 +40,7 @@ class Held(NamedTuple):
     kw: Floats
     cap_kw: Floats
     breached: NDArray[np.bool_]
+    may_be_over: NDArray[np.bool_] = np.zeros(0, bool)  # over only by the export that fills a trace's gap
 
     @property
     def over_cap(self) -> Floats:
@@ -74,6 +75,9 @@ class Accounting:
         is_idle = [not site.installed for site in sites]  # Nothing steers a battery that it is listed with.
         self.batteries[is_idle, :2] = self.backup_kwh[is_idle] = 0.0
         self.curtails = np.array([site.installed and site.curtails for site in sites])
+        # A real farm with no reading limits its solar, but a filled gap has no sun to curtail.
+        unlimited_kw = (-self.load_kw - np.nan_to_num(fleet.solar_kw[:, span])).clip(0)
+        self.gap_export_kw = unlimited_kw * (self.curtails[:, None] & ~self.metered)
         self.rows = [np.array([fleet.row(site.site_id) for site in each.sites]) for each in fleet.feeders]
         self.cap_kw = np.array([_caps_kw(fleet, f.feeder_id, f.cap_kw, intervals) for f in fleet.feeders])
         self.idle_kw = self._by_feeder(self.load_kw)
@@ -97,7 +101,7 @@ class Accounting:
         """Every cap, given what batteries and curtailment add to each site. The feeders' own come first.
 
         An import cap is breached where they caused an excess or made it worse. Solar can be curtailed, so
-        any export beyond a cap is a breach.
+        any export beyond a cap is a breach, unless it is only that of a filled gap.
         """
         own = [
             Held(feeder.feeder_id, "import", kw, cap_kw, kw > np.maximum(cap_kw, idle_kw) + SLACK_KW)
@@ -110,6 +114,10 @@ class Accounting:
     def breaches(self, powers: Powers) -> int:
         """How many intervals are breached, over all caps."""
         return sum(int(each.breached.sum()) for each in self.caps(powers.added_kw))
+
+    def may_be_over(self, powers: Powers) -> int:
+        """How many intervals are over an export cap only by what was assumed for gaps in the traces."""
+        return sum(int(each.may_be_over.sum()) for each in self.caps(powers.added_kw))
 
     def limited(self, battery_kw: Floats) -> Powers:
         """A rival's dispatch. A perfect limiter holds any export cap for it, by one cut in every export."""
@@ -194,7 +202,8 @@ class Accounting:
         if any(layout.export_cap_kw is not None for layout in layouts):
             kw = -self.idle_kw[number] - added_kw[self.rows[number]].sum(0)
             cap_kw = self._export_cap_kw(number)
-            yield Held(feeder_id, "export", kw, cap_kw, kw > cap_kw + SLACK_KW)
+            breached = kw - self.gap_export_kw[self.rows[number]].sum(0) > cap_kw + SLACK_KW
+            yield Held(feeder_id, "export", kw, cap_kw, breached, (kw > cap_kw + SLACK_KW) & ~breached)
 
     def _export_cap_kw(self, number: int) -> Floats:
         cap_kw = np.full(self.intervals, np.inf)

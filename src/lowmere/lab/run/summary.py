@@ -24,6 +24,7 @@ class Summary:
     turnaround_p50_s: float | None
     turnaround_p99_s: float | None
     other_peaks: dict[str, float] = field(default_factory=dict)  # of each branch's cap and export cap
+    may_be_over: int = 0  # intervals over an export cap only by what was assumed for gaps in the traces
 
 
 def summarise(run: RunFolder) -> Summary:
@@ -45,6 +46,7 @@ def summarise(run: RunFolder) -> Summary:
         turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
         turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,
         other_peaks={f"{each.name} of {each.feeder_id}": each.peak_over_cap for each in others},
+        may_be_over=accounting.may_be_over(powers),
     )
 
 
