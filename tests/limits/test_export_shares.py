@@ -94,6 +94,20 @@ def test_an_export_cap_that_farms_which_do_not_curtail_can_pass_is_an_alarm():
     assert AlarmKind.EXPORT_CAP_UNHELD in coop.kinds and held_kw(coop, range(8, 40)) == 0
 
 
+@pytest.mark.parametrize("listing", [{"curtails": False}, {"installed": False}])
+@pytest.mark.parametrize(("sites", "is_alarm"), [(7, False), (8, True)])
+def test_sites_that_are_listed_with_no_limit_raise_the_alarm_once_they_can_pass_the_cap(
+    listing, sites, is_alarm
+):
+    feeder = changed(range(sites), replace(FEEDER, export_cap_kw=3000.0), **listing)
+    assert (AlarmKind.EXPORT_CAP_UNHELD in Coop(feeder, solar_kw=steady_kw(250.0)).run().kinds) == is_alarm
+
+
+def test_sites_with_no_limit_and_no_solar_raise_none():
+    feeder = changed(range(8), replace(FEEDER, export_cap_kw=3000.0), curtails=False)
+    assert AlarmKind.EXPORT_CAP_UNHELD not in Coop(feeder).run().kinds
+
+
 def test_inverters_that_sleep_are_reserved_for_and_page_nobody_even_if_their_farms_miss_a_round():
     coop = sunny(3000.0, not_curtailing=range(8))
     awake = coop.update

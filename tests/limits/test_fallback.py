@@ -119,6 +119,20 @@ def test_the_check_reserves_for_a_fallback_for_as_long_as_a_farm_may_hold_it():
     assert all(held[: 7 * 24]) and not any(held[8 * 24 :])
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_with_every_farm_cut_off_their_worst_day_with_the_design_rise_fits_the_firm_cap(seed):
+    """One of them is at its connection as well."""
+    rng, coop = np.random.default_rng(seed), Coop(replace(FEEDER, firm_cap_kw=3500.0))
+    days_kw = coop.demand_kw[:, :WEEK].reshape(-1, 7, DAY)
+    coop.demand_kw[:, :WEEK] = (days_kw * rng.uniform(0.5, 1.5, (len(days_kw), 7, 1))).reshape(-1, WEEK)
+    usual_kw = coop.run(hours=2).demand_kw[:, coop.slot : WEEK : DAY]
+    coop.demand_kw[:, coop.column] = 1.28 * usual_kw[:, usual_kw.sum(0).argmax()]
+    coop.demand_kw[0, coop.column] = 400
+    for row, farm in enumerate(coop.farms):
+        farm.history.observe(coop.now, coop.load_kw(row), 0.0)
+    assert sum(map(coop.load_kw, range(40))) < coop.cut_off_draw_kw() <= 3500 / 1.03
+
+
 def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
     usual = UsualPrices()
     days = [Prices(NOW + day * DAY, pack(CHEAP_FIRST), flat(0.0), 0) for day in range(7)]

@@ -8,8 +8,8 @@ from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.scales import CLOSED
+from lowmere.core.protocol.farm.local import check_vector
 from tests.limits.coop import CAP_KW, FEEDER, Coop, changed
-from tests.open_bugs import still_open
 
 RUNS = pytest.mark.parametrize(
     "run", [{}, {"left_out": [0]}, {"has_sum": False}], ids=["in the sum", "absent", "no sum"]
@@ -67,11 +67,19 @@ def test_one_absent_farms_new_peaks_stop_charging_and_refuse_the_round(peak_kw, 
     assert not unpack(coop.limit.required_discharge).any()
 
 
-@still_open("one farm that declares load beyond its connection stops its feeder's rounds")
-def test_a_meter_that_gives_watts_for_kilowatts_stops_no_round():
+def test_a_meter_that_gives_watts_for_kilowatts_is_named_and_stops_rounds_until_it_is_overruled():
+    """A stated limit: a farm that truly drew so much would send the same bytes, and P3 wins over P7."""
     coop = Coop()
     coop.demand_kw[0] *= 1000
-    assert coop.run(hours=2).published
+
+    def clipped(summed_kw):  # as in a real sum
+        return summed_kw - (check_vector(coop.farms[0], coop.now, coop.bids[0]) - 400).clip(0)
+
+    assert not coop.run(hours=2, spoil=clipped).published and coop.charging_kw(1) == (0, 0)
+    assert coop.result.over_listing == ("00",) and AlarmKind.BEYOND_CONNECTION in coop.kinds
+    assert (
+        coop.run(replace(FEEDER, overruled=("00",)), spoil=clipped).published and coop.charging_kw(1)[1] > 0
+    )
 
 
 def test_peaks_that_were_declared_in_a_sum_or_by_two_farms_still_refuse_the_round():

@@ -9,6 +9,7 @@ from collections import defaultdict, deque
 
 import numba
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal, long_lapsed
 from lowmere.core.control.meter_validator import SiteRatings
@@ -43,6 +44,8 @@ def sound(kw):
 
 class FeederModel:
     """By default load is 65% of the cap, fallback allowances add 20%, and awards would take it to 115%."""
+
+    overruled = ()
 
     def __init__(
         self,
@@ -106,7 +109,7 @@ class FeederModel:
             for n, (kw, import_kw) in enumerate(zip(self.battery_kw, self.import_kw, strict=True))
         )
         feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=self.losses)
-        self.feeder = feeder
+        self.feeder = feeder = replace(feeder, overruled=self.overruled)
         self.live.follow(CapsInForce(feeder, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(self.cap_kw))))
 
     def decide(self, award_kw=None, sold_kw=None):

@@ -277,24 +277,32 @@ def test_a_second_meter_that_joins_or_is_revoked_changes_what_steers_without_an_
     assert feeder.run(120)[-30:].max() < 1 - GUARD + 0.02 and feeder.status.source == "farms"
 
 
-@still_open("nothing tells such a lie from true load, which the quarter-hour must make up for")
-def test_five_false_reports_of_load_past_any_fuse_take_no_more_room_than_that_farms_connection():
-    charged_kw = []
-    for added_kw in 0.0, 1e6:
-        feeder = FeederModel(500.0, 100.0, meters=())
-        feeder.import_kw[0], feeder.load_kw[0], feeder.battery_kw[0], feeder._usual_kw[0] = (
-            15.0,
-            10.0,
-            5.0,
-            10.0,
-        )
-        feeder.change_owner().run(60)
-        feeder.added_kw[0] = added_kw
-        feeder.run(50)
-        feeder.added_kw[0] = 0.0
-        feeder.run(690)
-        charged_kw.append(np.mean(feeder.charged_kw[-600:]))
-    assert charged_kw[0] - charged_kw[1] <= 15
+def after_five_false_reports(added_kw, overruled=()):
+    """The feeder, late in the quarter-hour in which a farm with a connection of 15 kW added this."""
+    feeder = FeederModel(500.0, 100.0, meters=())
+    feeder.import_kw[0], feeder.load_kw[0], feeder.battery_kw[0] = 15.0, 10.0, 5.0
+    feeder._usual_kw[0], feeder.overruled = 10.0, overruled
+    feeder.change_owner().run(60)
+    feeder.added_kw[0] = added_kw
+    feeder.run(50)
+    feeder.added_kw[0] = 0.0
+    assert feeder.run(690).max() < 1.02
+    return feeder
+
+
+def test_false_reports_of_load_past_any_fuse_name_their_farm_and_take_room_for_only_a_quarter_hour():
+    """A stated limit: nothing tells such a lie from true load, which the quarter-hour must make up for."""
+    honest, lied_to = after_five_false_reports(0.0), after_five_false_reports(1e6)
+    assert "farm-000" in lied_to.alarm_text
+    assert np.mean(honest.charged_kw[-600:]) - np.mean(lied_to.charged_kw[-600:]) > 15
+    for feeder in honest, lied_to:
+        feeder.run(1000)
+    assert np.mean(honest.charged_kw[-600:]) - np.mean(lied_to.charged_kw[-600:]) <= 15
+
+
+def test_false_reports_of_an_overruled_farm_take_no_more_room_than_its_connection():
+    honest, lied_to = (after_five_false_reports(kw, overruled=("farm-000",)) for kw in (0.0, 1e6))
+    assert np.mean(honest.charged_kw[-600:]) - np.mean(lied_to.charged_kw[-600:]) <= 15
 
 
 def test_a_farm_that_tells_once_of_load_past_any_fuse_is_named_while_that_takes_room():

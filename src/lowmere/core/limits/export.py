@@ -198,17 +198,32 @@ def _falls_short(given_kw: float, needed_kw: Floats, sunny_kw: Floats) -> bool:
 
 
 def _not_curtailing(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
-    """Names the farms that are listed as curtailing, and don't. It is an alarm if their sun fills the cap."""
-    unproved_kw, sunless = _unproved_kw(feeder, state), set(state.sunless)
+    """Names the farms that are listed as curtailing, and don't.
+
+    It is an alarm if their sun fills the cap, with that of the sites that are listed with no limit.
+    """
+    unproved_kw, sunless, cap_kw = (
+        _unproved_kw(feeder, state),
+        set(state.sunless),
+        feeder.export_cap_kw or 0.0,
+    )
+    sunny_kw = sum(kw for each, kw in unproved_kw.items() if each in state.peaks and each not in sunless)
+    unlimited = (site for site in feeder.sites if not (site.installed and site.curtails))
+    listed_kw = sum(site.connection_kw[1] for site in unlimited if site.site_id not in sunless)
+    if listed_kw > cap_kw:
+        text = (
+            f"sites that are listed as not curtailing, or not installed, may export {listed_kw:.0f} kW, "
+            f"over the export cap of {cap_kw:.0f} kW"
+        )
+        return (Alarm(AlarmKind.EXPORT_CAP_UNHELD, text),)
     if not unproved_kw:
         return ()
     names = ", ".join(list(unproved_kw)[:NAMED]) + " and others" * (len(unproved_kw) > NAMED)
     text = (
         f"{len(unproved_kw)} farm(s) have not shown that they can limit their solar, and count at "
-        f"{sum(unproved_kw.values()):.0f} kW of the export cap of {feeder.export_cap_kw:.0f} kW: {names}"
+        f"{sum(unproved_kw.values()):.0f} kW of the export cap of {cap_kw:.0f} kW: {names}"
     )
-    sunny_kw = sum(kw for each, kw in unproved_kw.items() if each in state.peaks and each not in sunless)
-    is_unheld = sunny_kw + uncurtailed_kw(feeder) > (feeder.export_cap_kw or 0.0)
+    is_unheld = sunny_kw + listed_kw > cap_kw
     return (Alarm(AlarmKind.EXPORT_CAP_UNHELD if is_unheld else AlarmKind.FARMS_NOT_CURTAILING, text),)
 
 
