@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -11,8 +12,10 @@ import pytest
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.gain_check import GainCheck
+from lowmere.core.live.recall import Recall
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal_messages import WHOLE
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import issued_s
 from lowmere.lab.checker.unmasking import noise_of_group
@@ -91,6 +94,18 @@ def give_studies_the_meter_tests_of(run: Run, monkeypatch: pytest.MonkeyPatch) -
     )
 
 
+def give_studies_the_gaps_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A takeover leaves time with no live sum, which counts at its worst. In a study it takes no time."""
+    events = (event for path in run.path.glob("history/host-*") for event in read_events(path))
+    signals_s = sorted({issued_s(event.signal) for event in events if isinstance(event, SignalSeen)})
+    gaps = [(end_s, end_s - at_s - TICK_S) for at_s, end_s in pairwise(signals_s) if end_s > at_s + 15]
+
+    def unmeasured_s(_: Recall, now_s: float) -> float:
+        return sum(gap_s for end_s, gap_s in gaps if now_s - now_s % INTERVAL_S <= end_s <= now_s)
+
+    monkeypatch.setattr(Recall, "unmeasured_s", unmeasured_s)
+
+
 def feeder_battery_kw(run: Run) -> np.ndarray:
     return column(run, "dispatch", "battery_kw").reshape(len(run.fleet.site_ids), -1).sum(0)
 
@@ -105,6 +120,8 @@ def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, m
     order_studies_as_a_cluster(monkeypatch)
     if meters:
         give_studies_the_meter_tests_of(run, monkeypatch)
+    else:
+        give_studies_the_gaps_of(run, monkeypatch)
     studied = study(fleet, tmp_path, read_faults(tmp_path / "faults.json", fleet, None), 3)
 
     assert run.published_rounds() == [1, 2, 3]

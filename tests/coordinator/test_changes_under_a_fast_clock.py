@@ -1,14 +1,18 @@
 """Every replica's clock is wrong by less than a round. A change then would drop caps that are in force."""
 
 import contextlib
+import math
 import time
 
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
+from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw, outlook_at
 from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.clock import check_clock_against_rounds
@@ -19,7 +23,6 @@ from tests.coordinator import test_monitor
 from tests.coordinator.test_feeder_without_farms import guarded_owner
 from tests.coordinator.test_monitor import FARMS, ROSTER
 from tests.deployment.test_sudden_caps import NOW_S, caps_of, founded
-from tests.open_bugs import still_open
 
 roster, scene = test_monitor.roster, test_monitor.scene
 KEYS = layout.FeederKeys(ROSTER.feeder_id)
@@ -68,6 +71,12 @@ async def test_a_confirmation_lasts_until_farms_have_told_their_time_again_howev
     await check(scene)
 
 
+def is_in_force(cap: TemporaryCap, now: int) -> bool:
+    by_owner_kw = caps_kw(outlook_at(now, math.inf, (), [cap]))[now % DAY]
+    assert by_owner_kw == cap_in_force_kw(now, math.inf, [cap])
+    return by_owner_kw == cap.cap_kw
+
+
 async def caps_after_changes_under_an_unnoticed_error() -> list[float]:
     """The caps in force by the true time, of 500 kW from before, and 550 kW from then."""
     call = await founded()
@@ -76,14 +85,13 @@ async def caps_after_changes_under_an_unnoticed_error() -> list[float]:
     for cap_kw in 550, 560:
         await add_cap(call, "feeder", NewTemporaryCap(cap_kw))
     await cancel_cap(call, "feeder", (await list_caps(call, "feeder"))[-1].id)
-    return [cap.cap_kw for cap in await caps_of(call) if cap.start < now <= cap.end]
+    return [cap.cap_kw for cap in await caps_of(call) if is_in_force(cap, now - 1)]
 
 
 async def test_a_fast_clock_that_nothing_shows_drops_no_cap():
     assert 500 in await caps_after_changes_under_an_unnoticed_error()
 
 
-@still_open("with under three farms in touch, nothing shows that the clock is fast")
 async def test_a_cap_from_now_is_not_dated_by_a_fast_clock_that_nothing_shows():
     assert 550 in await caps_after_changes_under_an_unnoticed_error()
 

@@ -12,7 +12,6 @@ from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from tests.coordinator.test_monitor import roster, scene  # noqa: F401
 from tests.live_loop.feeder_model import CAP_KW, FIRST, FeederModel
-from tests.open_bugs import still_open
 
 # ruff: noqa: F811
 
@@ -78,9 +77,17 @@ def test_most_farms_clocks_put_a_lone_replicas_in_doubt(farms_behind, error_s):
 
 
 @pytest.mark.parametrize("gap_s", [-86_400, -900, 130, 900])
-@pytest.mark.parametrize("farms", [9, 3, pytest.param(2, marks=still_open("one of two could be lying"))])
+@pytest.mark.parametrize("farms", [9, 3, 2])
 def test_a_clock_that_is_far_from_most_farms_puts_whole_intervals_in_doubt(gap_s, farms):
     guard = ClockGuard(JumpDetector(now := ClockReading(5000.0, 5000.0, 7.0)))
     for number in range(farms):
         guard.heard(f"farm-{number}", now.wall_s - gap_s, now.monotonic_s)
     assert guard.error_s(now) == 900
+
+
+@pytest.mark.parametrize("gaps_s", [(900,), (900, 0)])
+def test_one_farm_alone_puts_no_clock_in_doubt(gaps_s):
+    guard = ClockGuard(JumpDetector(now := ClockReading(5000.0, 5000.0, 7.0)))
+    for number, gap_s in enumerate(gaps_s):
+        guard.heard(f"farm-{number}", now.wall_s - gap_s, now.monotonic_s)
+    assert guard.error_s(now) == 0

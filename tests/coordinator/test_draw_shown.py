@@ -21,6 +21,7 @@ from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.limits.coop import Coop
 from tests.live_loop.feeder_model import BOTH
+from tests.live_loop.test_handover import after_an_outage
 from tests.live_loop.test_running_mean import hold
 from tests.live_loop.test_what_is_said import Overload
 
@@ -185,3 +186,14 @@ def test_a_reading_under_the_cap_after_a_surge_is_not_shown_as_good_news():
         metrics = exposition(health_of(each)).decode()
         assert 'lowmere_cap_is_under{cap="import",feeder="north"} 0.0' in metrics
         assert ("lowmere_cap_projected_mean_watts{" in metrics) == (each is shown)
+
+
+def test_status_says_why_charging_waits_after_an_outage():
+    model = after_an_outage((), 700.0, 400.0, 420)
+    for seconds, is_waiting in (60, True), (440, False):
+        model.run(seconds)
+        record = DrawRecord(1, 25, 0.0, model.now_s, model.live.handover(model.now_s), ())
+        shown = replace(feeder(), live=live_draw(record, 1, 0.0, model.now_s, 1000.0))
+        for each in shown, for_viewers(shown):
+            said = " ".join(_draw_lines(each.live, False))
+            assert ("charging waits: 420 s of this quarter-hour were not measured" in said) == is_waiting

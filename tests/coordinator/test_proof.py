@@ -15,6 +15,7 @@ from lowmere.core.secagg.live.values import PlainSum
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.proof import get_proof, proof_table
 from lowmere.replica.api.routes import NotFound, RequestContext
+from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
 from lowmere.store.backup import read_store
 from lowmere.store.client import Delete, RevisionIs
 from lowmere.store.draws import KEPT_DAYS, RecordedDraw, add_draws, read_draws
@@ -52,6 +53,23 @@ async def test_a_quarter_hour_under_two_owners_is_recorded_once_with_its_excess(
     assert (first["over_cap"], first["measured_by"], second["over_cap"]) == ("no", "feeder meters", "yes")
     assert float(second["excess_kw"]) == pytest.approx(0.15 * CAP_KW, rel=0.05)
     assert 880 <= int(second["measured_s"]) <= 900
+
+
+@pytest.mark.parametrize(("part", "verdict"), [(0.8, "no"), (1.2, "yes")])
+@pytest.mark.parametrize(("farms", "is_confirmed"), [(0, False), (2, False), (3, False), (0, True)])
+async def test_a_clock_that_nothing_vouches_for_proves_nothing(station, part, verdict, farms, is_confirmed):
+    owner = station.scene.owner
+    clock = owner.clock_check
+    clock.guard = ClockGuard(JumpDetector(clock.read()))
+    clock.guard.confirmed_s = clock.read().feeder_s if is_confirmed else None
+    for number in range(farms):
+        clock.heard(f"farm-{number}", clock.read().wall_s)
+    owner.feedback.doubt_clock(clock.error_s(), clock.is_witnessed())
+    await station.run(930, one=part, other=part)
+    (row,) = await rows(station.scene.store)
+    assert row["over_cap"] == (verdict if farms >= 3 or is_confirmed else "possibly")
+    live = await station.live()
+    assert len(live.breaches) == (part > 1) and (live.now.caps[0].verdict == "under") == (part < 1)
 
 
 @pytest.mark.parametrize("fast_s", [300, 900, 1500, 2700])

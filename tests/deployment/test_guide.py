@@ -1,8 +1,8 @@
 """The deployment guide from end to end: the installed wheel, the wall clock, and no simulator.
 
 It starts at the height of milking, when the feeder has least room. Later every machine's clock is put forward
-together, to a quiet hour, which also ends a quarter-hour for the month's proof. They land at the start of
-another, since charging waits for the end of a quarter-hour that has had minutes with no live sum.
+together, to a quiet hour, which also ends a quarter-hour for the month's proof. To the owner that is an
+outage, which ends in the middle of another quarter-hour.
 """
 
 import contextlib
@@ -183,7 +183,8 @@ class Deployment:
         return min(self.charging_kw) > 0.9 * (CAP_KW - RESERVED_KW - 6 * traced_kw - 3 * DEVICES_LOAD_KW) / 9
 
 
-def test_the_deployment_guide(tmp_path, capfd):
+@pytest.mark.parametrize("lands_at_s", [60, 420], ids="{} s into a quarter-hour".format)
+def test_the_deployment_guide(tmp_path, capfd, lands_at_s):
     with contextlib.ExitStack() as stack:
         coop = Deployment(tmp_path, stack)
         coop.start_replicas()
@@ -196,7 +197,8 @@ def test_the_deployment_guide(tmp_path, capfd):
         first_month = this_month()
         the_network_operators_cap_is_obeyed(coop)
         the_setpoint_follows_the_cap(coop)
-        the_caps_are_proved_hours_later(coop, first_month)
+        the_caps_are_proved_hours_later(coop, first_month, lands_at_s)
+        charging_resumes_after_the_outage(coop, lands_at_s)
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
         a_dead_controller_leaves_no_battery_charging(coop)
@@ -237,14 +239,15 @@ def the_network_operators_cap_is_obeyed(coop: Deployment) -> None:
     eventually(coop.uses_the_room)
 
 
-def the_caps_are_proved_hours_later(coop: Deployment, first_month: str) -> None:
+def the_caps_are_proved_hours_later(coop: Deployment, first_month: str, lands_at_s: int) -> None:
     """Farms come back from the clocks' jump at different moments, so their grants may then be unequal."""
     _, prove = commands("8. Watch it", 2)
     load_alone_kw = 6 * trial.demand_kw(0) + 3 * DEVICES_LOAD_KW
     eventually(lambda: coop.measured("mean_kw") > 1.25 * load_alone_kw, within_s=600)
     months = {first_month, this_month()}
-    coop.put_clocks_forward(4 * 3600 - int(time.time()) % INTERVAL_S)
+    coop.put_clocks_forward(4 * 3600 - int(time.time()) % INTERVAL_S + lands_at_s)
     eventually(lambda: coop.engineer.run("lowmere confirm-clock").returncode == 0)
+    eventually(lambda: "of this quarter-hour were not measured" in coop.engineer.run("lowmere status").stdout)
 
     def is_proved() -> bool:
         rows, key = [], msgspec.toml.decode((coop.engineer.home / "coop/operator.toml").read_bytes())
@@ -259,6 +262,11 @@ def the_caps_are_proved_hours_later(coop: Deployment, first_month: str) -> None:
         return has_charged and any(float(row["cap_kw"]) < CAP_KW for row in rows)
 
     eventually(is_proved)
+
+
+def charging_resumes_after_the_outage(coop: Deployment, lands_at_s: int) -> None:
+    """By the end of the quarter-hour at the latest."""
+    eventually(lambda: min(coop.charging_kw) > 0, within_s=INTERVAL_S - lands_at_s + 120)
 
 
 def the_setpoint_follows_the_cap(coop: Deployment) -> None:

@@ -5,13 +5,10 @@ import contextlib
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.messages import FromFarm
-from tests.farm import test_vouching
 from tests.open_bugs import still_open
 from tests.protocol.test_formats import released
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
-
-rig = test_vouching.rig
 
 
 @still_open("replicas speak only the newest wire format")
@@ -27,12 +24,3 @@ def test_a_cold_start_on_a_slow_link_holds_up_no_reply_for_a_whole_tick():
     waits_s = share_one_link(feeder := Feeder(60), stocks_per_s=3)
     feeder.run(3)
     assert max(waits_s) < PERIOD_S
-
-
-@still_open("nothing outside the co-op tells the time")
-async def test_no_round_opens_a_month_early_when_every_machine_boots_with_that_time(
-    monkeypatch, rig, tmp_path
-):
-    test_vouching.set_clocks(monkeypatch, rig, test_vouching.MONTH_S)
-    await test_vouching.reboot(monkeypatch, rig, tmp_path)
-    assert not test_vouching.would_open(rig)

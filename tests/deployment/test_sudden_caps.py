@@ -2,20 +2,18 @@
 
 import contextlib
 import itertools
-import time
 
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.routes import Conflict, RequestContext
-from lowmere.replica.ownership.heartbeat import Heartbeat
-from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup, read_store
@@ -69,12 +67,14 @@ async def test_a_replica_that_is_ahead_drops_no_cap_that_the_owner_still_has_in_
     assert await caps_of(call) == (ending,)
 
 
-@pytest.mark.parametrize(("lag_s", "early"), [(0, 0), (30, 0), (100, 1), (3600, 0)])
-async def test_a_cap_from_now_is_in_force_at_an_owner_whose_clock_lags(lag_s, early):
+@pytest.mark.parametrize("lag_s", [0, 30, 100, 3600])
+@pytest.mark.parametrize("start", [None, time_at(int(NOW_S // 900))])
+async def test_a_cap_from_now_is_in_force_at_an_owner_whose_clock_lags(lag_s, start):
     call = await founded()
-    call.client.put(f"{layout.WORKERS}b/0", encode(Heartbeat(WorkerId("b", 0, "", ""), time.time() - lag_s)))
-    await add_cap(call, "feeder", NewTemporaryCap(500))
-    assert [cap.start for cap in await caps_of(call)] == [NOW_S // 900 - early]
+    for _ in range(2):
+        await add_cap(call, "feeder", NewTemporaryCap(500, start))
+    assert cap_in_force_kw(int((NOW_S - lag_s) // 900), 900, await caps_of(call)) == 500
+    assert [cap.start for cap in await list_caps(call, "feeder")] == [time_at(int(NOW_S // 900))] * 2
 
 
 async def test_a_restored_cap_sends_farms_to_their_shares_wherever_the_restore_is_killed(monkeypatch):

@@ -5,9 +5,12 @@ import time
 import pytest
 
 from lowmere.core.protocol.settings import Settings
+from lowmere.replica.monitoring.diagnosis import clock_problem
 from lowmere.replica.owner.feeder_owner import read_clocks
+from lowmere.replica.owner.status_records.progress import FeederProgress
 from lowmere.replica.ownership.clock_guard import ClockGuard, JumpDetector
 from lowmere.runtime.clock import WallClock
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.farm.rig import NOW, Rig
 
 MONTH_S = 30 * 86400
@@ -65,6 +68,20 @@ async def test_and_after_one_in_which_the_farms_were_switched_off(monkeypatch, r
     set_clocks(monkeypatch, rig, MONTH_S)
     await reboot(monkeypatch, rig, tmp_path)
     assert would_open(rig)
+
+
+async def test_a_wrong_time_that_every_machine_boots_with_is_believed_and_named_once_it_is_set_right(
+    monkeypatch, rig, tmp_path
+):
+    """A clock with no witness is outside the fault model: see docs/limits.md. It looks like an outage."""
+    settings, true_s = Settings(NOW * 900), rig.time_s
+    set_clocks(monkeypatch, rig, MONTH_S)
+    await reboot(monkeypatch, rig, tmp_path)
+    assert would_open(rig)
+    early, progress = settings.round_at(rig.time_s), FeederProgress(None, 0, 0, {})
+    assert "run `lowmere skip-rounds`" in clock_problem(
+        settings, true_s, early, early, RecoveryMarker(), progress
+    )
 
 
 async def test_a_farm_vouches_for_a_new_time_once_a_round_has_opened_by_it(monkeypatch, rig):

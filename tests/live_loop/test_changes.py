@@ -8,7 +8,6 @@ import pytest
 
 from lowmere.core.grid.site import DAY
 from tests.live_loop.feeder_model import BOTH, CAP_KW, CARRYING, FIRST, FeederModel
-from tests.open_bugs import still_open
 
 with_one_meter_or_two = pytest.mark.parametrize("meters", [BOTH[:1], BOTH], ids=["one meter of two", "two"])
 
@@ -155,7 +154,6 @@ def test_a_new_owner_with_a_slow_clock_does_not_dilute_an_interval_that_has_ende
     assert len(breaches(live)) == 1 and live.intervals[FIRST].mean_kw == pytest.approx(1020, abs=3)
 
 
-@still_open("readings that a full quarter-hour can't take do not lower its least")
 def test_a_surge_that_a_fast_clock_took_from_the_last_quarter_hour_proves_no_breach():
     live = FeederModel().live
     now_s = measure(live, FIRST * 900.0, 100, 1.9)
@@ -176,7 +174,6 @@ def test_a_quarter_hour_that_a_fast_clock_filled_early_is_not_cleared_of_a_surge
     assert surge_after_a_fast_clock().intervals[FIRST].bounds.most >= (800 * 950 + 100 * 2000) / 900
 
 
-@still_open("readings that a full quarter-hour can't take are not in its mean")
 def test_a_breach_at_the_end_of_a_quarter_hour_that_a_fast_clock_filled_early_is_announced():
     assert breaches(surge_after_a_fast_clock())
 

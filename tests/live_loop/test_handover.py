@@ -6,10 +6,9 @@ import pytest
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.protocol.settings import outlook_at
-from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, sound
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_what_is_said import Overload
-from tests.open_bugs import still_open
 
 
 def delayed(readings):
@@ -105,13 +104,49 @@ def test_a_surge_that_no_sum_saw_causes_no_breach(owners):
     assert after_a_gap(1800.0, meters=(), owners=owners).worst_mean < 1
 
 
-@still_open("the first minute of a gap between sums counts as at the aim")
-def test_a_surge_in_a_short_gap_between_sums_causes_no_breach():
+@pytest.mark.parametrize("gap_s", [19, 49, 109])
+def test_a_surge_in_a_short_gap_between_sums_causes_no_breach(gap_s):
     feeder = FeederModel(600.0, 0.0, meters=(), farms=100)
-    for feeder.has_owner, load_kw, seconds in (True, 600, 301), (False, 2000, 49), (True, 600, 550):
+    for feeder.has_owner, load_kw, seconds in (
+        (True, 600, 301),
+        (False, 2000, gap_s),
+        (True, 600, 599 - gap_s),
+    ):
         feeder.set_load(load_kw)
         feeder.run(seconds)
     assert feeder.worst_mean < 1
+
+
+def after_an_outage(meters, peaks_kw, load_kw, back_s):
+    """Farms have declared these peaks, and draw this load until an owner is back. No meter kept a reading."""
+    feeder = FeederModel(400.0, 0.0, 900.0, meters=meters, farms=100)
+    feeder.usual_rise = peaks_kw / 400
+    feeder.decide()
+    feeder.run(800)
+    sound_meters, feeder.meters, feeder.has_owner = feeder.meters, {}, False
+    feeder.set_load(load_kw)
+    feeder.run(100 + back_s)
+    feeder.meters, feeder.has_owner = sound_meters, True
+    feeder.set_load(400.0)
+    return feeder.change_owner()
+
+
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
+@pytest.mark.parametrize("back_s", [60, 240, 420])
+def test_load_at_the_farms_declared_peaks_in_an_outage_causes_no_breach(meters, back_s):
+    feeder = after_an_outage(meters, 1200.0, 1400.0, back_s)
+    feeder.run(900 - back_s)
+    assert np.mean(feeder.draws_kw[900:]) < CAP_KW
+
+
+@pytest.mark.parametrize("back_s", [60, 240, 420, 600])
+def test_after_an_outage_charging_resumes_in_the_room_that_the_declared_peaks_leave(back_s):
+    feeder = after_an_outage((), 700.0, 400.0, back_s)
+    feeder.run(60)
+    (status,) = feeder.status.constraints
+    assert status.unmeasured_s == back_s and status.held_back_kw > 0 and feeder.charged_kw[-1] > 100
+    feeder.run(840 - back_s + 60)
+    assert not feeder.status.constraints[0].held_back_kw and feeder.charged_kw[-1] > 500
 
 
 def test_a_gap_between_sums_asks_for_no_discharge_and_holds_charging_back_only_in_its_quarter_hour():

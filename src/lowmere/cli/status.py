@@ -183,6 +183,8 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
     else:
         awarded = "and no award is released" if now.firm_only else f"{now.bold_room_kw:.0f} kW awarded"
         yield f"room to charge: at most {now.firm_room_kw:.0f} kW with no grant, {awarded}"
+    if now.why_charging_waits:
+        yield f"charging waits: {now.why_charging_waits}"
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     if now.meters or now.source == "meters":
         meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]

@@ -35,7 +35,7 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, measured: MeasuredInterval, is_metered: bool) -> "RecordedDraw":
         """The record of an interval that has ended."""
-        figures_kw = measured.mean_kw, measured.cap_kw, *measured.bounds
+        figures_kw = measured.mean_kw, measured.cap_kw, *measured.proved_bounds
         mean_w, cap_w, least_w, most_w = (round(1000 * kw) for kw in figures_kw)
         return cls(
             is_metered, round(measured.covered_s), mean_w, cap_w, mean_w - least_w, most_w - mean_w, True

@@ -1,14 +1,15 @@
 """Holds the power that truly flows under each cap to that cap, and all that `status` says to that power."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.core.grid.site import Feeder, Site
+from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import floors_kw
+from lowmere.core.secagg.keepers import MIN_SUM
 from tests.schedules.checker import Breach
 from tests.schedules.whole import events, plant
 
@@ -25,7 +26,7 @@ class Second(NamedTuple):
     at_s: float
     cap_kw: float
     kw: float
-    idle_kw: float  # that would flow whatever Lowmere did, short of discharge
+    most_kw: float  # the cap, with unseen load beyond its bounds; or if more, the load alone
     best_kw: float  # if every device helped as far as it can
     is_steered: bool  # Every farm holds a fresh signal, and its devices are sound.
     farms_kw: np.ndarray
@@ -50,10 +51,14 @@ class CapRules:
         ]
 
     def flowed(
-        self, now_s: float, farms: Mapping[str, events.Flow], caps_kw: Mapping[str, float], is_signalled: bool
+        self,
+        now_s: float,
+        farms: Mapping[str, events.Flow],
+        caps_kw: Mapping[str, float],
+        signalled: Set[str],
     ) -> None:
-        is_steered = is_signalled and all(each.is_sound for each in farms.values())
-        is_unseen = not is_signalled and any(each.is_overloaded for each in farms.values())
+        """`signalled` has the farms that hold a fresh signal."""
+        is_steered = signalled >= farms.keys() and all(each.is_sound for each in farms.values())
         for name, cap_kw in caps_kw.items():
             sites = [s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}")]
             flows = [farms[site.site_id] for site in sites]
@@ -63,15 +68,36 @@ class CapRules:
                 kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])
                 kw *= 1 + self._feeder.losses
             true_kw, idle_kw, best_kw = kw.sum(0)
-            if is_unseen and name != "export":  # Allowances and shares are sized for the design rise alone.
-                idle_kw = true_kw
-            figures = true_kw, idle_kw, best_kw, is_steered, kw[:, 0], self._unsure_kw(name, sites, kw[:, 0])
+            is_seen = name == "export" or (signalled and self._has_two_meters(name))
+            absent = {} if is_seen else {s: farms[s.site_id] for s in sites if s.site_id not in signalled}
+            most_kw = max(cap_kw + self._beyond_bounds_kw(now_s, absent), idle_kw)
+            figures = true_kw, most_kw, best_kw, is_steered, kw[:, 0], self._unsure_kw(name, sites, kw[:, 0])
             self._seconds[name].append(Second(now_s, cap_kw, *figures))
             self._relieved(name)
 
+    def _has_two_meters(self, name: str) -> bool:
+        return name == "import" and self._feeder.metered and self._feeder.meters >= 2
+
+    def _beyond_bounds_kw(self, now_s: float, absent: Mapping[Site, events.Flow]) -> float:
+        """The load of farms that nothing sees, beyond the bounds of the fault model in docs/limits.md.
+
+        Eight or more are bounded by their worst day with the design rise. Fewer are bounded by their peaks,
+        with any one of them at its connection.
+        """
+        if not absent:
+            return 0.0
+        weeks_kw = np.array([plant.week_kw(site)[0] for site in absent])  # farm x day x slot
+        loads_kw = np.array([flow.idle_kw for flow in absent.values()])
+        if len(absent) >= MIN_SUM:
+            slot = int((plant.START_S + now_s) // INTERVAL_S) % DAY
+            beyond_kw = loads_kw.sum() - (1 + self._feeder.design_rise) * weeks_kw[..., slot].sum(0).max()
+        else:
+            beyond_kw = np.sort((loads_kw - weeks_kw.max((1, 2))).clip(0))[:-1].sum()
+        return (1 + self._feeder.losses) * max(float(beyond_kw), 0.0)
+
     def _unsure_kw(self, name: str, sites: list[Site], farms_kw: np.ndarray) -> float:
         """What farms draw within their floors. The sum would be the same without it, but no meter would."""
-        if name == "export" or (name == "import" and self._feeder.metered and self._feeder.meters >= 2):
+        if name == "export" or self._has_two_meters(name):
             return 0.0
         floor_kw, lowest_kw = np.transpose([(self._floors_kw.get(s, 0.0), -s.export_kw) for s in sites])
         with_losses = 1 + self._feeder.losses
@@ -88,13 +114,13 @@ class CapRules:
             self._expect("RELIEF", name, not is_stuck, lately[-1][:5])
 
     def interval_ended(self) -> list[tuple[str, float, float]]:
-        """Each cap's true mean, and the most that it may be: the cap, but for load that alone passes it."""
+        """Each cap's true mean, and the most that the fault model allows it to be."""
         found = []
         for name, seconds in self._seconds.items():
             if len(seconds) >= INTERVAL_S:
-                cap_kw, kw, idle_kw = np.transpose([each[1:4] for each in seconds[-INTERVAL_S:]])
+                cap_kw, kw, most_kw = np.transpose([each[1:4] for each in seconds[-INTERVAL_S:]])
                 self.highest[name] = max(self.highest.get(name, 0.0), kw.mean() / cap_kw.mean())
-                found.append((name, kw.mean(), np.maximum(cap_kw, idle_kw).mean()))
+                found.append((name, kw.mean(), most_kw.mean()))
         return found
 
     def looked(self, now_s: float, look: events.Looked) -> None:

@@ -286,8 +286,8 @@ class WholeChecker(LiveChecker):
                 example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
                 figures = site_id, flow.commanded_kw, most_kw
                 self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
-        is_signalled = all(self._sampled_s[each] > self.now_s - SAMPLE_S for each in farms)
-        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), is_signalled)
+        signalled = {each for each in farms if self._sampled_s[each] > self.now_s - SAMPLE_S}
+        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled)
         for name, kw, most_kw in self.caps.interval_ended() if second == INTERVAL_S - 1 else ():
             self._expect(Invariant.NO_BREACH, kw <= most_kw, "{}: {:.0f} kW of {:.0f}", name, kw, most_kw)
 

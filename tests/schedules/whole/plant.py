@@ -120,7 +120,6 @@ class Flow(NamedTuple):
     best_kw: float  # and with all that the battery can give
     dark_kw: float  # with an idle battery, and no sun that it can curtail
     is_sound: bool  # whether its devices obey, and their figures are true
-    is_overloaded: bool  # whether its load is beyond the design rise
 
 
 class Yard:
@@ -187,7 +186,7 @@ class Yard:
         faults = self.is_stalled, self.is_meter_silent, self.fails_writes, self.frozen_figure
         figures = self.load_kw, self.battery_kw, self.commanded_kw, self.stored_kwh, idle_kw, best_kw
         dark_kw = self._demand_kw if self.can_curtail else idle_kw
-        return Flow(*figures, dark_kw, not any(faults), self.least_demand_kw > 0)
+        return Flow(*figures, dark_kw, not any(faults))
 
     def _true_sample(self) -> DeviceSample:
         grid_kw = math.nan if self.is_meter_silent else self.draw_kw

@@ -201,7 +201,7 @@ def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_su
     """The alarm for an interval whose measured mean was over a constraint's cap."""
     text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
     text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
-    text += " or more, by meters that tell only when they are over the cap" * (mean_kw <= cap_kw)
+    text += " or more, since some readings over the cap are not in that figure" * (mean_kw <= cap_kw)
     return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
 
 

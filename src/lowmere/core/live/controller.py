@@ -30,7 +30,7 @@ from lowmere.core.live.meter_monitor import IMPOSSIBLE
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, FeederMeters, MeterFindings, MeterReading
 from lowmere.core.live.recall import Recall
 from lowmere.core.live.record import Handover
-from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator
+from lowmere.core.live.regulator import PERIOD_S, Measurement, Regulator, make_up_s
 from lowmere.core.live.response_time import ResponseTimes
 from lowmere.core.live.sent import Sent, is_signal_due
 from lowmere.core.live.status import IMPORT, LiveStatus, Source
@@ -106,10 +106,10 @@ class FeederController:
         self._meters.enrol(meter_ids)
         self._checking.keep_only(meter_ids)
 
-    def doubt_clock(self, error_s: float) -> None:
-        """Take by how much the owner's clock may be out, either way."""
+    def doubt_clock(self, error_s: float, is_witnessed: bool = True) -> None:
+        """Take by how much the owner's clock may be out, either way. With no witness, it proves nothing."""
         for log in self._logs:
-            log.clock_error_s = error_s
+            log.clock_error_s, log.means.is_witnessed = error_s, is_witnessed
 
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over what the last owner measured and found. Call it once, after `follow` and `enrol`."""
@@ -246,7 +246,7 @@ class FeederController:
             self.recipients = reached & ~summed.absent
             seen, reserves_kw, freed_kw = self._measure(now_s, self._sums, summed)
             seen = self._checking.judged(now_s, seen, self._cap_kw[slot])
-            seen = seen._replace(unmeasured_kw_s=self._recall.unmeasured_kw_s(self._sums.highest_kw - cap_kw))
+            seen = seen._replace(unmeasured_kw_s=self._unmeasured_kw_s(now_s, cap_kw))
             seen = self.log.with_clock_error(seen, cap_kw)
             parts = self._regulator.decide(now_s, seen, cap_kw, self._sold_kw[slot], response_s)
             age_s, pause_s = now_s - seen.taken_s + LATE_TICKS * TICK_S, self._pause_s(seen, slot, cap_kw)
@@ -256,6 +256,15 @@ class FeederController:
         ledger.note(now_s, decision.increment, self.recipients)
         self._sent = Sent(now_s, decision, seen, reserves_kw, freed_kw)
         return decision
+
+    def _unmeasured_kw_s(self, now_s: float, cap_kw: float) -> float:
+        """The most by which this interval's gaps have passed the cap."""
+        if not (self._sums and (unmeasured_s := self._recall.unmeasured_s(now_s))):
+            return 0.0
+        worst = self._sums.worst_draw(slot_at(now_s))
+        if self.is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
+            worst = worst._replace(surge_kw=worst.lasting_kw)
+        return worst.excess_kw_s(unmeasured_s, cap_kw)
 
     def _cap_to_keep_kw(self, now_s: float) -> float:
         """The lowest cap that may be in force by the time that batteries have answered a signal."""
@@ -277,6 +286,7 @@ class FeederController:
         check, slot, response_s = self._meters.gain_check, slot_at(now_s), self.responses.allowed_s
         battery_kw = float(self._battery_kw @ self.recipients)
         seen = self._meters.measure(reading, cap_kw, self._connection_kw, unseen_kw, battery_kw)
+        seen = seen._replace(unmeasured_kw_s=self._unmeasured_kw_s(now_s, cap_kw))
         seen = self.log.with_clock_error(seen, cap_kw)
         # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
         sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
@@ -347,6 +357,11 @@ class FeederController:
         is_full = bool(draw and draw.kw + reserved_kw > (1 - BINDS_UNDER) * cap_kw)
         steering = bool(sent and (sent.decision.cut or is_full)), reserved_kw
         own = self.log.status(now_s, draw, cap_kw, self._source(now_s, cap_kw, 1), steering)
+        if excess_kw_s := self._unmeasured_kw_s(now_s, cap_kw):
+            held_back_kw = min(excess_kw_s / make_up_s(now_s, self.responses.allowed_s), cap_kw)
+            own = replace(
+                own, unmeasured_s=self._recall.unmeasured_s(now_s), held_back_kw=float(held_back_kw)
+            )
         beyond = self._beyond.alarms(self._feeder.overruled) if self._feeder and not self.is_metered else ()
         return LiveStatus(
             draw_kw=own.kw,

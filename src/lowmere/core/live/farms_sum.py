@@ -15,6 +15,7 @@ from lowmere.core.live.beyond_listings import most_beyond_kw, told_beyond_kw
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_monitor import MOST_DRAW
+from lowmere.core.live.recall import WorstDraw
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
@@ -48,7 +49,13 @@ class FarmsSum:
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
         connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
-        self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+        self._highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+
+    def worst_draw(self, slot: int) -> WorstDraw:
+        """With every farm absent. A surge is at their connections, or at what any feeder can carry."""
+        all_absent = reserve(self._bounds, np.ones(len(self._bounds.site_ids), bool), slot)
+        lasting_kw = (1 + self._bounds.losses) * (all_absent.total_kw - all_absent.guard_kw)
+        return WorstDraw(self._highest_kw, min(lasting_kw, self._highest_kw))
 
     def _lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the farms that are present."""

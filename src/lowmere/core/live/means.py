@@ -58,6 +58,7 @@ class MeasuredInterval(NamedTuple):
     untold_kw: float = 0.0
     unreserved_kw: float = 0.0
     lifted_kw: float = 0.0
+    unwitnessed: float = 0.0  # the part of that time for which nothing vouched for the owner's clock
 
     @classmethod
     def of_earlier_release(
@@ -90,6 +91,11 @@ class MeasuredInterval(NamedTuple):
         return Bounded(self.least_kw, self.most_kw).with_gap(gap, Bounded(self.lowest_kw, self.highest_kw))
 
     @property
+    def proved_bounds(self) -> Bounded:
+        """The same for the month's proof, in which readings that may be of another time prove nothing."""
+        return self.bounds.with_gap(self.unwitnessed, Bounded(self.lowest_kw, self.highest_kw))
+
+    @property
     def verdict(self) -> Verdict:
         """On the whole interval."""
         return interval_verdict(self.bounds, self.cap_kw, self.covered_s)
@@ -99,6 +105,20 @@ class MeasuredInterval(NamedTuple):
         """Whether its mean was over the cap: surely, or as measured for most of it. A doubt is no breach."""
         is_known = self.covered_s >= INTERVAL_S / 2 or self.bounds.least > self.cap_kw
         return self.sure_kw + self.untold_kw > self.cap_kw and is_known
+
+    def displaced_by(self, more: "MeasuredInterval") -> "MeasuredInterval":
+        """This full interval, if more readings of it may be the true ones, and as many of its own misdated.
+
+        Those may have been idle or at the highest possible, so both bounds widen.
+        """
+        part = more.covered_s / self.covered_s
+        least_kw = self.least_kw - part * max(self.highest_kw - more.least_kw, 0.0)
+        most_kw = self.most_kw + part * max(more.most_kw - min(self.least_kw, 0.0), 0.0)
+        return self._replace(
+            least_kw=min(max(least_kw, self.lowest_kw), self.least_kw),
+            most_kw=max(min(most_kw, self.highest_kw), self.most_kw),
+            untold_kw=self.untold_kw + part * max(more.sure_kw - self.sure_kw, 0.0),
+        )
 
     def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """These readings and more of the same interval, together."""
@@ -125,6 +145,7 @@ class IntervalMeans:
 
     def __init__(self) -> None:
         self.intervals: Intervals = {}
+        self.is_witnessed = True  # Farms or the operator vouch for the clock that dates the readings.
         self._last_s, self._last, self._last_cap_kw = -math.inf, Flow(0.0, Bounded(0.0, 0.0)), 0.0
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
@@ -144,6 +165,7 @@ class IntervalMeans:
                 last.untold_kw,
                 unreserved_kw,
                 last.lifted_kw,
+                float(not self.is_witnessed),
             )
             self.add(interval, first)
             if turn_s < now_s:
@@ -182,10 +204,8 @@ class IntervalMeans:
                 del self.intervals[old]  # by distance, since the clock may have jumped either way
         elif so_far.covered_s < INTERVAL_S and not (so_far.is_covered and interval + 1 in self.intervals):
             self.intervals[interval] = so_far.plus(more)
-        elif more.covered_s <= LONGEST_STEP_S:  # This clock may be right, and as many idle seconds misdated.
-            added_kw = max(more.most_kw - min(so_far.least_kw, 0.0), 0.0) * more.covered_s / so_far.covered_s
-            most_kw = max(min(so_far.most_kw + added_kw, so_far.highest_kw), so_far.most_kw)
-            self.intervals[interval] = so_far._replace(most_kw=most_kw)
+        elif more.covered_s <= LONGEST_STEP_S:
+            self.intervals[interval] = so_far.displaced_by(more)
 
     def doubt_gain(self, gain: float) -> None:
         """Allow for the readings of every kept interval having shown only this part of the flow."""

@@ -22,7 +22,7 @@ from lowmere.core.live.meter_monitor import (
     MeterFault,
     is_under,
 )
-from lowmere.core.live.recall import SumGaps
+from lowmere.core.live.recall import Gaps
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
@@ -68,7 +68,7 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     excesses: dict[str, tuple[float, float]] = {}  # by meter: when it read beyond the sum, and by how much
     confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks, and its kW
     metered_since_s: float | None = None  # since when they have steered, with no sum of draws
-    gaps: SumGaps | None = None  # while that sum steers
+    gaps: Gaps | None = None
 
 
 class FeederMeters:

@@ -2,7 +2,7 @@
 
 So after a gap in the readings, the owner asks each meter for its mean over the interval so far. It never asks
 about a time at which the farms' draws were summed, since the difference would show a missing farm (P5).
-Where the sum steers, a gap counts at the most that the feeder can draw, which only holds charging back.
+Time that nobody can account for counts at its worst, which only holds charging back: see `WorstDraw`.
 """
 
 import math
@@ -13,20 +13,39 @@ from typing import NamedTuple
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import LONGEST_STEP_S, Intervals, MeasuredInterval
+from lowmere.core.secagg.live.values import TICK_S
 
-STANDS_S = 60.0  # a sum, if none follows. An ordinary takeover is shorter, and must cost little charging.
+SURGE_S = 120.0  # Declared peaks are quarter-hours' means, so they say nothing of a surge that is this short.
 
 
-class SumGaps(NamedTuple):
-    """When a sum of draws was last taken, and for how long its interval had been without one."""
+class Gaps(NamedTuple):
+    """When the draw was last read, and for how long it had gone unmeasured in that interval."""
 
-    summed_s: float
-    unsummed_s: float = 0.0
+    read_s: float
+    unmeasured_s: float = 0.0
 
-    def with_sum(self, now_s: float) -> "SumGaps":
-        """These gaps, and any that a sum at this time has ended."""
-        gap_s = min(max(now_s - self.summed_s - STANDS_S, 0.0), now_s % INTERVAL_S)
-        return SumGaps(now_s, gap_s + self.unsummed_s * (now_s // INTERVAL_S == self.summed_s // INTERVAL_S))
+    def with_reading(self, now_s: float) -> "Gaps":
+        """These gaps, and any that a reading at this time has ended. A reading stands for one tick."""
+        since_s = now_s - self.read_s
+        gap_s = min(since_s - TICK_S, now_s % INTERVAL_S) if since_s > LONGEST_STEP_S else 0.0
+        return Gaps(now_s, gap_s + self.as_of(now_s))
+
+    def as_of(self, now_s: float) -> float:
+        """The unmeasured seconds, unless their interval has ended."""
+        return self.unmeasured_s * (now_s // INTERVAL_S == self.read_s // INTERVAL_S)
+
+
+class WorstDraw(NamedTuple):
+    """The most that a feeder is taken to draw while nothing measures it."""
+
+    surge_kw: float  # for the first SURGE_S of an interval's gaps
+    lasting_kw: float  # for the rest: every farm at the bound of an absent one
+
+    def excess_kw_s(self, unmeasured_s: float, cap_kw: float) -> float:
+        """By how much so many seconds can have passed the cap. Any under it earn no credit."""
+        surge_s = min(unmeasured_s, SURGE_S)
+        excess_kw_s = (self.surge_kw - cap_kw) * surge_s
+        return max(excess_kw_s + (self.lasting_kw - cap_kw) * (unmeasured_s - surge_s), excess_kw_s, 0.0)
 
 
 class PastReadings:
@@ -55,9 +74,10 @@ class Recall:
 
     def __init__(self) -> None:
         self.metered_since_s: float | None = None  # No sum of draws has been taken since.
-        self.gaps: SumGaps | None = None  # while such sums are taken
+        self.gaps: Gaps | None = None  # from the first reading
         self._read_s, self._interval = -math.inf, -1  # in which the last gap ended
         self._asked: set[str] = set()
+        self._asked_s = 0.0  # over which they were asked for a mean
         self._answers: dict[str, tuple[float, float]] = {}  # the seconds covered, and the mean
 
     def note_reading(self, now_s: float) -> None:
@@ -66,27 +86,31 @@ class Recall:
             self.metered_since_s, self._interval = now_s, -1
         elif now_s - self._read_s > LONGEST_STEP_S:
             self._interval, self._asked, self._answers = int(now_s // INTERVAL_S), set(), {}
-        self._read_s, self.gaps = now_s, None
+        self._read_s, self.gaps = now_s, (self.gaps or Gaps(now_s)).with_reading(float(now_s))
 
     def note_sum(self, now_s: float) -> None:
         """Note that the farms' draws have been summed."""
-        self.metered_since_s, self.gaps = None, (self.gaps or SumGaps(now_s)).with_sum(float(now_s))
+        self.metered_since_s, self.gaps = None, (self.gaps or Gaps(now_s)).with_reading(float(now_s))
 
-    def unmeasured_kw_s(self, excess_kw: float) -> float:
-        """What this interval's gaps between sums add, if the flow was so far over the cap in them."""
-        return max(excess_kw, 0.0) * self.gaps.unsummed_s if self.gaps else 0.0
+    def unmeasured_s(self, now_s: float) -> float:
+        """The time in this interval that had no reading, and that no meter has accounted for since."""
+        return self.gaps.as_of(now_s) if self.gaps else 0.0
 
     def ask(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds this meter is to give its mean; 0 if it need not, or has been asked."""
         if self.metered_since_s is None or now_s // INTERVAL_S != self._interval or meter_id in self._asked:
             return 0.0
         self._asked.add(meter_id)
-        return min(now_s % INTERVAL_S, now_s - self.metered_since_s)
+        self._asked_s = min(now_s % INTERVAL_S, now_s - self.metered_since_s)
+        return self._asked_s
 
     def answer(self, meter_id: str, covered_s: float, kw: float) -> None:
         """Take the mean of a meter that was asked."""
         if meter_id in self._asked and covered_s:
             self._answers.setdefault(meter_id, (covered_s, kw))
+            if self.gaps:  # A meter's first reading of that time comes up to one step after its start.
+                lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0)
+                self.gaps = self.gaps._replace(unmeasured_s=min(self.gaps.unmeasured_s, lacking_s))
 
     def intervals(self, cap_kw: float, side: int) -> Intervals:
         """The import by the answers if `side` is 1, and the export if -1. Only two make any of it sure."""

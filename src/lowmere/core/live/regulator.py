@@ -14,6 +14,7 @@ Beyond their first step, `k` and `m` apply only to the part of an excess that ou
 
 The sure excess counts only draw that is certainly there. It leaves out the reserve and whatever the live sum
 may overstate, since neither is a reason to empty batteries. It also takes no credit for an earlier low draw.
+In an interval's last minute, a sure excess that would take its mean over the cap gets discharge with the cut.
 journal/decisions/one-signal.md has the trials.
 """
 
@@ -48,6 +49,11 @@ class Measurement(NamedTuple):
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
     """The mean draw that the loop steers for."""
     return cap_kw * (1 - MARGIN - MARGIN_PER_S * response_s) - mean_noise_kw(noise_kw)
+
+
+def make_up_s(now_s: float, response_s: float) -> float:
+    """The time over which an earlier excess in this interval is made up for."""
+    return max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S + response_s)
 
 
 class _Escalation:
@@ -107,7 +113,9 @@ class Regulator:
         self._eased_s = min(self._eased_s, now_s) if sure_kw < -seen.noise_kw else math.inf
         if shown_s >= self._eased_s:
             self._is_discharging = False
-        elif sure_kw > 0 and shown_s >= self._stopped_s:
+        elif sure_kw > 0 and (
+            shown_s >= self._stopped_s or self._cannot_wait(now_s, seen, cap_kw, response_s)
+        ):
             self._is_discharging = True
         is_clear = self._is_discharging and sure_kw > clear_kw
         discharge = self._discharges.answer_kw(now_s, sure_kw, is_clear, shown_s) / battery_kw
@@ -122,6 +130,16 @@ class Regulator:
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
 
+    def _cannot_wait(self, now_s: float, seen: Measurement, cap_kw: float, response_s: float) -> bool:
+        """Whether the interval could end over its cap, if discharge waited for a whole cut to show."""
+        left_s = INTERVAL_S - now_s % INTERVAL_S
+        if not response_s < left_s <= LEAST_LEFT_S + response_s:
+            return False
+        # The excess may have begun just after the last reading.
+        lasts_s = PERIOD_S + now_s - seen.taken_s + min(left_s, PERIOD_S + 2 * response_s)
+        margin_kw = cap_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
+        return self._surely_ahead + self._surely_over_kw * lasts_s > margin_kw * INTERVAL_S
+
     def _excesses_kw(
         self, now_s: float, seen: Measurement, cap_kw: float, response_s: float
     ) -> tuple[float, float]:
@@ -135,7 +153,7 @@ class Regulator:
         aimed_kw = aim_kw(cap_kw, seen.noise_kw, response_s)
         over_kw, lift_kw = seen.draw_kw - aimed_kw, (1 - MARGIN) * cap_kw - aimed_kw
         self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
-        self._decided_s, left_s = now_s, max(INTERVAL_S - into_s, LEAST_LEFT_S + response_s)
+        self._decided_s, left_s = now_s, make_up_s(now_s, response_s)
         return (
             self._over_kw + max((self._ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
             self._surely_over_kw + max(self._surely_ahead / left_s, 0.0),

@@ -48,6 +48,9 @@ class ConstraintStatus(Struct, frozen=True):
     heading_over_s: float = 0.0  # for how long both of those means have been over the cap, without a break
     verdict_on: Literal["flow", "mean"] = "flow"  # `mean` if that is worse than the flow now
     noise_kw: float = 0.0  # the standard deviation of `kw`, if it is a sum's
+    # Time in this interval that nothing measured, and the room that is kept free until its end for that.
+    unmeasured_s: float = 0.0
+    held_back_kw: float = 0.0
 
     @property
     def name(self) -> str:

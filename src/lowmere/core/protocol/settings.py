@@ -123,6 +123,9 @@ def round_prices(blocks: Iterable[Prices], now: int, known_at: int) -> TariffPri
     return TariffPrices(pack(bought[:known]), pack(sold[:known]))
 
 
+AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
+
+
 class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
 
@@ -136,10 +139,16 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     branch_id: str = ""  # of the branch that it caps; empty for the whole feeder
     widened_s: float = 0.0  # by which `end` is later than the event's own
 
+    def as_of(self, now: int) -> "TemporaryCap":
+        """The cap with its start, as seen in interval `now`. The clock that stored it may have been fast."""
+        if self.start != AT_ONCE:
+            return self
+        return replace(self, start=min(self.announced + 1, now), announced=min(self.announced, now))
+
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
     """The lowest of a feeder's own cap and the temporary ones that hold in interval `now`."""
-    own = (cap for cap in caps if not cap.branch_id)
+    own = (cap.as_of(now) for cap in caps if not cap.branch_id)
     return min([cap_kw, *(cap.cap_kw for cap in own if max(cap.start, cap.announced) <= now < cap.end)])
 
 
@@ -151,7 +160,7 @@ def outlook_at(
     prices = round_prices(tariff, now, known_at)
     spans = [
         (cap.branch_id, (cap.start, cap.end, float(cap.cap_kw)))
-        for cap in caps
+        for cap in (each.as_of(known_at) for each in caps)
         if cap.announced <= known_at and now < cap.end and cap.start < now + LATER_HORIZON
     ]
     return RoundInputs(

@@ -12,12 +12,12 @@ from lowmere.core.grid.plausibility import temporary_cap_doubts
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S, time_at
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.settings import AT_ONCE, TemporaryCap
 from lowmere.errors import UserError
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, Transaction, refuse_doubts
 from lowmere.replica.ownership.clock_guard import is_in_the_future
-from lowmere.replica.ownership.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, cap_id
@@ -63,7 +63,7 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     now, usual_kw = int(call.clock.now_s() // INTERVAL_S), decode(roster.value, Feeder).cap_kw
     # An event's limit is stored even if it is over the usual cap, in case that is raised.
     caps = (cap for cap in caps_in(stored, now) if not cap.event_id or cap.cap_kw < usual_kw)
-    return [_shown(cap) for cap in caps if cap.announced <= now]
+    return [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
@@ -81,13 +81,12 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
         if not (branch := next((each for each in feeder.branches if each.branch_id == body.branch_id), None)):
             raise NotFound(f"feeder {feeder_id} has no branch {body.branch_id[:80]}")
         feeder = feeder.on_branch(branch)
-    lag_s = await lag_of_the_slowest_s(call.client)
-    cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
+    cap = _checked(body, call.clock.now_s(), feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(body.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
     caps = caps_in(stored, now := cap.announced)
     while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
-        cap = replace(cap, announced=cap.announced - 1)
+        cap = replace(cap.as_of(NO_END), announced=cap.announced - 1)
     writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *caps, cap])))
     words = _in_words(cap)
     message = f"{feeder_id} is capped at {words}.{consequence}"
@@ -129,9 +128,9 @@ def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
     return [_shown(cap) for cap in caps_in(items, now)]
 
 
-def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float) -> TemporaryCap:
-    """A cap from now on starts by the clock that is `lag_s` behind ours, since that may be the owner's."""
-    start_s = max(new.start.timestamp() if new.start else -math.inf, now_s - lag_s)
+def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> TemporaryCap:
+    """A cap that is to start by now gets no start, since our clock may be ahead of the true time."""
+    start_s = new.start.timestamp() if new.start else now_s
     end_s = new.end.timestamp() if new.end and new.end.year < LAST_YEAR else NO_END * INTERVAL_S
     if new.start and new.start.year == LAST_YEAR:
         raise UserError(f"`start` is {new.start}, but must be before the year {LAST_YEAR}")
@@ -145,7 +144,8 @@ def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float
         )
     start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
     announced = int(now) - 1  # An owner's clock may lag.
-    return TemporaryCap(int(start), end, new.cap_kw or LEAST_CAP_KW, announced, branch_id=new.branch_id)
+    first = int(start) if start > now else AT_ONCE
+    return TemporaryCap(first, end, new.cap_kw or LEAST_CAP_KW, announced, branch_id=new.branch_id)
 
 
 def _target(feeder_id: str, cap: TemporaryCap) -> str:
@@ -190,7 +190,9 @@ def lately_ended(items: list[Item], now: int) -> list[TemporaryCap]:
 
 def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
-    return ListedCap(cap_id(cap), cap.cap_kw, time_at(cap.start), end, cap.event_id, cap.branch_id)
+    return ListedCap(
+        cap_id(cap), cap.cap_kw, time_at(cap.as_of(NO_END).start), end, cap.event_id, cap.branch_id
+    )
 
 
 def caps_in_words(caps: Sequence[TemporaryCap]) -> str:

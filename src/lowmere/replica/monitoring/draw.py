@@ -65,6 +65,7 @@ class DrawNow(Struct, frozen=True):
     is_mean: bool = False  # `draw_kw` is the last whole interval's mean, as viewers are shown it.
     constraints: tuple[ConstraintStatus, ...] = ()  # its branches and its export cap
     caps: tuple[ConstraintStatus, ...] = ()  # its own import cap, and then those
+    why_charging_waits: str = ""  # a sentence, while room is kept free for time that was not measured
 
 
 class LiveDraw(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """From the record that a feeder's owner stores to what is shown of its draw."""
 
+from collections.abc import Sequence
 from itertools import chain
 
 from msgspec.structs import replace
@@ -115,6 +116,8 @@ def _by_last_mean(status: ConstraintStatus) -> ConstraintStatus:
         verdict=status.verdict if is_alarm or status.kw is None else status.last_verdict,
         last_verdict=status.last_verdict,
         over_cap_s=LONG_OVER_S[status.source] * is_alarm,
+        unmeasured_s=status.unmeasured_s,
+        held_back_kw=status.held_back_kw,
     )
 
 
@@ -152,6 +155,17 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         bold_room_kw=status.sold_kw,
         constraints=status.constraints[1:],
         caps=status.constraints,
+        why_charging_waits=_why_charging_waits(status.constraints),
+    )
+
+
+def _why_charging_waits(caps: Sequence[ConstraintStatus]) -> str:
+    if not (held := next((cap for cap in caps if cap.held_back_kw), None)):
+        return ""
+    where = f" on {held.name}" * bool(held.branch_id)
+    return (
+        f"{held.unmeasured_s:.0f} s of this quarter-hour were not measured{where}, and count at their worst. "
+        f"So {held.held_back_kw:.0f} kW of the cap is kept free until it ends"
     )
 
 

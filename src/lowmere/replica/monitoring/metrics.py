@@ -116,6 +116,7 @@ CAP: Gauges[ConstraintStatus] = {
         "This interval's mean at its end, if the flow stays as it is.",
         lambda cap: _watts(cap.projected_kw),
     ),
+    "held_back_watts": ("Kept free for time that was not measured.", lambda cap: _watts(cap.held_back_kw)),
     "watts": ("The cap now.", lambda cap: _watts(cap.cap_kw)),
 }
 LAST_ROUND: Gauges[LastRound] = {

@@ -224,7 +224,8 @@ async def store_event_caps(
 
     kept = list(filter(stays, before := caps_in(stored, now)))
     known = {replace(cap, announced=0) for cap in kept}
-    added = [replace(cap, announced=now - 1) for cap in asked if cap not in known]  # A clock may lag.
+    # An owner's clock may lag, or ours may be fast.
+    added = [replace(cap, announced=min(now - 1, cap.start)) for cap in asked if cap not in known]
     if not (ended := [cap for cap in before if cap not in kept]) and not added:
         return
     writes = [Put(key, encode([*lately_ended(stored, now), *kept, *added]))]

@@ -45,6 +45,12 @@ class ClockCheck:
         """By how much the farms' clocks say that ours is out."""
         return self.guard.error_s(self.read()) if self.guard else 0.0
 
+    def is_witnessed(self) -> bool:
+        """Whether an error of our clock would show."""
+        if not self.guard:
+            return True
+        return self.machine is not None and self.guard.is_witnessed(self.read(), self.machine.config.settings)
+
     def holds_rounds(self, machine: RoundMachine, now: ClockReading) -> bool:
         """Whether no round may be opened now. `doubt` then says why."""
         doubt = self._doubt(machine, now)

@@ -117,13 +117,24 @@ class ClockGuard:
         return f"the owner's clock {what}; {votes}"
 
     def error_s(self, now: ClockReading) -> float:
-        """How far our clock is from the middle farm's: 0 if it is close, and an interval if it is far."""
-        if len(self._farm_offsets_s) < WITNESSES:
-            return 0.0
-        if self._median_offset_s is None:
-            self._median_offset_s = statistics.median(self._farm_offsets_s.values())
-        gap_s = abs(self._median_offset_s - now.offset_s)
+        """How far our clock is from the middle farm's: 0 if it is close, and an interval if it is far.
+
+        Any one farm may lie, so of two the nearer counts, and one alone does not.
+        """
+        offsets_s = self._farm_offsets_s.values()
+        if len(offsets_s) < WITNESSES:
+            gap_s = min(abs(each - now.offset_s) for each in offsets_s) if len(offsets_s) > 1 else 0.0
+        else:
+            if self._median_offset_s is None:
+                self._median_offset_s = statistics.median(offsets_s)
+            gap_s = abs(self._median_offset_s - now.offset_s)
         return INTERVAL_S if gap_s >= MAX_SKEW_S else gap_s * (gap_s >= CLOSE_S)
+
+    def is_witnessed(self, now: ClockReading, settings: Settings) -> bool:
+        """Whether enough farms have told their time to show an error, or the operator vouches for ours."""
+        return len(self._farm_offsets_s) >= WITNESSES or is_confirmed(
+            self.confirmed_s, settings, now.feeder_s
+        )
 
     def has_heard_too_few(self, roster: Collection[str]) -> bool:
         """Whether too few farms have told their time for any round to publish."""

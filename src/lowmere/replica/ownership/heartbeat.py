@@ -318,12 +318,6 @@ async def read_lead_look_s(client: Client) -> float:
     return max(LEAD_LOOK_S, 2 * timings.beat_s)
 
 
-async def lag_of_the_slowest_s(client: Client) -> float:
-    """How far the slowest clock that agrees with this machine's is behind it, beyond a heartbeat's age."""
-    age_s, leads_s = await read_lead_look_s(client), await read_leads_s(client)
-    return max((-each for each in leads_s if age_s < -each < MAX_SKEW_S), default=0.0)
-
-
 async def read_leads_s(client: Client, look_s: float = 0.0) -> list[float]:
     """How far the time in each replica's latest heartbeat is ahead of this machine's clock.
 

@@ -370,7 +370,8 @@ def _inform(owner: Owner, view: ClusterView, listed: ReplicaList) -> None:
     timings, names = view.timings, {replica.name for replica in listed.replicas}
     workers = (each for each in view.missed if each.replica in names)  # A removed one's heartbeats stay.
     owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(workers)))
-    owner.feedback.doubt_clock(max(view.clock_error_s, owner.clock_check.error_s()))
+    clock = owner.clock_check
+    owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
     if machine := owner.machine:
         machine.deadline_delay_s = placement.deadline_delay_s(
             view.sizes, owner.feeder_id, timings.upload_window_s
