@@ -10,6 +10,7 @@ from lowmere.core.live.constraint import breach_alarm
 from lowmere.core.live.status import IMPORT
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.monitoring.draw_records import export_alarm, means_only
+from lowmere.replica.monitoring.faulty_farms import fault_alarm
 from lowmere.replica.monitoring.health import (
     FeederHealth,
     Health,
@@ -25,7 +26,6 @@ from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, fi
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
-MANY_FAULTY = 0.1  # of a feeder's farms: the cap then rests on batteries that may not answer
 RESTORING = Alarm(AlarmKind.RESTORE_UNFINISHED, RESTORE_UNFINISHED)
 UNCOMPARED = Alarm(
     AlarmKind.RESTORE_UNFINISHED,
@@ -122,7 +122,7 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
     for replica in replicas:
         yield from _replica_faults(replica)
     for feeder in feeders:
-        yield from _about(feeder, _troubles(feeder))
+        yield from _about(feeder, _troubles(health, feeder))
     yield from openadr_alarms(health.openadr, health.now_s)
     yield from price_alarms(health.tariffs, health.now_s)
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
@@ -205,7 +205,7 @@ def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
         yield Alarm(AlarmKind.ROUNDS_OVERDUE, f"rounds are not being decided. See the log of {feeder.owner}")
 
 
-def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
+def _troubles(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
     last, live = feeder.last, feeder.live
     found = [*(live.alarms + live.notices if live else ()), *(last.alarms + last.notices if last else ())]
     yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
@@ -231,12 +231,15 @@ def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
             )
         yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
     see = f"See `lowmere status --feeder {feeder.feeder_id}`"
-    if faulty := feeder.reports.faulty:
-        faults = ", ".join(f"{fault} {farms}" for fault, farms in feeder.reports.faults.items())
-        text = f"a fault is reported by {faulty} of {feeder.farms} farms ({faults}). {see}"
-        is_many = faulty > MANY_FAULTY * feeder.farms
-        yield Alarm(AlarmKind.MANY_FARM_FAULTS if is_many else AlarmKind.FARM_FAULT, text)
-    if feeder.other_software:
+    if feeder.reports.faulty:
+        yield fault_alarm(health, feeder)
+    if too_old := feeder.reports.too_old:
+        text = (
+            f"{too_old} of {feeder.farms} farms need upgrading. Until then no round's check includes them, "
+            f"and they keep to their shares. {see}"
+        )
+        yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)
+    elif feeder.other_software:
         text = f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
         yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)
 

@@ -19,6 +19,7 @@ from lowmere.replica.monitoring.diagnosis import (
 )
 from lowmere.replica.monitoring.draw_records import interval_means, live_draw
 from lowmere.replica.monitoring.each_feeder import by_feeder, for_each
+from lowmere.replica.monitoring.faulty_farms import FaultyFarms
 from lowmere.replica.monitoring.health import (
     FeederDetail,
     FeederHealth,
@@ -51,6 +52,7 @@ class FeederReader:
     ) -> None:
         self._listings, self._detector, self._clock = listings, detector, clock
         self._decisions = LastDecisions(cluster_key)
+        self._faulty = FaultyFarms()
         self._draws: dict[str, DrawRecord] = {}
         self._acks_known_s: dict[str, float] = {}
 
@@ -82,6 +84,11 @@ class FeederReader:
             lambda each: self._decisions.read(
                 client, each, tips.get(each, Tip()).decided_round, patient_until_s, unmetered.get(each, 0)
             ),
+        )
+        revisions = {layout.feeder_of(item.key): item.revision for item in items[4]}
+        faulty_farms = await for_each(
+            [each for each, counts in report_counts.items() if counts.faulty],
+            lambda each: self._faulty.read(client, each, revisions[each]),
         )
         for feeder_id, sites in sorted(sizes.items()):
             _, nominal_kw, uninstalled, metered, unseen, caps = self._listings.by_feeder[feeder_id]
@@ -130,6 +137,7 @@ class FeederReader:
                     metered=metered,
                     is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
                     unseen=unseen,
+                    faulty_farms=faulty_farms.get(feeder_id, {}),
                     revoked=self._listings.revoked[feeder_id].farms,
                 )
             )

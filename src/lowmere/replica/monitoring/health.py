@@ -93,6 +93,7 @@ class FeederHealth(Struct, frozen=True):
     unseen: UnseenRoom | None = None  # what its roster alone reserves; None if it has two meters
     is_held_by_copy: bool = False  # Its last outcome has waited too long for the outside copies.
     revoked: int = 0  # farms. They are counted as silent, and in fallback, though nothing has failed.
+    faulty_farms: dict[str, tuple[str, ...]] = {}  # the first few that report faults now, and those faults
 
     @property
     def is_over_cap(self) -> bool:

@@ -22,6 +22,7 @@ from lowmere.replica.monitoring.diagnosis import (
     with_alarms,
 )
 from lowmere.replica.monitoring.each_feeder import by_feeder
+from lowmere.replica.monitoring.faulty_farms import with_fault_times
 from lowmere.replica.monitoring.feeder_reader import FeederReader
 from lowmere.replica.monitoring.health import (
     FeederDetail,
@@ -183,7 +184,9 @@ class Monitor:
             tariffs=tariffs,
         )
         copies = fresh_notes(*await client.read(under(layout.COPIES)))
-        return with_alarms(health, [*find_alarms(health, gap), *copy_alarms(replicas, copies)])
+        return with_alarms(
+            with_fault_times(health), [*find_alarms(health, gap), *copy_alarms(replicas, copies)]
+        )
 
     def _while_restoring(self, replicas: Sequence[ReplicaHealth], alarm: Alarm) -> Health:
         health = Health(False, True, self._member.name, self._clock.now_s(), tuple(replicas))

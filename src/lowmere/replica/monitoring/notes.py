@@ -10,6 +10,7 @@ from typing import NoReturn
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.diagnosis import since_key
+from lowmere.replica.monitoring.faulty_farms import fault_keys
 from lowmere.replica.monitoring.health import Health
 from lowmere.replica.monitoring.monitor import Monitor
 from lowmere.store import layout
@@ -47,7 +48,8 @@ def notes_due(health: Health, url: str) -> list[Put]:
     me, writes = health.answered_by, []
     if health.pages.get(me) != url:
         writes.append(Put(layout.PAGES + me, encode(url)))
-    keys = map(since_key, (*health.alarms, *health.notices))
+    keys = [since_key(each) for each in (*health.alarms, *health.notices)]
+    keys += [key for feeder in health.feeders for key in fault_keys(feeder).values()]
     since_s = {key: min(health.since_s.get(key, health.now_s), health.now_s) for key in keys}
     if since_s != health.since_s and any(each.is_leader and each.name == me for each in health.replicas):
         writes.append(Put(layout.ALARMS_SINCE, encode(since_s)))

@@ -68,8 +68,12 @@ class Participants:
         return set(self._awaited)
 
     def in_touch(self, now: float) -> set[str]:
-        """The farms that are connected, or have only just left, since most come straight back."""
-        return {site_id for site_id, until_s in self._awaited.items() if until_s > now}
+        """The farms that are connected, or have only just left, since most come straight back.
+
+        One that missed a check counts again once it is heard, or at once if it is too old to answer any.
+        """
+        awaited = {site_id for site_id, until_s in self._awaited.items() if until_s > now}
+        return awaited | (self.not_upgraded & self.present.keys())
 
     def wait_until(self, missing: Iterable[str]) -> float:
         """When to stop waiting for these farms, if nothing more is heard."""
