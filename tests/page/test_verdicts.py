@@ -77,6 +77,8 @@ def test_a_breach_names_its_branch_and_how_sure_it_is_and_no_other_feeder_hides_
         expect(safety).to_contain_text(re.compile(figures))
         expect(safety).to_contain_text("The whole feeder: At 5% of the cap now")
 
+        expect(page.locator("#live")).to_contain_text("Branch hill may be over its cap")
+
         entries = page.locator("#feeders a")
         expect(entries.first).to_contain_text(re.compile("yew.*Cap of branch hill breached"))
         expect(entries.last).to_contain_text(re.compile("sound.*At 1% of the cap"))
@@ -84,6 +86,13 @@ def test_a_breach_names_its_branch_and_how_sure_it_is_and_no_other_feeder_hides_
         page.get_by_role("button", name=re.compile(r"Show all \d+ alarms")).click()
         expect(page.locator("#problems")).to_contain_text("was breached: from 21:00 the measured mean")
         assert "UTC" not in page.inner_text("main")
+        for feeder_id, words in (
+            ("yew", "is over its cap"),
+            ("sound", r"(is holding farms back, with .*)?\d+ of 400"),
+        ):
+            entries.filter(has_text=feeder_id).click()
+            expect(page.locator("#heading h2")).to_have_text(feeder_id)
+            expect(page.locator("#live")).to_contain_text(re.compile(f"Branch hill ?{words}"))
 
 
 def test_a_sum_that_is_below_zero_only_by_its_noise_is_not_called_export(page, tmp_path):

@@ -35,12 +35,13 @@ def home(site_id: str, view: FarmerView) -> str:
         f"<section{' hidden' * (not html)}><h2>{title * bool(html)}</h2>{html}</section>"
         for title, html in sections.items()
     )
+    stopped = "" if view.live.shadow else "If the controller has stopped, so has the battery. "
     return _document(
         f"<header><h1>{escape(site_id)}</h1>"
         f'<p>As of <time>{view.now:%a %H:%M %Z}</time>. <a href="/">Refresh</a></p></header>'
         '<p id="silent" class="problem" role="alert" hidden>The controller has not answered since '
-        f"<time>{view.now:%a %H:%M %Z}</time>, so the figures below are old. If the controller has stopped, "
-        "so has the battery. Check that it has power, and that you are on the farm's network.</p>"
+        f"<time>{view.now:%a %H:%M %Z}</time>, so the figures below are old. {stopped}"
+        "Check that it has power, and that you are on the farm's network.</p>"
         f"<main>{body}</main>"
         '<form method="post" action="/logout"><button class="quiet">Log out</button></form>',
         '<script src="/refresh.js" defer></script>',

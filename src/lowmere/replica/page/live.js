@@ -62,11 +62,13 @@ function readings(now) {
   );
 }
 
-function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds, verdict }) {
+function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds, reserved_kw, verdict }) {
   const figures = now_kw === null ? `cap ${kw(cap_kw)}` : `${whole(Math.max(now_kw, 0))} of ${kw(cap_kw)}`;
   const name = kind === "export" ? "Export" : `Branch ${branch_id}`;
-  const level = { over: "b.bad", may_be_over: "b.warn" }[verdict] ?? "b";
-  return h("p.row", h("span", name, binds && h("b", " is holding farms back")), h(level, figures));
+  const [level, state] = { over: ["b.bad", " is over its cap"], may_be_over: ["b.warn", " may be over its cap"] }[verdict] ?? ["b"];
+  const reserve = reserved_kw >= 0.5 ? `, with ${kw(reserved_kw)} of its cap reserved` : "";
+  const holding = binds && (state ? ", and is holding farms back" : ` is holding farms back${reserve}`);
+  return h("p.row", h("span", name, state && h("b", state), holding), h(level, figures));
 }
 
 /** Why a flow that the page shows is not known to be under its cap. */
@@ -157,6 +159,7 @@ function showSignal({ now, alarms }, unseen, isHeld) {
     h("h2", "Live signal"),
     h(now && !now.why_no_signal ? "p.verdict" : "p.verdict.unknown", heading),
     words && h("p", words),
+    now?.why_charging_waits && h("p.warn", sentence(now.why_charging_waits)),
     now && h("p.note", `Batteries are allowed ${now.response_s} s to answer it.`),
     h(
       "ul.entries",

@@ -37,7 +37,7 @@ function breachTitle({ name, verdict }) {
 /** One of `cap_breaches`, with its figures. */
 export function breachInWords({ name, start_s, mean_kw, cap_kw, least_kw, verdict }) {
   const title = `${verdict === "over" ? "Breach" : "Possible breach"}${name === "import" ? "" : ` of the ${capCalled(name)}`}`;
-  if (mean_kw <= cap_kw) return `${title}: from ${clock(start_s)}, meters were long over the cap of ${kw(cap_kw)}.`;
+  if (mean_kw <= cap_kw) return `${title}: from ${clock(start_s)}, readings were long over the cap of ${kw(cap_kw)}.`;
   const words = `${title}: the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}.`;
   return verdict === "over" ? words : `${words} It may have been as low as ${kw(Math.max(least_kw, 0))}.`;
 }
@@ -104,9 +104,9 @@ function overCap({ now, overload }) {
   return now?.caps.find(({ verdict }) => verdict === "over") ?? (overload && longest);
 }
 
-/** The name of the cap that has been breached or is passed, if any is. */
+/** The name of the cap that has been breached, or is or may be passed; else null. */
 export function troubledCap(live) {
-  const over = live && overCap(live);
+  const over = live && (overCap(live) || live.now?.caps.find(isPressing));
   return live?.cap_breaches[0]?.name ?? (over ? nameOf(over) : null);
 }
 
