@@ -36,8 +36,8 @@ def source(original, tmp_path):
     return shutil.copytree(original, tmp_path / "source")
 
 
-def imported(source, *options) -> str:
-    arguments = ["fleet", "import", source, "--out", source.with_name("fleet"), *options]
+def imported(source, *options, out=None) -> str:
+    arguments = ["fleet", "import", source, "--out", out or source.with_name("fleet"), *options]
     return CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False).output
 
 
@@ -115,7 +115,7 @@ def test_the_days_are_those_that_every_file_has_or_the_chosen_ones(source):
     [
         (ESB_FILE, lambda lines: [*lines[:9], "1,2", *lines[9:]], "0001.csv, row 10, .* has 2 cells"),
         (ESB_FILE, lambda lines: lines[:400], "0001.csv starts at .* needs 8 days"),
-        (ESB_FILE, lambda lines: [], "0001.csv: .* the header has none"),
+        (ESB_FILE, lambda lines: [], "0001.csv: it has no figures"),
         (f"meters/{FIRST}.csv", lambda lines: ["time,x,y", *lines[1:]], "--demand-column"),
         ("tariff.csv", None, "tariff.csv: can't be read, .* tariff.toml"),
         (ESB_FILE, None, "sites.csv, row 3, column mprn: .* found none"),
@@ -169,7 +169,7 @@ def test_a_fleet_is_never_written_over(source):
     with pytest.raises(UserError, match="not empty"):
         imported(source)
     with pytest.raises(UserError, match="not empty"):
-        imported(source, "--out", source)
+        imported(source, out=source)
 
 
 def test_shares_cover_usual_peaks_and_the_rest_goes_by_battery():

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Area: inputs. Test: `tests/farm/test_import_catch_up.py`.
 
-Many meter files are differences of a running total. While the total is not read, rows are missing, empty or 0, and then one row gets all the energy. Read as power, ten hours at 5 kW are a peak of 200 kW, which goes into the farm's declared peak and its suggested share. Only Home Assistant's empty cells were checked, and only above twice the file's highest figure.
+Many meter files are differences of a running total. While the total is not read, rows are missing, empty, frozen or 0, and then one row gets all the energy. Read as power, ten hours at 5 kW are a peak of 200 kW, which goes into the farm's declared peak and its suggested share. Only Home Assistant's empty cells were checked, and only above twice the file's highest figure.
 
 | option | result |
 |---|---|
@@ -19,5 +19,21 @@ Synthetic fleets of 150 farms and 21 days, seed 3. Each column got gaps of 1, 2,
 The first version doubted true zeros. In sound files it left out 32 figures in 102 dairy imports, 358 in 99 spiky ones, and 125 in 122 exports. Two rules together brought all of those to 0: a zero is true while the opposite flow runs, and where other days are often idle too, only a record is doubted.
 
 
+As built, for empty cells and zeros together. The rules were adjusted on these same fleets.
 
-A figure that is missed is mostly one that the farm could have drawn anyway. The exception is an import with no export beside it, in hours that the sun usually covers: its zeros look true.
+| column | gaps | missed | of those, over 1.3 times the true peak | highest missed, times the true peak | true figures left out beside a plain gap |
+|---|---|---|---|---|---|
+| dairy demand | 1,224 | 101 | 0 | 1.3 | 0 |
+| dairy solar | 684 | 77 | 0 | 1.3 | 0 |
+| dairy import, beside export | 1,224 | 106 | 2 | 1.9 | 0 |
+| dairy import, alone | 1,224 | 110 | 0 | 1.2 | 3 |
+| dairy export | 684 | 61 | 0 | 1.3 | 0 |
+| spiky demand | 1,188 | 461 | 2 | 1.4 | 12 |
+| spiky solar | 780 | 89 | 0 | 1.3 | 0 |
+| spiky import, beside export | 1,188 | 440 | 5 | 1.9 | 5 |
+| spiky import, alone | 1,188 | 420 | 6 | 5.5 | 8 |
+| spiky export | 780 | 113 | 1 | 1.8 | 1 |
+
+So a figure that is missed is nearly always one that the farm could have drawn anyway. The worst are in an import with no export beside it, in hours that the sun usually covers: its zeros look true. No figure of a sound column was left out. One of 99 spiky imports and one of 65 exports had four lone figures at even spaces, which needs `--insist`.
+
+A year of minutes with a random 0 in every fourth row lost 203 of its 525,600 rows. It took 12.5 s of CPU, against 8.2 s before, in one run each.
