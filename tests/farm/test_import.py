@@ -324,6 +324,14 @@ def test_an_esb_download_needs_no_options_through_a_change_of_the_clocks(load):
         load("\n".join(lines), "--unit", "kW", header=ESB_HEADER)
 
 
+def test_an_esb_download_may_have_a_row_of_units(load):
+    lines = (
+        f"1,2,{kw},Active Import Interval (kW),01-06-2024 {end}" for kw, end in ((8, "01:30"), (4, "02:00"))
+    )
+    load("\n".join(["[id],,[kW],,", *lines]), header=ESB_HEADER)
+    assert quarters(load)[::2] == [(8, 0), (4, 0)]
+
+
 def test_a_nem12_file_is_in_market_time_and_its_export_counts(load):
     def channel(name, values):
         return f"200,N1,E1B1,{name},{name},N1,7,KWH,30,\n300,20240601,{','.join(map(str, values))},A,,,,"

@@ -20,7 +20,7 @@ from lowmere.farm.meter_files.rows import (
     unreadable,
 )
 from lowmere.runtime.tables.numbers import plain_number
-from lowmere.runtime.tables.table import Table, column_key, is_total, shortened
+from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, is_total, shortened
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
 ESB_COLUMNS = ("mprn", "read_value", "read_type", "read_date_and_end_time")
@@ -55,7 +55,7 @@ def _read_esb(table: Table, options: ImportOptions) -> MeterRows:
     try:
         for number, cells in table.rows():
             mprn, text, read_type, stamp = (cells[column] for column in columns)
-            if is_total(cells, stamp) or not (found or mprn or stamp):  # or a first row of units
+            if is_total(cells, stamp) or (not found and is_row_of_units(cells)):
                 continue
             if len(meters := meters | {mprn}) > 1:
                 raise ValueError(f"it is for MPRN {shortened(mprn)}, but earlier rows are for another")
