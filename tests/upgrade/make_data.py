@@ -85,6 +85,7 @@ def main(folder):
                 await_round(coop, lambda found: found["outcome"] == "published" and found["bold"])
                 last = await_round(coop, lambda found: True)["round"] + 1
                 await_round(coop, lambda found: found["outcome"] == "published" and found["round"] > last)
+        await_round(coop, lambda found: found["outcome"] == "refused")  # so that the version stays as it is
         coop.ask("go-back", "feeder", first["round"])
         rounds = coop.ask("rounds", "feeder", "--last", 100)
         coop.ask("backup", "backup")
@@ -107,5 +108,9 @@ if __name__ == "__main__":
         with tempfile.TemporaryDirectory() as scratch:
             (error := Path(scratch, "clock-error")).write_text(str(-DAYS_AGO * 86400))
             paths = f"{Path.cwd()}:{Path.cwd() / 'src'}:{Path.cwd() / 'tests/deployment/wrong_clock'}"
-            env = os.environ | {"CLOCK_ERROR_FILE": str(error), "PYTHONPATH": paths}
+            env = os.environ | {
+                "CLOCK_ERROR_FILE": str(error),
+                "PYTHONPATH": paths,
+                "XDG_STATE_HOME": scratch,
+            }
             subprocess.run([sys.executable, *sys.argv], env=env, check=True)

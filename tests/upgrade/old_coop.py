@@ -8,7 +8,8 @@ from pathlib import Path
 from lowmere.provision.keys import CoopKeys
 
 DATA = Path(__file__).parent
-FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0"  # one for each release, and each format between them
+# One for each release, and each format between them.
+FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0"
 _create = CoopKeys.create
 
 

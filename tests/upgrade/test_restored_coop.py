@@ -4,8 +4,10 @@ import contextlib
 import json
 import re
 
+import msgspec
 import pytest
 
+from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.outcome import policy_sha256
 from lowmere.provision.keys import CoopKeys
@@ -27,6 +29,15 @@ def differences(old, new, path=""):
     if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         return [each for one, other in zip(old, new, strict=True) for each in differences(one, other, path)]
     return [] if old == new else [f"{path}: {old!r} became {new!r}"]
+
+
+def by_todays_severity(told):
+    """A round's warnings, as alarms or as notices by what their kinds are now. None may be lost."""
+    if "notices" not in told:
+        return told
+    warnings = msgspec.convert(told["alarms"] + told["notices"], list[Alarm])
+    sorted_anew = {"alarms": only_alarms(warnings), "notices": only_notices(warnings)}
+    return told | json.loads(msgspec.json.encode(sorted_anew))
 
 
 def figures(text):
@@ -58,7 +69,7 @@ def coop(tmp_path, monkeypatch, folder):
 
 
 def test_old_rounds_are_told_as_they_were_and_an_old_version_can_be_gone_back_to(coop, folder):
-    told = json.loads(kept(folder, "said.json"))
+    told = json.loads(kept(folder, "said.json"), object_hook=by_todays_severity)
     listed = {each["round"]: each for each in coop.ask("rounds", "feeder", "--last", 100)}
     assert differences(told["rounds"], [listed.get(each["round"]) for each in told["rounds"]]) == []
     for number, said in told["why"].items():
