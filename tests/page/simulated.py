@@ -25,6 +25,8 @@ from lowmere.replica.api.server import Api
 from lowmere.replica.config import read_replica_config
 from lowmere.replica.monitoring.feeder_reader import FeederReader
 from lowmere.replica.monitoring.health import FeederHealth
+from lowmere.replica.monitoring.monitor import Monitor
+from lowmere.replica.monitoring.notes import notes_due
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.status_records.live_draw import DrawRecorder
 from lowmere.replica.owner.status_records.progress import ProgressRecorder
@@ -85,6 +87,7 @@ class SimulatedReplica:
     async def start(self, config) -> None:
         await found(self.store, self.bootstrap)
         self.store.beat(WORKER)
+        self._config = config
         self._own, self._cluster_key = read_credentials(config), bytes.fromhex(config.cluster_key)
         self._run(Signer(self.store, self.clock, Disk(), lambda: self._own, int).run())
         for feeder in self.feeders:
@@ -124,6 +127,12 @@ class SimulatedReplica:
     async def record_progress(self) -> None:
         for owner in self.owners.values():
             await ProgressRecorder(self.store, owner).record()
+
+    async def date_alarms(self) -> None:
+        """Note when each alarm began, as the store's leader does."""
+        health = await Monitor(self._config, self.clock).current_health()
+        leader = replace(health.replicas[0], is_leader=True)
+        await self.store.txn((), notes_due(replace(health, replicas=(leader,)), self.url))
 
     async def draw(self, seconds: int, **kw_by_feeder) -> None:
         """Tick the live loops. A figure is each meter's reading, or with no meters each farm's report."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import HealthReport
 from lowmere.core.protocol.savings import DaysSaving
 from lowmere.store import layout
 from lowmere.store.feeder_log import read_evidence
@@ -64,6 +65,26 @@ def test_a_farm_that_was_added_and_never_invited_has_never_been_heard(page, tmp_
         replica.open(page)
         expect(page.locator("#farms")).to_contain_text("farm-0 (last in the round of 21:00")
         expect(page.locator("#farms")).to_contain_text("new (never heard)")
+
+
+def test_a_fault_alarm_names_the_farm_that_is_at_fault_now_with_its_own_time_and_a_next_step(page, tmp_path):
+    async def report(site_id: str, *faults: str) -> None:
+        replica.owners["feeder"].new_reports[site_id] = HealthReport("1.0", faults)
+        await replica.record_progress()
+        await replica.date_alarms()
+        await replica.draw(120)
+
+    with simulated_replica(tmp_path, FEEDER) as replica:
+        replica.do(report("farm-1", "meter"))
+        replica.do(report("farm-2", "meter"))
+        replica.do(report("farm-1"))
+        replica.open(page)
+        alarm = page.locator("#problems li", has_text="a fault is reported")
+        expect(alarm).to_contain_text("farm-2 (meter;")
+        expect(alarm).to_contain_text("Since 21:02, 4 min ago")
+        expect(alarm).to_contain_text("lowmere farm status")
+        assert "farm-1" not in alarm.inner_text()
+        expect(page.locator("#farms")).to_contain_text("farm-2 (meter) since 21:02")
 
 
 def test_a_revoked_farm_leaves_the_verdict_green_and_a_silent_one_does_not(page, tmp_path):

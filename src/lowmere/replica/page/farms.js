@@ -14,10 +14,13 @@ function softwareInWords({ farms, reports }) {
   return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
 }
 
-export function showFarms({ feeder, why, latest, late, silent, silent_since_s, revoked, in_fallback, faults, other_software }, { now_s }) {
+export function showFarms({ feeder, why, latest, late, silent, silent_since_s, revoked, in_fallback, faults, other_software }, { now_s, since_s }) {
   const heard = (round_s) => (round_s === null ? "never heard" : `last in the round of ${since(round_s, now_s)}`);
   const unrevoked = (farms) => farms.filter((farm) => !revoked.includes(farm));
-  const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
+  const began = (began_s) => (began_s ? ` since ${since(began_s, now_s)}` : ""); // The first few farms are dated.
+  const faulty = Object.entries(faults).map(
+    ([farm, flags]) => `${farm} (${flags.join(", ")})${began(since_s[`farm ${feeder.feeder_id} ${farm}`])}`,
+  );
   const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
   const troubled = [late, silent, in_fallback, Object.keys(faults), Object.keys(latest?.named ?? {})];
   const fine = feeder.farms - new Set(troubled.flat()).size;
