@@ -9,3 +9,5 @@ The same holds for the totals before and after one farm joins. Noise that hid su
 That proves it only for a farm that is larger than the spare room. For smaller ones, the attacks found no noise that a feeder could afford.
 
 **Tests.** Those marked `still_open` in `tests/secagg/test_attacks.py` and `tests/limits/test_subtraction.py`.
+
+[Leaving other farms out with a missing one](../../measurements/hiding-a-farm-that-is-missing-alone.md) was tried later, and failed.
