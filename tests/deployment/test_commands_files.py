@@ -15,7 +15,7 @@ from lowmere.core.protocol.codec import NewerFormat
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.store import layout
-from lowmere.store.backup import MAGIC, unpack
+from lowmere.store.backup import MAGIC, Backup, pack, read_file, unpack
 from tests.hostile.api import serving
 
 
@@ -94,9 +94,15 @@ def test_a_command_passes_over_a_replica_that_is_too_old_for_a_record():
 )
 def test_a_huge_file_is_refused_without_being_read_into_memory(tmp_path, words, size, complaint):
     with (tmp_path / "huge").open("wb") as file:
-        file.write(MAGIC)
+        file.write(pack(Backup("test", 0.0, {})))
         file.truncate(size)
     command = ["prlimit", f"--data={2**29}", LOWMERE, *words.split()]
     env = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Each thread's buffer counts as data.
     done = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True, check=False)
     assert (done.returncode, complaint in done.stderr) == (2, True), done.stderr
+
+
+def test_a_file_with_only_a_backups_first_line_is_refused_before_its_checksum(tmp_path):
+    (tmp_path / "file").write_bytes(MAGIC + bytes(1000))
+    with pytest.raises(UserError, match="names no cluster"):
+        read_file(tmp_path / "file")

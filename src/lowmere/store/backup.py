@@ -98,9 +98,13 @@ def remove_drafts(file: Path) -> None:
 def read_file(file: Path) -> bytes:
     """A backup file's bytes. Raises OSError, or UserError if it is damaged or is no backup.
 
-    The checksum is checked first, a block at a time, so a wrong file of any size takes no memory.
+    The checksum is checked first, a block at a time, so a wrong file of any size takes no memory. That takes
+    seconds for each GiB, so it is skipped for a file that does not even begin with a backup's first field.
     """
     with file.open("rb") as opened:
+        if (start := opened.read(128)).startswith(MAGIC) and b"cluster_id" not in start:
+            raise UserError("the backup is damaged or cut short: it names no cluster")
+        opened.seek(0)
         _check_head(opened.read(len(MAGIC) + 32), lambda: hashlib.file_digest(opened, "sha256").digest())
         opened.seek(0)
         return opened.read()
