@@ -37,7 +37,7 @@ def refusal(tmp_path):
 
 def test_the_key_of_a_replica_that_was_once_alone_proves_nothing(refusal):
     first = REPLICAS[:1]
-    assert "only replicas signed" in refusal(first, first)
+    assert "only one replica signed" in refusal(first, first)
     assert "not the co-op's" in refusal(first, first, countersigner=first[0])
     assert "older replica list 1" in refusal(first, first, replica_list=3)
 

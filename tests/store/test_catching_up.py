@@ -175,6 +175,14 @@ async def test_the_operators_choice_of_an_earlier_backup_stands(tmp_path):
     assert empty.items == before
 
 
+async def test_a_store_that_was_founded_for_a_restore_does_not_wait_for_a_copy_out_of_reach(tmp_path):
+    config = replace(with_copies(tmp_path, 3)[0], outside_copy=str(tmp_path / "unmounted/a"))
+    with pytest.raises(FileNotFoundError):
+        await catch_up(config, Etcd(), CLOCK, recovery_epoch=0)
+    await catch_up(config, empty := Etcd(), CLOCK, recovery_epoch=7)
+    assert not empty.items
+
+
 async def test_a_round_that_the_copy_saw_open_is_not_run_again(tmp_path):
     (config,), store = with_copies(tmp_path), (await founded()).client
     image = copy.deepcopy(store)

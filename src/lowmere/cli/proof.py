@@ -98,8 +98,9 @@ def check_proof(
             f"{file} is NOT proved: it is signed by the older replica list {found['replica_list']}"
         )
     if not (found["countersigned"] or replica_list):
+        signers = "one replica" if len(found["signed_by"]) == 1 else "replicas"
         raise UserError(
-            f"{file} is NOT proved: only replicas signed it, whose keys may since have been revoked. "
+            f"{file} is NOT proved: only {signers} signed it, whose keys may since have been revoked. "
             "Ask the co-op to write it again where its keys are kept, or for the number of its replica list "
             "when the proof was made, and give that as --replica-list"
         )

@@ -118,6 +118,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
     assert config.outside_copy
     name, path = config.member.name, Path(config.outside_copy)
+    if recovery_epoch > 0 and await _awaits_a_restore(client, name):
+        return  # The operator has chosen a backup, so the copy need not even be in reach.
     if not (copy := await _read_unless_it_hangs(config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
@@ -125,11 +127,10 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     live, saved = await read_store(client) | coming, copy.values
     if gap.caught_up_by != name:
         # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
-        awaits_restore = layout.SETTINGS not in live and recovery_epoch > 0
         restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
         # A restore from before the copy's own last change is on a disk that was given up.
         copied_s = min(copy.taken_s, max((each.time_s for each in entries_only_in(saved, live)), default=0))
-        if awaits_restore or any(not (each.target or each.time_s < copied_s) for each in restores):
+        if any(not (each.target or each.time_s < copied_s) for each in restores):
             return
         if changes_only_in(live, saved) and not is_behind(live, saved):
             return  # The store is the later one. Rounds that it lacks may have been withdrawn.
@@ -141,6 +142,13 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     listed = config.replica_list_cache().replicas
     copy = for_review(copy.with_timetable_of(listed), listed, bytes.fromhex(config.cluster_key), force=True)
     await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name)
+
+
+async def _awaits_a_restore(client: Client, own_name: str) -> bool:
+    gaps, settings = (
+        await client.txn((), [Get(layout.GAP), Get(layout.SETTINGS)], deadline_s=DEADLINE_S)
+    ).items
+    return not settings and marker_in(gaps).caught_up_by != own_name
 
 
 async def _try_once(
